@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/catalog"
 )
 
 // restoreReport is one row of the result.
@@ -19,7 +21,7 @@ type restoreReport struct {
 	// Kind is "vm" or "image".
 	Kind string `json:"kind"`
 	Name string `json:"name"`
-	// Result is "planned", "restored", "exists" or "failed".
+	// Result is "planned", "restored", "exists", "skipped" or "failed".
 	Result         string `json:"result"`
 	CheckpointTime string `json:"checkpoint_time,omitempty"`
 	UploadTime     string `json:"upload_time,omitempty"`
@@ -47,8 +49,9 @@ func (r *restoreReport) formatDiskTime() string {
 func newClusterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "restore --object-store URL --object-store-key FILE [VM...]", Short: "Copy the VMs and images of a lost cluster from its bucket",
-		Long: `Create the VMs and images of another cluster in this one, or only the named VMs. Each disk is that of its
-last checkpoint, so later writes are lost. VMs get no snapshots, and new addresses unless they request one.
+		Long: `Create the VMs and images of another cluster in this one, or only the VMs with the given names or former IDs.
+Each disk is that of its last checkpoint, so later writes are lost.
+VMs get no snapshots, and new addresses unless they request one.
 Those that were running are started, and the command fails unless they run.
 One whose last checkpoint cannot be restored is reported and stays stopped.
 The other cluster's objects are only read. Repeating the command does what is left to do.`,
@@ -97,8 +100,15 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 	if err != nil {
 		return nil, err
 	}
+	for _, vm := range backups.CopiedVms {
+		if name := vm.Spec.GetName(); slices.Contains(names, vm.Id) {
+			backups.Vms = append(backups.Vms, vm)
+		} else if len(names) == 0 || slices.Contains(names, name) {
+			reports = append(reports, &restoreReport{Kind: "vm", Name: vm.Id, Result: "skipped", Warning: fmt.Sprintf("its cluster had restored this VM %s; name its ID to restore it again", name)})
+		}
+	}
 	for _, name := range names {
-		if slices.ContainsFunc(backups.Vms, func(vm *evacv1.VM) bool { return vm.Spec.GetName() == name }) {
+		if slices.ContainsFunc(backups.Vms, func(vm *evacv1.VM) bool { return vm.Spec.GetName() == name || vm.Id == name }) {
 			continue
 		} else if len(backups.VmErrors) == 0 {
 			return nil, newExitError(exitNotFound, "the bucket has no VM %q; --dry-run without names lists all", name)
@@ -106,13 +116,14 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 		reports = append(reports, newUnreadableReport("vm", name, fmt.Sprintf("it may be one of %d VMs whose specs cannot be read: %s",
 			len(backups.VmErrors), backups.VmErrors[slices.Min(slices.Collect(maps.Keys(backups.VmErrors)))])))
 	}
+	newNames := chooseConflictNames(backups.Vms, names)
 	slices.SortStableFunc(backups.Vms, func(a, b *evacv1.VM) int { return cmp.Compare(b.Spec.GetPriority(), a.Spec.GetPriority()) })
 	for _, vm := range backups.Vms {
-		if cause, isUnreadable := backups.VmErrors[vm.Id]; isUnreadable && len(names) == 0 {
+		if cause, isUnreadable := backups.VmErrors[vm.Id]; isUnreadable && (len(names) == 0 || slices.Contains(names, vm.Id)) {
 			reports = append(reports, newUnreadableReport("vm", vm.Id, cause))
-		} else if !isUnreadable && (len(names) == 0 || slices.Contains(names, vm.Spec.GetName())) {
-			request := &evacv1.RestoreBackupRequest{Source: source, SourceVmId: vm.Id}
-			reports = append(reports, &restoreReport{Kind: "vm", Name: vm.Spec.GetName(), Result: "planned", FormerAddress: vm.Address, requestedAddress: vm.Spec.GetAddress(), request: request})
+		} else if !isUnreadable && (len(names) == 0 || slices.Contains(names, vm.Spec.GetName()) || slices.Contains(names, vm.Id)) {
+			request := &evacv1.RestoreBackupRequest{Source: source, SourceVmId: vm.Id, NewName: newNames[vm.Id]}
+			reports = append(reports, &restoreReport{Kind: "vm", Name: cmp.Or(request.NewName, vm.Spec.GetName()), Result: "planned", FormerAddress: vm.Address, requestedAddress: vm.Spec.GetAddress(), request: request})
 		}
 	}
 	for _, image := range backups.Images {
@@ -127,12 +138,24 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 	return reports, nil
 }
 
+// chooseConflictNames returns, by ID, the names of the VMs whose own belongs to a later one, except those of selectedIDs.
+// A repetition chooses the same names.
+func chooseConflictNames(vms []*evacv1.VM, selectedIDs []string) map[string]string {
+	newNames := map[string]string{}
+	for index, vm := range vms {
+		if name := vm.Spec.GetName(); index > 0 && name == vms[index-1].Spec.GetName() && !slices.Contains(selectedIDs, vm.Id) {
+			newNames[vm.Id] = catalog.FormatConflictName(name, 1+int(crc32.ChecksumIEEE([]byte(vm.Id))%1e6))
+		}
+	}
+	return newNames
+}
+
 func newUnreadableReport(kind, name, cause string) *restoreReport {
 	return &restoreReport{Kind: kind, Name: name, Result: "failed", Error: cause, err: newExitError(exitUnavailable, "%s", cause)}
 }
 
 func (s *session) restoreBackup(ctx context.Context, report *restoreReport, staysStopped bool) error {
-	report.request.Stopped = staysStopped
+	report.request.Stopped = staysStopped || report.request.NewName != ""
 	response, err := s.RestoreBackup(ctx, report.request)
 	if err != nil {
 		report.Result, report.Error, report.err = "failed", formatError(err), err
@@ -149,6 +172,10 @@ func (s *session) restoreBackup(ctx context.Context, report *restoreReport, stay
 		report.CheckpointTime = response.CheckpointTime.AsTime().Format(time.RFC3339)
 	} else if response.UploadTime != nil {
 		report.UploadTime = response.UploadTime.AsTime().Format(time.RFC3339)
+	}
+	if report.request.NewName != "" && response.Vm.GetBootId() == "" {
+		report.err = newExitError(exitConflict, "a later VM has the name of the lost VM %s, which stays stopped; evac vm start %s accepts that", report.request.SourceVmId, report.Name)
+		report.Error = formatError(report.err)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/objectstore"
 )
@@ -85,5 +87,31 @@ func TestDefaultSnapshotNamesDiffer(t *testing.T) {
 	}
 	if names := slices.Compact(service.listCalls()); len(names) != commandCount {
 		t.Errorf("%d commands used the names %v", commandCount, names)
+	}
+}
+
+// sharedNameService has two VMs of one name, and one that its cluster had restored.
+type sharedNameService struct{ backupService }
+
+func (*sharedNameService) ListBackups(context.Context, *evacv1.ListBackupsRequest) (*evacv1.ListBackupsResponse, error) {
+	spec := &evacv1.VMSpec{Name: "db"}
+	return &evacv1.ListBackupsResponse{Vms: []*evacv1.VM{{Id: "3", Spec: spec}, {Id: "2", Spec: spec}}, CopiedVms: []*evacv1.VM{{Id: "1", Spec: spec}}}, nil
+}
+
+func (f *sharedNameService) RestoreBackup(_ context.Context, request *evacv1.RestoreBackupRequest) (*evacv1.RestoreBackupResponse, error) {
+	f.recordCall(fmt.Sprint(request.SourceVmId, " ", catalog.IsConflictName(request.NewName), request.Stopped))
+	return &evacv1.RestoreBackupResponse{Restored: true, Vm: &evacv1.VM{State: evacv1.VMState_VM_STATE_STOPPED}}, nil
+}
+
+func TestClusterRestoreReportsAnEarlierVMOfOneName(t *testing.T) {
+	service, arguments := &sharedNameService{}, prepareRestoreArguments(t)
+	startService(t, service)
+	if stdout, _ := runCommand(t, exitConflict, arguments...); !strings.Contains(stdout, "skipped") {
+		t.Errorf("the output lacks the copied VM:\n%s", stdout)
+	}
+	runCommand(t, 0, append(arguments, "2")...)
+	runCommand(t, 0, append(arguments, "1")...)
+	if calls, expected := service.listCalls(), []string{"3 false false", "2 true true", "2 false false", "1 false false"}; !slices.Equal(calls, expected) {
+		t.Errorf("the calls are %q, expected %q", calls, expected)
 	}
 }

@@ -7457,13 +7457,16 @@ func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
 
 type ListBackupsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has only its former id, spec and address, and the state RUNNING or STOPPED.
+	// Each has only its former id, spec and address, and the state RUNNING or STOPPED. A VM that
+	// the cluster had lost follows a later one with its name.
 	Vms    []*VM    `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
 	Images []*Image `protobuf:"bytes,2,rep,name=images,proto3" json:"images,omitempty"`
 	// By id, why a spec cannot be read. Such a VM has only its id in vms.
 	VmErrors map[string]string `protobuf:"bytes,3,rep,name=vm_errors,json=vmErrors,proto3" json:"vm_errors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Why the list of images cannot be read.
-	ImagesError   string `protobuf:"bytes,4,opt,name=images_error,json=imagesError,proto3" json:"images_error,omitempty"`
+	ImagesError string `protobuf:"bytes,4,opt,name=images_error,json=imagesError,proto3" json:"images_error,omitempty"`
+	// The lost VMs that the cluster had restored itself. Their copies may have been deleted since.
+	CopiedVms     []*VM `protobuf:"bytes,5,rep,name=copied_vms,json=copiedVms,proto3" json:"copied_vms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7526,6 +7529,13 @@ func (x *ListBackupsResponse) GetImagesError() string {
 	return ""
 }
 
+func (x *ListBackupsResponse) GetCopiedVms() []*VM {
+	if x != nil {
+		return x.CopiedVms
+	}
+	return nil
+}
+
 type RestoreBackupRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *ObjectStoreAccess     `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -7533,7 +7543,9 @@ type RestoreBackupRequest struct {
 	SourceVmId    string `protobuf:"bytes,2,opt,name=source_vm_id,json=sourceVmId,proto3" json:"source_vm_id,omitempty"`
 	SourceImageId string `protobuf:"bytes,3,opt,name=source_image_id,json=sourceImageId,proto3" json:"source_image_id,omitempty"`
 	// Leaves the VM stopped, even if it was running.
-	Stopped       bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Creates the VM under this name, without a requested address.
+	NewName       string `protobuf:"bytes,5,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7594,6 +7606,13 @@ func (x *RestoreBackupRequest) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *RestoreBackupRequest) GetNewName() string {
+	if x != nil {
+		return x.NewName
+	}
+	return ""
 }
 
 type RestoreBackupResponse struct {
@@ -8439,21 +8458,24 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\bimage_id\x18\r \x01(\tR\aimageId\"\x15\n" +
 	"\x13DeleteImageResponse\"H\n" +
 	"\x12ListBackupsRequest\x122\n" +
-	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\x85\x02\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\xb1\x02\n" +
 	"\x13ListBackupsResponse\x12\x1d\n" +
 	"\x03vms\x18\x01 \x03(\v2\v.evac.v1.VMR\x03vms\x12&\n" +
 	"\x06images\x18\x02 \x03(\v2\x0e.evac.v1.ImageR\x06images\x12G\n" +
 	"\tvm_errors\x18\x03 \x03(\v2*.evac.v1.ListBackupsResponse.VmErrorsEntryR\bvmErrors\x12!\n" +
-	"\fimages_error\x18\x04 \x01(\tR\vimagesError\x1a;\n" +
+	"\fimages_error\x18\x04 \x01(\tR\vimagesError\x12*\n" +
+	"\n" +
+	"copied_vms\x18\x05 \x03(\v2\v.evac.v1.VMR\tcopiedVms\x1a;\n" +
 	"\rVmErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x01\n" +
 	"\x14RestoreBackupRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\x12 \n" +
 	"\fsource_vm_id\x18\x02 \x01(\tR\n" +
 	"sourceVmId\x12&\n" +
 	"\x0fsource_image_id\x18\x03 \x01(\tR\rsourceImageId\x12\x18\n" +
-	"\astopped\x18\x04 \x01(\bR\astopped\"\xd2\x01\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\x12\x19\n" +
+	"\bnew_name\x18\x05 \x01(\tR\anewName\"\xd2\x01\n" +
 	"\x15RestoreBackupResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12C\n" +
@@ -8807,108 +8829,109 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	6,   // 91: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
 	103, // 92: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
 	126, // 93: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	80,  // 94: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 95: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	129, // 96: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	129, // 97: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	128, // 98: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	116, // 99: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	127, // 100: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	32,  // 101: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	34,  // 102: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	36,  // 103: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	38,  // 104: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	40,  // 105: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	42,  // 106: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	44,  // 107: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	46,  // 108: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	48,  // 109: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	50,  // 110: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	52,  // 111: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	54,  // 112: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	56,  // 113: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	58,  // 114: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	60,  // 115: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	62,  // 116: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	64,  // 117: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	95,  // 118: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	97,  // 119: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	99,  // 120: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	101, // 121: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	104, // 122: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	106, // 123: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	108, // 124: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	110, // 125: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	112, // 126: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	66,  // 127: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	68,  // 128: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	70,  // 129: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	72,  // 130: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	74,  // 131: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	76,  // 132: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	85,  // 133: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	114, // 134: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	81,  // 135: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	83,  // 136: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	89,  // 137: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	17,  // 138: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	19,  // 139: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	21,  // 140: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	24,  // 141: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	26,  // 142: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	28,  // 143: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	30,  // 144: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	91,  // 145: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	33,  // 146: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	35,  // 147: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	37,  // 148: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	39,  // 149: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	41,  // 150: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	43,  // 151: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	45,  // 152: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	47,  // 153: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	49,  // 154: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	51,  // 155: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	53,  // 156: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	55,  // 157: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	57,  // 158: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	59,  // 159: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	61,  // 160: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	63,  // 161: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	65,  // 162: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	96,  // 163: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	98,  // 164: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	100, // 165: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	102, // 166: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	105, // 167: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	107, // 168: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	109, // 169: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	111, // 170: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	113, // 171: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	67,  // 172: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	69,  // 173: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	71,  // 174: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	73,  // 175: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	75,  // 176: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	77,  // 177: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	86,  // 178: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	115, // 179: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	82,  // 180: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	84,  // 181: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	90,  // 182: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	18,  // 183: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	20,  // 184: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	22,  // 185: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	25,  // 186: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	27,  // 187: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	29,  // 188: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	31,  // 189: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	92,  // 190: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	146, // [146:191] is the sub-list for method output_type
-	101, // [101:146] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	6,   // 94: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	80,  // 95: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 96: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	129, // 97: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	129, // 98: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	128, // 99: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	116, // 100: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	127, // 101: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	32,  // 102: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	34,  // 103: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	36,  // 104: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	38,  // 105: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	40,  // 106: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	42,  // 107: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	44,  // 108: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	46,  // 109: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	48,  // 110: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	50,  // 111: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	52,  // 112: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	54,  // 113: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	56,  // 114: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	58,  // 115: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	60,  // 116: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	62,  // 117: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	64,  // 118: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	95,  // 119: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	97,  // 120: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	99,  // 121: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	101, // 122: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	104, // 123: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	106, // 124: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	108, // 125: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	110, // 126: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	112, // 127: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	66,  // 128: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	68,  // 129: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	70,  // 130: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	72,  // 131: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	74,  // 132: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	76,  // 133: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	85,  // 134: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	114, // 135: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	81,  // 136: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	83,  // 137: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	89,  // 138: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	17,  // 139: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	19,  // 140: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	21,  // 141: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	24,  // 142: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	26,  // 143: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	28,  // 144: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	30,  // 145: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	91,  // 146: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	33,  // 147: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	35,  // 148: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	37,  // 149: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	39,  // 150: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	41,  // 151: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	43,  // 152: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	45,  // 153: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	47,  // 154: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	49,  // 155: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	51,  // 156: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	53,  // 157: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	55,  // 158: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	57,  // 159: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	59,  // 160: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	61,  // 161: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	63,  // 162: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	65,  // 163: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	96,  // 164: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	98,  // 165: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	100, // 166: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	102, // 167: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	105, // 168: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	107, // 169: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	109, // 170: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	111, // 171: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	113, // 172: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	67,  // 173: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	69,  // 174: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	71,  // 175: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	73,  // 176: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	75,  // 177: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	77,  // 178: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	86,  // 179: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	115, // 180: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	82,  // 181: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	84,  // 182: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	90,  // 183: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	18,  // 184: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	20,  // 185: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	22,  // 186: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	25,  // 187: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	27,  // 188: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	29,  // 189: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	31,  // 190: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	92,  // 191: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	147, // [147:192] is the sub-list for method output_type
+	102, // [102:147] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

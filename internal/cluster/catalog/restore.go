@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
@@ -89,7 +88,7 @@ func (s shardState) restoreEntry(summary Summary) (Entry, error) {
 // one command can rename an entry.
 func (s shardState) findConflictName(name string) string {
 	for number := 1; ; number++ {
-		candidate := fmt.Sprintf("%.*s-conflict-%d", maxConflictPrefixLength, name, number)
+		candidate := FormatConflictName(name, number)
 		if GetShard(candidate) == GetShard(name) && s.Get(entryPrefix+candidate) == nil {
 			return candidate
 		}

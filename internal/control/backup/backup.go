@@ -11,6 +11,7 @@
 //
 //	vms/VM-IMAGE      CBOR of a Document, with both IDs in hexadecimal
 //	min-versions/VM   CBOR of Document.MinVersion, at cluster version 2
+//	copied/VM         CBOR of the version that a restore has copied to another VM of this bucket
 //	images/index      CBOR of an imageIndex
 package backup
 
@@ -81,6 +82,7 @@ type Service struct {
 type leaderState struct {
 	document       publication
 	minVersion     publication
+	markedImport   vmrecord.ImportID
 	scrub          scrubState
 	scheduleResult taskResult
 	snapshotTime   time.Time

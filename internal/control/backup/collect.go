@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/provision"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
@@ -53,11 +54,20 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 			deleted = append(deleted, document)
 		}
 	}
-	err = s.deletionResult.recordResult(nil)
+	markers, err := checkpoint.ListMarkers(ctx, store, checkpoint.DeletionPrefix)
+	minVersions, listErr := checkpoint.ListMarkers(ctx, store, minVersionPrefix)
+	err = errors.Join(s.deletionResult.recordResult(err), listErr)
+	for _, entry := range entries {
+		if markers[entry.Record.ID].Name != "" {
+			readCtx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
+			err = errors.Join(err, s.removeOutdatedMarker(readCtx, entry.Record.ID))
+			cancel()
+		}
+	}
 	for _, document := range deleted {
 		err = errors.Join(err, collectVM(ctx, store, document))
 	}
-	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, checkpoint.DeletionPrefix, documents), collectMarkers(ctx, store, minVersionPrefix, documents))
+	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, markers, documents), collectMarkers(ctx, store, minVersions, documents))
 	for _, candidate := range images {
 		if candidate.IsDeleted() && !usedImages[candidate.ID] {
 			err = errors.Join(err, s.collectImage(ctx, store, candidate))
@@ -85,9 +95,8 @@ func collectVM(ctx context.Context, store *objectstore.Store, document Document)
 	return store.Delete(ctx, document.getName())
 }
 
-// collectMarkers deletes the objects under prefix of VMs without a document.
-func collectMarkers(ctx context.Context, store *objectstore.Store, prefix string, documents []Document) error {
-	markers, err := checkpoint.ListMarkers(ctx, store, prefix)
+// collectMarkers deletes those of VMs without a document.
+func collectMarkers(ctx context.Context, store *objectstore.Store, markers map[ids.VMID]objectstore.ObjectInfo, documents []Document) (err error) {
 	for _, vm := range slices.Sorted(maps.Keys(markers)) {
 		age, hasDocument := time.Since(markers[vm].ModifiedTime), slices.ContainsFunc(documents, func(document Document) bool { return document.ID == vm })
 		if err == nil && !hasDocument && age > collectionInterval {
@@ -97,7 +106,7 @@ func collectMarkers(ctx context.Context, store *objectstore.Store, prefix string
 	return err
 }
 
-// removeOutdatedMarker deletes the marker of a VM whose deletion a forced recovery has lost.
+// removeOutdatedMarker deletes the marker of a VM whose deletion a forced recovery or an old data directory has lost.
 func (s *Service) removeOutdatedMarker(ctx context.Context, vm ids.VMID) error {
 	store, name := s.Objects.GetStore(), checkpoint.GetDeletionName(vm)
 	if _, err := store.Get(ctx, name, metadataPriority); errors.Is(err, objectstore.ErrNotFound) {

@@ -43,6 +43,8 @@ type Document struct {
 	// MinVersion is a lower bound on the version of a current checkpoint. It keeps a snapshot from passing for a
 	// latest checkpoint whose manifest is lost, and a disk for one that an import has since begun to overwrite.
 	MinVersion uint64 `cbor:"11,keyasint,omitempty" since:"3"`
+	// SourceVM is the VM from whose checkpoint the latest import has restored this one, or zero.
+	SourceVM ids.VMID `cbor:"12,keyasint,omitempty" since:"3"`
 
 	// modifiedTime is set only by listDocuments.
 	modifiedTime time.Time
@@ -104,7 +106,7 @@ func (s *Service) buildImportDocument(ctx context.Context, record vmrecord.Recor
 		document.IsEmpty = record.BootID == 0 || hasDisk && s.Provisioner.Disks.IsBlank(ctx, record.ID, disk)
 	}
 	if s.isVersion3Enabled() {
-		document.MinVersion = computeMinVersion(record, isImporting, disk.Checkpoints)
+		document.MinVersion, document.SourceVM = computeMinVersion(record, isImporting, disk.Checkpoints), getSourceVM(record)
 	}
 	return document
 }
@@ -133,6 +135,11 @@ func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Re
 		}
 		return nil
 	})
+	if err == nil && state.markedImport != record.ImportID && !record.HasUnfinishedImport() {
+		if err = s.markSourceAsCopied(ctx, record); err == nil {
+			state.markedImport = record.ImportID
+		}
+	}
 	return errors.Join(err, s.publishMinVersion(ctx, record, &state.minVersion))
 }
 

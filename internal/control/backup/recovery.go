@@ -97,8 +97,13 @@ type restoration struct {
 // RestoreVM creates a VM of source with its latest whole checkpoint, and starts it if it was running and no later
 // checkpoint has existed. Otherwise it returns ErrOutdated, also when it is repeated, until the operator starts the VM.
 // It overwrites no disk, except its own copy of an earlier checkpoint on which the VM was never started.
-func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, staysStopped bool) (RestoredVM, error) {
+// With a newName, the VM also requests no address.
+func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, newName string, staysStopped bool) (RestoredVM, error) {
 	stored, err := s.loadStoredVM(ctx, source, vm)
+	if err == nil && newName != "" && newName != stored.document.Spec.Name {
+		stored.document.Spec.Name, stored.document.Spec.Address = newName, ""
+		err = stored.document.Spec.Validate()
+	}
 	if err != nil {
 		return RestoredVM{}, err
 	}
@@ -136,7 +141,7 @@ func (s *Service) restoreOwnVM(ctx context.Context, source Source, store *object
 		}
 		for _, document := range documents {
 			if document.ID != record.ID && strings.HasPrefix(record.ImportSource, checkpoint.GetDiskPrefix(document.ID)) {
-				return s.RestoreVM(ctx, source, document.ID, staysStopped)
+				return s.RestoreVM(ctx, source, document.ID, record.Spec.Name, staysStopped)
 			}
 		}
 	}

@@ -25,8 +25,8 @@ const maxConcurrentLoads = 64
 
 // Listing is the content of a Source.
 type Listing struct {
-	// Documents has only the latest of several VMs with one name: the others were deleted.
-	Documents []Document
+	// Documents has the latest of several VMs with one name first. CopiedDocuments has those that the cluster had restored itself.
+	Documents, CopiedDocuments []Document
 	// DocumentErrors has the VMs whose documents cannot be read. Documents has only their IDs.
 	DocumentErrors map[ids.VMID]error
 	Images         []image.Image
@@ -83,8 +83,15 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 	slices.SortFunc(documents, func(a, b Document) int {
 		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
 	})
-	listing.Documents = slices.CompactFunc(documents, func(a, b Document) bool { return a.Spec.Name != "" && a.Spec.Name == b.Spec.Name })
-	return listing, nil
+	isCopied, err := findCopiedVMs(ctx, store, documents)
+	for _, document := range documents {
+		if isCopied[document.ID] {
+			listing.CopiedDocuments = append(listing.CopiedDocuments, document)
+		} else {
+			listing.Documents = append(listing.Documents, document)
+		}
+	}
+	return listing, err
 }
 
 // addLostDocuments adds to documents one for each other disk that has a checkpoint. Loading it reports the loss.

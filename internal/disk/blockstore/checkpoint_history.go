@@ -34,7 +34,7 @@ func (s *Store) listObjects(ctx context.Context, disk ids.VMID) (names []string,
 	isLatestCollected := len(record.Replicas) == 1 && c.Latest.Version > 0 && !c.NeedsRewrite && !slices.Contains(manifestNames, c.Latest.Manifest)
 	for _, name := range manifestNames {
 		version, nextVersion := checkpoint.GetVersion(name), c.GetNextVersion()
-		// Of two forced recoveries from one state, the one with the lower versions can prevail.
+		// Of two forced recoveries from one state, the one with the lower versions can prevail. See supersedeOtherRecovery.
 		isOtherRecovery := c.FirstVersion > 0 && checkpoint.FollowsRecovery(version, nextVersion)
 		if !isOtherRecovery && (version > nextVersion || version == nextVersion && isLatestCollected) {
 			return nil, record, fmt.Errorf("the bucket has checkpoint %d of disk %s, and its record has %d: %w", version, disk, c.Latest.Version, ErrOutdatedRecord)
@@ -62,12 +62,35 @@ func (s *Store) AcceptOutdatedRecord(ctx context.Context, disk ids.VMID) error {
 	return err
 }
 
+// supersedeOtherRecovery takes a result of listObjects. A restore selects the highest version, so the checkpoints continue
+// after those of another forced recovery. Each time uploads the whole disk, and the other side may still run and do the same.
+func (w *replicaWorker) supersedeOtherRecovery(ctx context.Context, names []string, record diskrecord.Record) error {
+	if len(names) == 0 || record.Checkpoints.FirstVersion == 0 {
+		return nil
+	}
+	highestVersion := checkpoint.GetVersion(names[len(names)-1])
+	if !checkpoint.FollowsRecovery(highestVersion, record.Checkpoints.GetNextVersion()) {
+		return nil
+	}
+	// Until the next commit, a backed replica would fetch from the highest version.
+	if len(record.ListFullHosts()) < len(record.Replicas) || time.Since(w.uploader.supersessionTime) < maxSweepInterval {
+		return fmt.Errorf("a restore would select checkpoint %d of disk %s, which is from another forced recovery", highestVersion, w.disk)
+	}
+	_, err := w.store.proposeCommand(ctx, w.disk, diskrecord.SuspendCheckpoints(time.Unix(1, int64(highestVersion))))
+	if err == nil {
+		w.uploader.supersessionTime = time.Now()
+	}
+	return err
+}
+
 // confirmHistory is listObjects for the uploader, whose lock it requires.
 func (w *replicaWorker) confirmHistory(ctx context.Context) (names []string, err error) {
 	u := &w.uploader
 	names, record, err := w.store.listObjects(ctx, w.disk)
 	if errors.Is(err, ErrOutdatedRecord) {
 		u.isHistoryConfirmed = false
+	} else if err == nil {
+		u.otherRecoveryErr = w.supersedeOtherRecovery(ctx, names, record)
 	}
 	if err != nil || u.isHistoryConfirmed {
 		return names, err

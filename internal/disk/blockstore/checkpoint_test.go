@@ -395,3 +395,28 @@ func TestForcedRecoveryUploadsANewCheckpointAndDeletesNoEarlierObject(t *testing
 		}
 	})
 }
+
+func TestCheckpointsContinueAfterThoseOfAnAbandonedRecovery(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		store, prefix := c.getObserver().getObjectStore(), checkpoint.GetDiskPrefix(testDisk)
+		abandoned := c.openCheckpoint(c.pinCheckpoint("common")).Manifest
+		_, err := c.getObserver().proposeCommand(t.Context(), testDisk, diskrecord.SuspendCheckpoints(time.Now()))
+		requireNoError(t, err)
+		c.pinCheckpoint("recovered")
+		// The other recovery is later, and its host's clock is ahead.
+		writer := checkpoint.NewWriter(t.Context(), checkpoint.Destination{
+			Store: store, Prefix: prefix, Version: uint64(time.Now().Add(time.Hour).UnixNano()), Priority: getFetchPriority,
+		})
+		defer writer.Abort()
+		abandonedName, err := writer.PutManifest(abandoned)
+		requireNoError(t, err)
+		c.writeBlock(device, 6, 3)
+		later := c.pinCheckpoint("later")
+		if later.Version <= checkpoint.GetVersion(abandonedName) {
+			t.Errorf("checkpoint %s precedes the abandoned %s", later.Manifest, abandonedName)
+		}
+		time.Sleep(3 * minSweepInterval)
+		_, err = checkpoint.LoadManifest(t.Context(), store, abandonedName, getFetchPriority)
+		requireNoError(t, err)
+	})
+}

@@ -53,6 +53,8 @@ type uploader struct {
 	// confirmHistory sets these. No object of foreignPins is collected.
 	isHistoryConfirmed bool
 	foreignPins        []diskrecord.Pin
+	otherRecoveryErr   error
+	supersessionTime   time.Time
 
 	// The task and the scheduler use these fields in turn.
 	hasExcessGarbage bool
@@ -165,7 +167,7 @@ func (w *replicaWorker) sweepObjects(ctx context.Context, record diskrecord.Reco
 	if isMissing(latest.Manifest) || isMissing(checkpoint.GetCopyName(latest.Manifest)) || slices.ContainsFunc(u.manifest.Objects, func(object checkpoint.Object) bool { return !object.IsInherited && isMissing(object.Name) }) {
 		w.reportObjectFailure(ctx, latest.Version, objectstore.ErrNotFound)
 	}
-	return w.collectGarbage(ctx, record, names)
+	return errors.Join(w.collectGarbage(ctx, record, names), u.otherRecoveryErr)
 }
 
 // collectGarbage requires the uploader's lock.
@@ -214,7 +216,7 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		return diskrecord.Checkpoint{}, false, err
 	}
 	defer u.lock.Release(1)
-	if !u.isHistoryConfirmed {
+	if !u.isHistoryConfirmed || w.getRecord().Checkpoints.FirstVersion > 0 {
 		if _, err := w.confirmHistory(ctx); err != nil {
 			return diskrecord.Checkpoint{}, false, err
 		}

@@ -31,7 +31,12 @@ func (s *Server) ListBackups(ctx context.Context, request *evacv1.ListBackupsReq
 	for vm, err := range listing.DocumentErrors {
 		response.VmErrors[vm.String()] = err.Error()
 	}
-	for _, document := range listing.Documents {
+	response.Vms, response.CopiedVms = convertDocuments(listing.Documents), convertDocuments(listing.CopiedDocuments)
+	return response, err
+}
+
+func convertDocuments(documents []backup.Document) (vms []*evacv1.VM) {
+	for _, document := range documents {
 		vm := &evacv1.VM{Id: document.ID.String(), Spec: convertSpec(document.Spec), State: evacv1.VMState_VM_STATE_STOPPED}
 		if document.Address.IsValid() {
 			vm.Address = document.Address.String()
@@ -39,9 +44,9 @@ func (s *Server) ListBackups(ctx context.Context, request *evacv1.ListBackupsReq
 		if document.IsRunning {
 			vm.State = evacv1.VMState_VM_STATE_RUNNING
 		}
-		response.Vms = append(response.Vms, vm)
+		vms = append(vms, vm)
 	}
-	return response, err
+	return vms
 }
 
 // RestoreBackup implements the API call of the same name.
@@ -58,7 +63,7 @@ func (s *Server) RestoreBackup(ctx context.Context, request *evacv1.RestoreBacku
 		isRestored, err := s.Backups.RestoreImage(ctx, source, imageID)
 		return &evacv1.RestoreBackupResponse{Restored: isRestored}, err
 	}
-	result, err := s.Backups.RestoreVM(ctx, source, vm, request.Stopped)
+	result, err := s.Backups.RestoreVM(ctx, source, vm, request.NewName, request.Stopped)
 	if err != nil {
 		return nil, err
 	}

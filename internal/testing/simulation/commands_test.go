@@ -130,8 +130,9 @@ func TestStopWhoseReplyIsLostDoesNotUndoALaterStart(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, number version.Number) {
 		RunCluster(t, Options{Seed: getFirstSeed(t), HostCount: 6, GroupSize: 3, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
 			createVMs(c, 1)
-			// The loop ends at the first delay that lies between the proposal and its reply.
-			for delay := time.Millisecond; delay < 50*time.Millisecond; delay += delay / 5 {
+			hasCommittedStop := false
+			// Some of these delays lie between the proposal and its reply.
+			for delay := time.Millisecond; delay < 15*time.Millisecond; delay += delay / 5 {
 				c.AllowRestart(subjectVM)
 				vm, err := getAPIHost(c).GetVM(subjectVM)
 				c.RequireNoError(err)
@@ -146,12 +147,14 @@ func TestStopWhoseReplyIsLostDoesNotUndoALaterStart(t *testing.T) {
 					if vm, _ = hosts[1].GetVM(subjectVM); vm.GetState() != evacv1.VMState_VM_STATE_RUNNING {
 						t.Fatalf("StopVM returned %v, and the VM is %v after a later start, expected it to run", err, vm.GetState())
 					}
-					return
+					hasCommittedStop = true
 				}
 				c.RequireNoError(hosts[1].StartVM(subjectVM))
 				c.WaitUntilConverged()
 			}
-			t.Fatal("no stop was committed before the partition")
+			if !hasCommittedStop {
+				t.Fatal("no stop was committed before the partition")
+			}
 		})
 	})
 }

@@ -81,3 +81,16 @@ func TestClusterRestoreOmitsAVMThatWasDeletedUnderStoreFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestBucketListsAVMThatAnOldDirectoryHasRevived(t *testing.T) {
+	t.Parallel()
+	requireRestoredDisk(t, runBackupClusterWithOptions(t, Options{HostCount: 1}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		waitForCollection()
+		data := b.ListHosts()[0].CopyData()
+		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		b.startFromOldDirectory(data)
+		b.fillDisk(2)
+		time.Sleep(2 * time.Minute)
+	}), 2)
+}

@@ -43,13 +43,48 @@ func (b *backupCluster) copyObjects(source *objectstoretest.Bucket, prefix strin
 	}
 }
 
+// addLostVM copies the only VM of source to the cluster's bucket.
+func (b *backupCluster) addLostVM(source *objectstoretest.Bucket) {
+	time.Sleep(time.Minute) // Each cluster's clock starts at the same time.
+	b.copyObjects(source, "vms/")
+	b.copyObjects(source, b.listBackups().Vms[0].Id)
+}
+
+func TestNewVMDoesNotHideALostOneOfItsName(t *testing.T) {
+	t.Parallel()
+	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
+		b.addLostVM(lost)
+		b.createFilledVM(2)
+	})
+	runBackupCluster(t, source, func(b *backupCluster) {
+		vms := b.listBackups().Vms
+		if len(vms) != 2 {
+			b.t.Fatalf("the bucket has the VMs %v, expected two", vms)
+		}
+		b.RequireNoError(getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vms[0].Id, NewName: "other"})))
+		b.RequireNoError(getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vms[1].Id})))
+		b.requireDisk(1)
+	})
+}
+
+func TestDeletionOfARestoredVMDoesNotListItsSourceAgain(t *testing.T) {
+	t.Parallel()
+	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	requireNoBackups(t, runBackupCluster(t, nil, func(b *backupCluster) {
+		b.addLostVM(lost)
+		b.RequireNoError(getError(b.restoreBackup()))
+		time.Sleep(publicationTime)
+		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		time.Sleep(2 * time.Minute)
+	}))
+}
+
 func TestRestoreOfAnUnlistedVMFromTheOwnBucketIsRepeatable(t *testing.T) {
 	t.Parallel()
 	source := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
 	runBackupCluster(t, nil, func(b *backupCluster) {
-		time.Sleep(time.Minute) // Each cluster's clock starts at the same time.
-		b.copyObjects(source, "vms/")
-		b.copyObjects(source, b.listBackups().Vms[0].Id)
+		b.addLostVM(source)
 		b.setHook(func(operation objectstore.Operation, name string) error {
 			if operation == objectstore.OperationGet && strings.HasSuffix(name, ".blocks") && getError(getAPIHost(b.Cluster).GetVM(subjectVM)) == nil {
 				return objectstore.ErrUnavailable

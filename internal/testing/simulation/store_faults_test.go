@@ -171,7 +171,7 @@ func TestClusterRestoreDoesNotStartAVMFromAnEarlierCheckpoint(t *testing.T) {
 		document.Spec.Name, document.IsRunning = "restored", true
 		c.RequireNoError(errors.Join(err, store.Put(t.Context(), documentName, wire.Encode(document), oraclePriority)))
 		source := backup.Source{URL: objectStoreURL, Secrets: objectstore.Secrets{Key: objectstoretest.Key}}
-		result, err := host.GetNode().API.Backups.RestoreVM(t.Context(), source, parseVMID(vm), false)
+		result, err := host.GetNode().API.Backups.RestoreVM(t.Context(), source, parseVMID(vm), "", false)
 		if !errors.Is(err, backup.ErrOutdated) || !result.IsRestored || result.Entry.Record.Intent != vmrecord.IntentStopped {
 			t.Errorf("the restore returned %+v and %v, expected a stopped VM and %v", result, err, backup.ErrOutdated)
 		}
