@@ -62,3 +62,26 @@ func TestEndOfOneMoveWarnsNoOtherGuest(t *testing.T) {
 		})
 	}
 }
+
+func TestVMThatFitsNoTargetCancelsNoMigration(t *testing.T) {
+	options := slowMoveOptions
+	options.MemoryBytes = 16 * DefaultMemoryBytes
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		createVMsOn(c, c.ListHosts()[4], &evacv1.VMSpec{Name: "resident", MemoryBytes: 8 * DefaultMemoryBytes})
+		source, target := createVMsWithSoleTarget(c, &evacv1.VMSpec{Name: "large", MemoryBytes: 9 * DefaultMemoryBytes, Priority: 1},
+			&evacv1.VMSpec{Name: subjectVM, MemoryBytes: 2 * DefaultMemoryBytes})
+		c.AllowRestart("large")
+		c.RequireNoError(source.Revoke(2 * time.Minute))
+		// The migration then holds a reservation for longer than the interval between two searches.
+		for _, isStalled := range []bool{true, false} {
+			for _, host := range c.ListHosts() {
+				host.SetDiskStalled(isStalled)
+			}
+			time.Sleep(time.Second)
+		}
+		waitUntilOnlyGuestIsOn(c, subjectVM, time.Minute, target)
+		if hasEvent(c, subjectVM, vmrecord.EventMigrationAborted) {
+			t.Errorf("a migration of VM %s was aborted, expected none", subjectVM)
+		}
+	})
+}
