@@ -57,7 +57,7 @@ Each wait ends after the 30 s at which a silent disk counts as lost. A rebuild s
 ## Limits
 
 These follow from the code. The first has a [test](remaining-disk-limits.md). Each needs damage, a recent write to that extent and the absence of both other
-holders. The blocks then fail to read. The [undo log](undo-log.md) has since ended the second, and narrowed the first.
+holders. The blocks then fail to read. The [undo log](undo-log.md) has since ended the second, and narrowed the first. [Saved values](absent-tail-holder.md) cover the third.
 
 - The writer is gone too, and the absence lasts more than 30 s.
 - On the former copy, the block was overwritten by a batch that a takeover has discarded.

@@ -8,7 +8,7 @@ of later writes. `evac vm recover --accept-data-loss` failed. Before former hold
 
 **Fix.** While a replica has an unfilled gap, it appends each value that it is about to replace to a file beside it (`replicastore/former_image.go`). That covers every resync,
 and not only a tail. The last resort writes those values back. It first widens the gap to all batches, so a crash in between leaves a state that claims nothing, and the
-command can be repeated. Only that command reads the file, so it needs no sync and no part in the journal. A block without a saved value becomes corrupt.
+command can be repeated. Only last resorts read the file, so it has no sync and no part in the journal. A block without a saved value becomes corrupt.
 
 An attempt to copy a tail also tells its receiver of later acknowledged batches, for which the command refused the former copy. It now ignores what a replica with an
 unfilled gap knows, unless that is a recorded tail holder or continues some copy, and undoes those rebuilds too. It therefore also accepts a former copy beside a later rebuild that

@@ -138,6 +138,11 @@ func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host 
 	if s.isCutFromWriter(ctx, request.Disk, record, host) {
 		return errWriterCannotReach
 	}
+	if slices.Contains(record.FormerHosts, host) && !request.IsUrgent && len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= minStableReplicaCount {
+		if err := s.offerTail(ctx, request.Disk, record, host); err != nil {
+			return err
+		}
+	}
 	sendRequest := func() error {
 		ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 		defer cancel()

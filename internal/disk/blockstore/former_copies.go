@@ -38,6 +38,22 @@ func canSupplyBlocks(status replicastore.Status) bool {
 	return status.First.IsZero() && !status.Progress.IsZero()
 }
 
+// canOfferTail reports whether a replica has later batches, which can prove the values that a resync has saved current.
+func (s *Store) canOfferTail(status replicastore.Status) bool {
+	return status.HasUnfilledGap() && s.canCopyTails()
+}
+
+// offerTail precedes the preparation of a former host, whose next gap discards its batches.
+func (s *Store) offerTail(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) error {
+	statusCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	if !s.canOfferTail(s.fetchStatuses(statusCtx, disk, []ids.HostID{host})[host]) {
+		return nil
+	}
+	_, err := s.offerRepair(ctx, disk, host, slices.DeleteFunc(record.ListCompleteHosts(), s.isSuspect)...)
+	return err
+}
+
 // computeProgressLimits returns the stamps that replace the progress of some sources. The first batch of an
 // attachment that never finished has a later stamp than the batches that it would have discarded, and
 // local may have those. Such a source counts only up to the head that the attachment chose.
@@ -106,7 +122,7 @@ func (s *Store) offerRepair(ctx context.Context, disk ids.VMID, source ids.HostI
 	if errors.Is(err, replicastore.ErrNotFound) { // A new replica does not overwrite orphaned files.
 		return false, nil
 	}
-	if err != nil || !canSupplyBlocks(status) {
+	if err != nil || !canSupplyBlocks(status) && !s.canOfferTail(status) {
 		return false, err
 	}
 	for _, host := range hosts {
@@ -129,6 +145,13 @@ func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request rep
 	source, err := callHost(ctx, s, sealMethod, request.Source, sealRequest{Disk: request.Disk})
 	if err := cmp.Or(localErr, err); err != nil {
 		return false, err
+	}
+	if s.canOfferTail(source) {
+		defer replica.ReleaseFormerImage()
+		return false, replica.RepairFromFormerImage(ctx, func(first, count int64) ([]replicastore.Block, replicastore.Status, error) {
+			status, blocks, err := fetchBlocks[replicastore.Status](ctx, s, readMethod, request.Source, readRequest{Disk: request.Disk, First: first, Count: count})
+			return blocks, status, err
+		})
 	}
 	copier := &extentCopy{
 		worker: worker, replica: replica, sources: []copySource{{request.Source, request.Generation}}, rank: repairRank,

@@ -171,7 +171,9 @@ func TestFormerCopyRepairsBlocksAfterLongAbsenceOfTailHolder(t *testing.T) {
 		c.network.Heal()
 		release()
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, "absent-tail-holder-beside-damage", func(t testing.TB) { c.checkBlock(t, device, 1, 1) })
+		for index := range int64(testBlockCount) {
+			c.checkBlock(t, device, index, 1)
+		}
 	})
 }
 

@@ -18,10 +18,10 @@ import (
 )
 
 // A resync that has not filled its gap is the image of no batch. The replica therefore saves the values as of State.GapStart
-// before it replaces them, so that an operator can return to that image. Nothing else reads them, so they are not synced, and
+// before it replaces them, so that an operator can return to that image, and a repair can use them. Both are last resorts, so they are not synced, and
 // no change fails for them. See journal/unfinished-tail-copy.md. Their file has frames at multiples of formerFrameAlignment:
 //
-//	State.GapStart (16) | message length (4) | XXH3 of the message (8) | result of EncodeMessage for blocks of one extent
+//	State.GapStart (16) | message length (4) | checksum (8) | result of EncodeMessage for blocks of one extent
 const (
 	formerFrameHeaderSize = stampSize + 12
 	formerFrameAlignment  = 512
@@ -119,9 +119,9 @@ func (d directory) removeFormerImage(id fileID) error {
 	return removal.FormerImages.RemoveFile(d.fs, d.getFormerImagePath(id))
 }
 
-// releaseFormerImage removes the saved blocks unless the gap needs them. After a failure, the next start does that.
-func (r *Replica) releaseFormerImage() {
-	if status, err := r.GetStatus(); err == nil && !status.HasUnfilledGap() {
+// ReleaseFormerImage removes the saved blocks unless the gap or a repair may need them. After a failure, the next start does that.
+func (r *Replica) ReleaseFormerImage() {
+	if status, err := r.GetStatus(); err == nil && !status.HasUnfilledGap() && status.DamagedExtentCount == 0 {
 		_ = r.engine.directory.removeFormerImage(r.identity.FileID)
 	}
 }
@@ -138,7 +138,7 @@ func (r *Replica) hasFormerImageSpace() bool {
 func (r *Replica) appendFormerFrame(progress diskrecord.Stamp, blocks []Block) error {
 	d, message := r.engine.directory, EncodeMessage(struct{}{}, blocks)
 	frame := binary.LittleEndian.AppendUint32(appendStamp(nil, progress), uint32(len(message)))
-	frame = append(binary.LittleEndian.AppendUint64(frame, xxh3.Hash(message)), message...)
+	frame = append(binary.LittleEndian.AppendUint64(frame, hashFormerFrame(frame, message)), message...)
 	r.formerImageLock <- struct{}{}
 	defer func() { <-r.formerImageLock }()
 	file, err := durable.OpenFile(d.fs, d.getFormerImagePath(r.identity.FileID))
@@ -155,12 +155,16 @@ func (r *Replica) appendFormerFrame(progress diskrecord.Stamp, blocks []Block) e
 	return err
 }
 
+func hashFormerFrame(header, message []byte) uint64 {
+	return xxh3.Hash(header[:stampSize]) ^ xxh3.Hash(message)
+}
+
 func alignFormerFrame(offset int64) int64 {
 	return (offset + formerFrameAlignment - 1) &^ (formerFrameAlignment - 1)
 }
 
-// visitFormerFrames skips the frames that are damaged or belong to another progress.
-func (r *Replica) visitFormerFrames(progress diskrecord.Stamp, visit func([]Block) error) error {
+// visitFormerFrames skips the frames that are damaged.
+func (r *Replica) visitFormerFrames(visit func(progress diskrecord.Stamp, blocks []Block) error) error {
 	d := r.engine.directory
 	file, err := d.fs.Open(d.getFormerImagePath(r.identity.FileID))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -172,16 +176,16 @@ func (r *Replica) visitFormerFrames(progress diskrecord.Stamp, visit func([]Bloc
 	info, err := file.Stat()
 	for offset := int64(0); err == nil && offset < info.Size(); offset = alignFormerFrame(offset + formerFrameHeaderSize) {
 		var header [formerFrameHeaderSize]byte
-		if err = readPadded(file, header[:], offset); err != nil || decodeStamp(header[:]) != progress {
+		if err = readPadded(file, header[:], offset); err != nil || decodeStamp(header[:]).IsZero() {
 			continue
 		}
 		message := make([]byte, min(binary.LittleEndian.Uint32(header[stampSize:]), slotBytes))
-		if err = readPadded(file, message, offset+formerFrameHeaderSize); err != nil || xxh3.Hash(message) != binary.LittleEndian.Uint64(header[stampSize+4:]) {
+		if err = readPadded(file, message, offset+formerFrameHeaderSize); err != nil || hashFormerFrame(header[:], message) != binary.LittleEndian.Uint64(header[stampSize+4:]) {
 			continue
 		}
 		var blocks []Block
-		if _, blocks, err = DecodeMessage[struct{}](message); err == nil {
-			err = visit(blocks)
+		if _, blocks, err = DecodeMessage[struct{}](message); err == nil && len(blocks) > 0 {
+			err = visit(decodeStamp(header[:]), blocks)
 		}
 		offset += int64(len(message))
 	}
@@ -232,15 +236,21 @@ func (r *Replica) RestoreFormerImage(ctx context.Context, generation uint64) err
 		}
 		return commitPending()
 	}
+	restoreFrame := func(savedProgress diskrecord.Stamp, blocks []Block) error {
+		if savedProgress != progress {
+			return nil
+		}
+		return restoreBlocks(blocks)
+	}
 	var last record
 	if progress.IsZero() {
 		last.Ranges = []rangeChange{{Count: r.getBlockCount()}}
-	} else if err := errors.Join(r.visitFormerFrames(progress, restoreBlocks), commitPending()); err != nil {
+	} else if err := errors.Join(r.visitFormerFrames(restoreFrame), commitPending()); err != nil {
 		return err
 	} else if err := errors.Join(r.visitLaterBlocks(progress, restoreBlocks), commitPending()); err != nil {
 		return err
 	}
-	defer r.releaseFormerImage()
+	defer r.ReleaseFormerImage()
 	return r.commitChange(ctx, newChange(last), func(status *Status) (bool, error) {
 		status.State, status.Generation = State{Fence: status.Fence, Progress: progress, Acknowledged: progress, Rebuilding: true}, ids.New[uint64]()
 		return validateNextRecord(status)

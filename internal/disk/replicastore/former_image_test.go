@@ -39,7 +39,9 @@ func TestUnfinishedResyncReturnsToFormerImage(t *testing.T) {
 			replica = openVersion3Replica(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 99, RNG: random}), State{})
 		}
 		requireNoError(t, replica.RestoreFormerImage(t.Context(), getStatus(t, replica).Generation))
-		requireNoFormerImage(t, replica)
+		if !hasLostPower {
+			requireNoFormerImage(t, replica)
+		}
 		replica = reopenReplica(t, replica)
 		if status := getStatus(t, replica); status.Progress != makeStamp(4) || !status.First.IsZero() {
 			t.Fatalf("status is %+v, expected batch 4 without a gap", status)
@@ -71,5 +73,45 @@ func TestGapIsFilledBeforeCurrentExtentsAreVerified(t *testing.T) {
 			t.Fatalf("status is %+v, expected every block as of %s", getStatus(t, replica), missed.Stamp)
 		}
 		checkDiskAsOf(t, replica, missed.Stamp, modelDisk{}.applyBatch(first).applyBatch(missed))
+	})
+}
+
+// The source has lost every entry page, so the resync stores the blocks of the changed extents as corrupt.
+func TestFormerImageRepairsOnlyWhatATailProvesCurrent(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		batches := []Batch{makeBatch(1, listIndexes(0, testBlockCount)...)}
+		for sequence := uint64(2); sequence <= 8; sequence++ {
+			batches = append(batches, drawBatch(random, makeStamp(sequence), makeStamp(sequence-1)))
+		}
+		expected, source, replica := createTestReplica(t, State{}), createReplicaWithoutUndoLog(t, State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+		writeBatches(t, expected, batches...)
+		writeBatches(t, source, batches...)
+		source = reopenReplica(t, source)
+		for _, value := range source.table.iterateRows(0, source.GetExtentCount()) {
+			if value.Slot != noSlot {
+				file, offset := source.files.locatePage(value)
+				requireNoError(t, file.writeRange([]byte("corrupt"), offset))
+			}
+		}
+		writeBatches(t, replica, append(batches[:4:4], makeBatch(9))...)
+		copyAllExtents(t, replica, source, diskrecord.Stamp{}, AcceptCorruptBlocks)
+		requireNoError(t, replica.FinishRebuild(t.Context(), getStatus(t, replica).Generation))
+		replica = reopenReplica(t, replica)
+		discarded := Batch{Stamp: diskrecord.Stamp{Epoch: 2}, Previous: makeStamp(5)}
+		// The first three tails begin too late, end too early, and leave the chain.
+		for _, tailBatches := range [][]Batch{batches[6:], batches[3:6], append(batches[3:5:5], discarded), batches[2+random.IntN(3):]} {
+			tail := createTestReplica(t, State{Rebuilding: true})
+			writeBatches(t, tail, tailBatches...)
+			requireNoError(t, replica.RepairFromFormerImage(t.Context(), nil))
+			requireNoError(t, replica.RepairFromFormerImage(t.Context(), tail.ReadBlocks))
+			expectedBlocks := readAllBlocks(t, expected)
+			for index, block := range readAllBlocks(t, replica) {
+				if !block.Corrupt && !isSameBlock(block, expectedBlocks[index]) {
+					t.Fatalf("block %d has stamp %s, expected %s", index, block.Stamp, expectedBlocks[index].Stamp)
+				}
+			}
+		}
+		requireEqualReplicas(t, replica, expected)
+		requireNoFormerImage(t, reopenReplica(t, replica))
 	})
 }

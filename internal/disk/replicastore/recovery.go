@@ -65,7 +65,7 @@ func (e *Engine) recoverState(writeErr error) error {
 		_ = removal.DeletionMarkers.RemoveFiles(e.directory.fs, e.directory.path) // The manifest no longer names their replicas.
 	}
 	for _, replica := range r.replicas {
-		replica.releaseFormerImage()
+		replica.ReleaseFormerImage()
 	}
 	r.installReplicas(orphans)
 	return nil
