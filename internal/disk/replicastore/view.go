@@ -211,8 +211,11 @@ func (r *Replica) cachePages(c *record) error {
 		_ = file.Prefetch(offset, BlockSize) // It only lets the device read the pages concurrently.
 	}
 	for index := range reads {
-		var err error
-		if reads[index].page, err = r.files.readPage(reads[index].row); err != nil {
+		// The change itself replaces a page whose sector is lost.
+		if _, err := r.files.directory.readUnlessLost(func() (err error) {
+			reads[index].page, err = r.files.readPage(reads[index].row)
+			return err
+		}); err != nil {
 			r.reportDamage(reads[index].extent)
 			return r.describeStorageFailure(err)
 		}
