@@ -107,7 +107,7 @@ func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRe
 // listLastingCopies returns the other stable hosts that confirm a complete and current replica, which
 // lacks no block of which the local one has a value.
 func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record diskrecord.Record) []ids.HostID {
-	if len(filterHosts(record.ListCompleteHosts(), s.isStable)) < minStableReplicaCount {
+	if !s.hasTwoLastingCopies(record) {
 		return nil
 	}
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})

@@ -138,7 +138,7 @@ func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host 
 	if s.isCutFromWriter(ctx, request.Disk, record, host) {
 		return errWriterCannotReach
 	}
-	if slices.Contains(record.FormerHosts, host) && !request.IsUrgent && len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= minStableReplicaCount {
+	if slices.Contains(record.FormerHosts, host) && !request.IsUrgent && s.hasTwoLastingCopies(record) {
 		if err := s.offerTail(ctx, request.Disk, record, host); err != nil {
 			return err
 		}

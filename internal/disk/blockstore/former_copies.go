@@ -115,6 +115,28 @@ func (s *Store) repairFromFormerHosts(ctx context.Context, disk ids.VMID, record
 	return isExhausted
 }
 
+// startRepairOffers lets a disk with fewer than two lasting copies repair its damage from the former hosts, which may end
+// before they can rejoin. It runs in the background.
+func (c *controller) startRepairOffers(record diskrecord.Record) {
+	s := c.store
+	sources, targets := filterHosts(record.FormerHosts, s.isAlive), filterHosts(record.ListCompleteHosts(), s.isAlive)
+	if len(sources) == 0 || len(targets) == 0 || s.hasTwoLastingCopies(record) || c.isOfferingRepair.Swap(true) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startGoroutineLocked(func() {
+		defer c.isOfferingRepair.Store(false)
+		for _, source := range sources {
+			_, _ = s.offerRepair(s.ctx, c.disk, source, targets...) // The next pass repeats it.
+		}
+	})
+}
+
+func (s *Store) hasTwoLastingCopies(record diskrecord.Record) bool {
+	return len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= minStableReplicaCount
+}
+
 // offerRepair makes the replicas on hosts copy every block that the one on source can supply. isNeeded
 // reports that source may still have the only value of a block.
 func (s *Store) offerRepair(ctx context.Context, disk ids.VMID, source ids.HostID, hosts ...ids.HostID) (isNeeded bool, err error) {
@@ -156,6 +178,9 @@ func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request rep
 	copier := &extentCopy{
 		worker: worker, replica: replica, sources: []copySource{{request.Source, request.Generation}}, rank: repairRank,
 		progressLimits: computeProgressLimits(map[ids.HostID]replicastore.Status{request.Source: source}, local),
+	}
+	if s.isLeaving(request.Source) && s.isStable(s.host) && !s.hasTwoLastingCopies(worker.getRecord()) {
+		copier.rank = 0 // The source has the last copy of those blocks.
 	}
 	if err = copier.repairExtents(ctx); errors.Is(err, replicastore.ErrIncomplete) && copier.queue.isExhausted(copier.getAllSources()) {
 		err = nil

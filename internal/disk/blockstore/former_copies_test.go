@@ -292,3 +292,17 @@ func TestDeviceSurvivesMergeAfterLastCompleteReplicaHasLostItsFiles(t *testing.T
 		c.requireBlock(device, testBlockCount-1, 1)
 	})
 }
+
+// Host 1 finds its damage by itself. No read of the guest and no rebuild asks host 2, which cannot rejoin.
+func TestLeavingFormerHolderRepairsLastCompleteReplica(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+		device := attachBesideTailHolder(c)
+		c.corruptBlock(1, 200)
+		c.readLocalBlocks(1)
+		c.startHost(2)
+		c.setLeaving(2, true)
+		time.Sleep(10 * time.Second)
+		c.crashHost(2)
+		c.requireBlock(device, 200, 1)
+	})
+}
