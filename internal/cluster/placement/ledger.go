@@ -42,9 +42,9 @@ type Demand struct {
 	// AllowsRelocation lets a search that finds no room ask a host to move smaller VMs away. Only the
 	// searching host uses it.
 	AllowsRelocation bool `cbor:"-"`
-	// PreemptibleSources holds the hosts whose migrations of lower priorities are canceled if a relocation is
-	// impossible too. Only the searching host uses it.
-	PreemptibleSources []ids.HostID `cbor:"-"`
+	// PreemptsMigrations lets a search cancel evacuations of lower priorities if a relocation is impossible
+	// too. Only the searching host uses it.
+	PreemptsMigrations bool `cbor:"-"`
 	// LinkDeadline is when the host's downlink must be free for the VM to arrive in time, or zero. Only the
 	// searching host uses it.
 	LinkDeadline time.Time `cbor:"-"`

@@ -121,7 +121,7 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 	if ctx.Err() != nil {
 		return vmrecord.Owner{}, context.Cause(ctx)
 	}
-	if demand.AllowsRelocation && (search.requestRoom(ctx) || search.requestPreemption(ctx)) {
+	if demand.AllowsRelocation && (search.requestRoom(ctx) || demand.PreemptsMigrations && search.requestPreemption(ctx)) {
 		return vmrecord.Owner{}, ErrMakingRoom
 	}
 	return vmrecord.Owner{}, search.explainRefusal()

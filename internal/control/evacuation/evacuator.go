@@ -236,7 +236,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 
 // getSearchDemand returns the demand with which to search a target for record's VM.
 func (e *Evacuator) getSearchDemand(record vmrecord.Record) placement.Demand {
-	demand := supervisor.GetDemand(record, true)
+	demand := e.getEvacuationDemand(record)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	demand.LinkDeadline = e.linkDeadline

@@ -146,6 +146,9 @@ func (e *Evacuator) adoptMigrations(instances []supervisor.InstanceStatus) {
 	defer e.mu.Unlock()
 	for _, instance := range instances {
 		outgoing := instance.Outgoing
+		if outgoing != nil && instance.OutgoingDeadline.IsZero() {
+			e.Supervisor.SetDeadline(getTransferDeadline(e.deadline))
+		}
 		if outgoing == nil || e.migrations[instance.Key] != nil {
 			continue
 		}
@@ -211,7 +214,7 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 	if err != nil {
 		return
 	}
-	_, err = e.Placer.ReserveMemoryUnlessBusy(e.ctx, replacement.Host, supervisor.GetDemand(record, true))
+	_, err = e.Placer.ReserveMemoryUnlessBusy(e.ctx, replacement.Host, e.getEvacuationDemand(record))
 	// The reservation loop takes over once the VM waits again.
 	e.Placer.CancelReservation(e.ctx, replacement.Host, record.ID)
 	if errors.Is(err, placement.ErrLinkBusy) && !errors.Is(reason, errTargetLeaving) {
@@ -225,7 +228,7 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 
 // checkOnwardRoom reserves nothing, because a reservation could preempt that of another VM.
 func (e *Evacuator) checkOnwardRoom(vm *VM, reason error) {
-	if !e.Placer.HasRoom(e.ctx, supervisor.GetDemand(vm.Record, true), vm.Record.Owner.Host, vm.Target.Host) {
+	if !e.Placer.HasRoom(e.ctx, e.getEvacuationDemand(vm.Record), vm.Record.Owner.Host, vm.Target.Host) {
 		e.cancelObservedMigration(vm, reason)
 	}
 }

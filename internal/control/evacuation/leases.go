@@ -8,7 +8,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/control/supervisor"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -97,7 +96,7 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 		return estimateLeaseDuration(assigned.Lease, reply.Offer, busyTargets[target.Host])
 	}
 	for excluded := e.reservations.listExcluded(record, true); time.Since(startTime) < searchTime && !bestReply.IsGranted; {
-		candidate, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, true), vm.Target.Host, excluded...)
+		candidate, err := e.Placer.ReserveAlternative(e.ctx, e.getEvacuationDemand(record), vm.Target.Host, excluded...)
 		if err != nil {
 			break
 		}

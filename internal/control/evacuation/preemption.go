@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
@@ -20,52 +22,82 @@ import (
 
 var errMemoryPreempted = errors.New("the target's memory is needed for a VM of a higher priority")
 
-// yieldMemoryMethod takes the key of the instance on the target.
-var yieldMemoryMethod = transport.Method[migration.Key, struct{}]{Name: "evacuation.yield-memory", Class: linksched.ClassControl}
+// drainPriority is the claim on memory of a VM without a deadline. It is in no danger, so it yields to every other.
+const drainPriority = math.MinInt32
 
-// listPreemptibleSources returns the hosts whose migrations yield to the local VMs. A VM without a deadline
-// is in no danger, and therefore displaces none of another host.
-func (e *Evacuator) listPreemptibleSources() []ids.HostID {
-	sources := []ids.HostID{e.Transport.GetHost()}
-	if e.hasDeadline() {
-		for _, member := range e.Placer.Members.ListMembers() {
-			if member.Leaving {
-				sources = append(sources, member.ID)
-			}
+type yieldRequest struct {
+	// TargetKey is the key of the instance on the target.
+	TargetKey migration.Key `cbor:"1,keyasint"`
+	Priority  int32         `cbor:"2,keyasint,omitempty"`
+}
+
+// yieldMemoryMethod returns false if the source knows of a priority or a deadline that the target has missed.
+var yieldMemoryMethod = transport.Method[yieldRequest, bool]{Name: "evacuation.yield-memory", Class: linksched.ClassControl}
+
+// getEvacuationDemand returns the demand of a local VM that has to leave.
+func (e *Evacuator) getEvacuationDemand(record vmrecord.Record) placement.Demand {
+	demand := supervisor.GetDemand(record, true)
+	if !e.hasDeadline() {
+		demand.Priority = drainPriority
+	}
+	return demand
+}
+
+// listPreemptible returns the instances that arrive from leaving hosts with a claim below priority. Their specs show that claim.
+func (e *Evacuator) listPreemptible(instances []supervisor.InstanceStatus, priority int32) (preemptible []supervisor.InstanceStatus) {
+	for _, instance := range instances {
+		if instance.Incoming == nil || instance.Incoming.Phase >= supervisor.PhaseCutover {
+			continue
+		}
+		source := e.Liveness.GetStatus(instance.Incoming.Source.Host)
+		if source.Deadline.IsZero() {
+			instance.Record.Spec.Priority = drainPriority
+		}
+		if source.Leaving && instance.Record.Spec.Priority < priority {
+			preemptible = append(preemptible, instance)
 		}
 	}
-	return sources
+	return preemptible
 }
 
 // handlePreemption cancels no migration unless those that it may cancel free enough memory. A repeated
 // request selects the same ones until they have ended.
-func (e *Evacuator) handlePreemption(ctx context.Context, _ ids.HostID, request placement.PreemptionRequest) (struct{}, error) {
+func (e *Evacuator) handlePreemption(ctx context.Context, _ ids.HostID, request placement.PreemptionRequest) (int32, error) {
 	demand, ledger := request.Demand, e.Supervisor.Ledger
 	instances, load := e.Supervisor.ListInstances(), ledger.GetMemoryLoad()
 	// The ledger itself preempts these.
 	load.Reservations = slices.DeleteFunc(load.Reservations, func(reserved placement.Demand) bool { return reserved.Priority < demand.Priority })
 	_, missingBytes := computeMissingBytes(demand, load, instances)
-	selected := selectPreempted(slices.DeleteFunc(instances, func(instance supervisor.InstanceStatus) bool {
-		incoming := instance.Incoming
-		return incoming == nil || incoming.Phase >= supervisor.PhaseCutover || instance.Record.Spec.Priority >= demand.Priority || !slices.Contains(request.Sources, incoming.Source.Host)
-	}), missingBytes)
-	if missingBytes > 0 && len(selected) == 0 || !ledger.AwaitDemand(demand) {
-		return struct{}{}, fmt.Errorf("%w: the host cannot free the memory by canceling migrations", placement.ErrNoCapacity)
+	selected := selectPreempted(e.listPreemptible(instances, demand.Priority), missingBytes)
+	if missingBytes > 0 && len(selected) == 0 || !request.IsDryRun && !ledger.AwaitDemand(demand) {
+		return 0, fmt.Errorf("%w: the host cannot free the memory by canceling migrations", placement.ErrNoCapacity)
 	}
+	highestPriority := int32(drainPriority)
 	for _, instance := range selected {
-		// After a failure the migration has ended or reached its cutover, or the next request repeats the call.
-		_, _ = yieldMemoryMethod.Call(ctx, e.Transport, instance.Incoming.Source.Host, instance.Key)
-	}
-	return struct{}{}, nil
-}
-
-func (e *Evacuator) handleYieldMemory(_ context.Context, _ ids.HostID, targetKey migration.Key) (struct{}, error) {
-	for _, instance := range e.Supervisor.ListInstances() {
-		if instance.Key.VM == targetKey.VM && instance.Outgoing != nil && instance.Outgoing.Epoch == targetKey.Epoch {
-			return struct{}{}, e.Supervisor.CancelMigration(instance.Key, errMemoryPreempted)
+		if highestPriority = instance.Record.Spec.Priority; request.IsDryRun {
+			continue
+		}
+		// After an error the migration has reached its cutover, or the next request repeats the call.
+		if hasYielded, err := yieldMemoryMethod.Call(ctx, e.Transport, instance.Incoming.Source.Host, yieldRequest{instance.Key, demand.Priority}); err == nil && !hasYielded {
+			ledger.Cancel(demand.VM)
+			e.startTask(func() { e.Supervisor.RefreshRecord(instance.Key) })
+			break
 		}
 	}
-	return struct{}{}, nil
+	return highestPriority, nil
+}
+
+func (e *Evacuator) handleYieldMemory(_ context.Context, _ ids.HostID, request yieldRequest) (bool, error) {
+	for _, instance := range e.Supervisor.ListInstances() {
+		if instance.Key.VM != request.TargetKey.VM || instance.Outgoing == nil || instance.Outgoing.Epoch != request.TargetKey.Epoch {
+			continue
+		}
+		if e.getEvacuationDemand(instance.Record).Priority >= request.Priority {
+			return false, nil
+		}
+		return true, e.Supervisor.CancelMigration(instance.Key, errMemoryPreempted)
+	}
+	return true, nil
 }
 
 // selectPreempted returns instances that free missingBytes, lowest priority and then largest first, or

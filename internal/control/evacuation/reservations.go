@@ -14,7 +14,6 @@ import (
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/control/supervisor"
 )
 
 const (
@@ -222,7 +221,7 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	// A new search chooses a degraded host again only if no other has room.
 	target, err := vmrecord.Owner{}, errTargetDegraded
 	if !member.IsDegraded() {
-		target, err = r.evacuator.Placer.ReserveMemoryOn(ctx, held.target.Host, supervisor.GetDemand(record, true))
+		target, err = r.evacuator.Placer.ReserveMemoryOn(ctx, held.target.Host, r.evacuator.getEvacuationDemand(record))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -262,7 +261,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	}
 	demand, avoided := r.evacuator.getSearchDemand(record), r.listExcluded(record, true)
 	excluded := r.listExcluded(record, false)
-	demand.AllowsRelocation, demand.PreemptibleSources = len(excluded) == len(avoided), r.evacuator.listPreemptibleSources()
+	demand.AllowsRelocation, demand.PreemptsMigrations = len(excluded) == len(avoided), demand.Priority > drainPriority
 	target, err := r.evacuator.Placer.ReserveMemory(ctx, demand, avoided...)
 	if err != nil && !demand.AllowsRelocation {
 		demand.AllowsRelocation = true

@@ -9,7 +9,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
 )
@@ -58,7 +57,7 @@ func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmreco
 
 func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, records []vmrecord.Record) {
 	for _, record := range records {
-		if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, holder, supervisor.GetDemand(record, true)); err == nil {
+		if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, holder, r.evacuator.getEvacuationDemand(record)); err == nil {
 			r.addReservation(record.ID, target)
 		} else if !errors.Is(err, placement.ErrNoCapacity) {
 			return

@@ -130,6 +130,13 @@ func (s *Supervisor) CancelMigration(key migration.Key, reason error) error {
 	})
 }
 
+// RefreshRecord reads the record of an instance, which misses updates of its spec while it arrives.
+func (s *Supervisor) RefreshRecord(key migration.Key) {
+	if i, err := s.getInstance(key); err == nil {
+		i.refreshRecord()
+	}
+}
+
 // DequeueMigration lets a migration that was requested with Queued use the link.
 func (s *Supervisor) DequeueMigration(key migration.Key, rank int) error {
 	return s.updateOutgoing(key, "queued migration", func(o *outgoingMigration) bool {

@@ -88,6 +88,8 @@ type InstanceStatus struct {
 	Profile            memory.Profile
 	Standby            standby.Status
 	Incoming, Outgoing *MigrationStatus
+	// OutgoingDeadline is the deadline that Outgoing observes, or zero.
+	OutgoingDeadline time.Time
 }
 
 func (i *instance) getStatus() InstanceStatus {
@@ -120,6 +122,7 @@ func (i *instance) getStatus() InstanceStatus {
 		}
 	}
 	if o := i.getOutgoingLocked(); o != nil {
+		status.OutgoingDeadline = o.options.Deadline
 		status.Outgoing = &MigrationStatus{
 			Epoch: o.targetKey.Epoch, Source: i.Local, Target: o.request.Target, Phase: o.getPhaseLocked(),
 			Rank: o.options.Rank, Held: o.isHeld, Queued: i.state.Outgoing.IsQueued,

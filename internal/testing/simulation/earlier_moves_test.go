@@ -62,3 +62,19 @@ func TestEarlierMoveYieldsToHigherPriorityUnderADeadline(t *testing.T) {
 		requireBootCount(c, "high", 1)
 	})
 }
+
+func TestMoveRequestedUnderANoticeGetsItsDeadline(t *testing.T) {
+	runParallelCluster(t, slowMoveOptions, func(t *testing.T, c *Cluster) {
+		source, target := createVMsWithSoleTarget(c, &evacv1.VMSpec{Name: "first", MemoryBytes: 6 * DefaultMemoryBytes, Priority: 1},
+			&evacv1.VMSpec{Name: subjectVM, MemoryBytes: 6 * DefaultMemoryBytes})
+		c.RequireNoError(source.Revoke(time.Minute))
+		c.tasks.Go(func() { _ = source.MigrateVM(subjectVM, target) }) // waitUntilEmpty shows its outcome.
+		time.Sleep(2 * time.Second)
+		for _, instance := range source.GetNode().Supervisor.ListInstances() {
+			if instance.OutgoingDeadline.IsZero() {
+				t.Errorf("VM %s has no migration with a deadline", instance.Record.Spec.Name)
+			}
+		}
+		waitUntilEmpty(c, time.Minute, source)
+	})
+}
