@@ -4,9 +4,11 @@
 
 **Cause.** The copy has a new ID. Only its spec hid that of the source, which has no tombstone.
 
-**Fix.** The copy's spec names its source. Once the copy has a checkpoint, its leader also stores `copied/SOURCE` with the copied version. A restore lists such a source as `skipped`, unless it has a later checkpoint.
-Nothing is deleted, and its ID still restores it.
+**Fix.** A restore from the cluster's own bucket ends by storing `copied/SOURCE` with the copied version. A later one lists that source as `skipped`, unless it has a later checkpoint.
+Nothing is deleted, and its ID still restores it. At cluster version 3 the spec of an unfinished copy names its source too, so that a repetition makes no second copy.
 
-**Cost.** One listing per restored VM and leader. A copy that was made at cluster version 2 names no source, which is then [reported](lost-vm-behind-its-name.md) beside it, and restored after its deletion.
+A first fix left the marker to the copy's leader. It passed its test and failed the finder's script, which deleted the copy within a second.
+
+**Cost.** Such a restore waits up to 2 s for the spec of the copy to reach the bucket.
 
 **Test.** `TestDeletionOfARestoredVMDoesNotListItsSourceAgain`.

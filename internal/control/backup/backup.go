@@ -82,7 +82,6 @@ type Service struct {
 type leaderState struct {
 	document       publication
 	minVersion     publication
-	markedImport   vmrecord.ImportID
 	scrub          scrubState
 	scheduleResult taskResult
 	snapshotTime   time.Time

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
@@ -25,15 +27,25 @@ func getSourceVM(record vmrecord.Record) ids.VMID {
 	return 0
 }
 
-// markSourceAsCopied follows the checkpoint of the finished import of record. The marker outlasts that VM.
-func (s *Service) markSourceAsCopied(ctx context.Context, record vmrecord.Record) error {
-	store, source := s.Objects.GetStore(), getSourceVM(record)
-	if source == 0 {
+// markSourceAsCopied follows a finished copy, and does nothing unless the source is in this cluster's bucket. It waits
+// for the document of the copy, so that a restore always reports one of the two. The marker outlasts the copy.
+func (r *restoration) markSourceAsCopied(ctx context.Context) error {
+	store, source := r.service.Objects.GetStore(), r.stored.document.ID
+	if store == nil || r.copiedName == "" || !store.HasKey(r.source.Secrets.Key) {
 		return nil
-	} else if documents, err := listDocuments(ctx, store, getDocumentPrefix(source)); len(documents) == 0 {
+	}
+	ctx, cancel := context.WithTimeout(ctx, readBackInterval)
+	defer cancel()
+	if documents, err := listDocuments(ctx, store, getDocumentPrefix(source)); len(documents) == 0 {
 		return err
 	}
-	return store.PutVerified(ctx, fmt.Sprintf("%s%016x", copiedPrefix, uint64(source)), wire.Encode(checkpoint.GetVersion(record.ImportSource)), metadataPriority)
+	for {
+		if documents, err := listDocuments(ctx, store, getDocumentPrefix(r.Entry.Record.ID)); len(documents) > 0 {
+			return store.PutVerified(ctx, fmt.Sprintf("%s%016x", copiedPrefix, uint64(source)), wire.Encode(checkpoint.GetVersion(r.copiedName)), metadataPriority)
+		} else if err := cmp.Or(err, workqueue.Sleep(ctx, pollInterval/2)); err != nil {
+			return fmt.Errorf("VM %s has its disk, but the object store lacks its spec: %w", r.Entry.Record.Spec.Name, err)
+		}
+	}
 }
 
 // findCopiedVMs returns the VMs whose copy has their name, and the marked ones that have no later checkpoint than the copied one.

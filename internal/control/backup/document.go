@@ -135,11 +135,6 @@ func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Re
 		}
 		return nil
 	})
-	if err == nil && state.markedImport != record.ImportID && !record.HasUnfinishedImport() {
-		if err = s.markSourceAsCopied(ctx, record); err == nil {
-			state.markedImport = record.ImportID
-		}
-	}
 	return errors.Join(err, s.publishMinVersion(ctx, record, &state.minVersion))
 }
 

@@ -128,6 +128,9 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, new
 	if err == nil {
 		err = r.finishRestore(ctx, stored.document.IsRunning && !staysStopped)
 	}
+	if err == nil {
+		err = r.markSourceAsCopied(ctx)
+	}
 	return r.RestoredVM, err
 }
 

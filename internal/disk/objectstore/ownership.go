@@ -16,6 +16,12 @@ func (s *Store) GetOwner(ctx context.Context) (clusterID string, err error) {
 	return string(owner), err
 }
 
+// HasKey reports whether key is the data key of s.
+func (s *Store) HasKey(key Key) bool {
+	connection, err := s.connect()
+	return err == nil && connection.Key == key
+}
+
 // ClaimDirectory makes VerifyAccess fail for other clusters.
 func (s *Store) ClaimDirectory(ctx context.Context, clusterID string) error {
 	return s.Put(ctx, ownerName, []byte(clusterID), controlPriority)

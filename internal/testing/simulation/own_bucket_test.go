@@ -11,6 +11,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 )
 
 func TestRestoreFromTheOwnBucketWarnsAgainstADeletion(t *testing.T) {
@@ -69,15 +70,16 @@ func TestNewVMDoesNotHideALostOneOfItsName(t *testing.T) {
 }
 
 func TestDeletionOfARestoredVMDoesNotListItsSourceAgain(t *testing.T) {
-	t.Parallel()
-	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
-	requireNoBackups(t, runBackupCluster(t, nil, func(b *backupCluster) {
-		b.addLostVM(lost)
-		b.RequireNoError(getError(b.restoreBackup()))
-		time.Sleep(publicationTime)
-		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
-		time.Sleep(2 * time.Minute)
-	}))
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		options := Options{ClusterVersion: number}
+		lost := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) { b.createFilledVM(1) })
+		requireNoBackups(t, runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) {
+			b.addLostVM(lost)
+			b.RequireNoError(getError(b.restoreBackup()))
+			b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+			time.Sleep(2 * time.Minute)
+		}))
+	})
 }
 
 func TestRestoreOfAnUnlistedVMFromTheOwnBucketIsRepeatable(t *testing.T) {
