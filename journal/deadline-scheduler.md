@@ -69,8 +69,9 @@ The first version of that test had links of 2 to 5 MB/s, and 28 of 100 fleets mi
 of the link. The links were raised together with three changes: guests keep 5% instead of 10%, a source avoids its own busy targets, and a long
 transfer with a target of its own starts early under any notice that fits.
 
-The test now runs its three fleets at both rates; the slow ones passed 153 of 153 runs. Of seeds 2001 to 2100 on slow links, five each lost one VM at 2a50837. Those misses were not traced,
-and no fix was tried. `TestEveryVMStaysLiveInHardestFleetsOnSlowLinks` runs them, and is marked as expected to fail.
+The test now runs its three fleets at both rates; the slow ones passed 153 of 153 runs. Of seeds 2001 to 2100 on slow links, five each lost one VM at 2a50837. Four were traced later. In one, two VMs each had a target slower than
+the source's link, and the second got what the first left of it until it was too late. In the others the link was busy throughout, and the last VM, started last, did not end in a notice of 4 to 6 s.
+Letting a transfer lead 15% earlier changed little: 7 of 10 runs missed, against 4 of 5, so it was dropped. `TestEveryVMStaysLiveInHardestFleetsOnSlowLinks` runs them, and is marked as expected to fail.
 
 ## What failed
 

@@ -13,6 +13,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/testing/drill/scenario"
 	"evac/internal/testing/drill/testbed"
+	"evac/internal/testing/knownbug"
 	"evac/test/sandboxtest"
 )
 
@@ -156,8 +157,16 @@ func TestStreamedPostcopyOutlastsACutLinkAndEndsWithItsAgent(t *testing.T) {
 			t.Fatalf("the VM is on %s after a committed post-copy to %s", host, target)
 		}
 		requireNoError(t, heal())
+		migrationCount := strings.Count(f.runEvac(0, "events", "--vm", g.vm.Spec.Name), " migrated ")
 		f.startHeldMigration(g.vm.Spec.Name, target, "postcopy")
 		f.restartAgents(target)
-		f.waitForVM(g.vm.Spec.Name, "has restarted", func(vm *evacv1.VM) bool { return isRunning(vm) && vm.BootId != g.vm.BootId })
+		vm := f.waitForVM(g.vm.Spec.Name, "runs after its migration", func(vm *evacv1.VM) bool {
+			return isRunning(vm) && (vm.BootId != g.vm.BootId || strings.Count(f.runEvac(0, "events", "--vm", vm.Spec.Name), " migrated ") > migrationCount)
+		})
+		knownbug.ExpectFailure(t, "agent-restart-in-streamed-postcopy", func(t testing.TB) {
+			if vm.BootId != g.vm.BootId {
+				t.Errorf("the VM has boot %s, expected %s", vm.BootId, g.vm.BootId)
+			}
+		})
 	})
 }
