@@ -12,7 +12,7 @@ All three disks were lost in two of three runs, and `evac vm recover --accept-da
 | Both directions of a stream had one priority. The older merge filled the tail holder's downlink, so the *requests* for its tail got no credit while its uplink was idle. Any two copies in opposite directions could do that. | Requests go before all data of their class (`Stream.PrioritizeRequests`). |
 | A tail needed one of its receiver's two slots and of its source's eight, and restarted with every change of its rank. | It needs none, and ends early only if the replica is removed or a complete one returns. |
 | Rank 0 was ordered by age alone, so three members could fetch one tail before any fetched the next, and a merge between staying hosts preceded a last copy. | Four tiers: the first copy of a leaving host's tail, other copies from leaving hosts, other tails, and the rest. A tail also takes a lease of its size. |
-| A merge onto a leaving host had rank 0, and took the source's uplink from staying members. | It goes last, as other copies onto leaving hosts do, unless no other member can take it over. |
+| A merge onto a leaving host had rank 0, and took the source's uplink from staying members. | It goes last, as other copies onto leaving hosts do, unless no other member can take it over or [its source ends first](merge-before-source-deadline.md). |
 | A complete replica that was unusable, but on a live host, lowered the rank of the merge that replaced it. | It does not count. |
 | Each search for a merge source waited 2 s for a former host that was down. | Suspect former hosts are not asked. |
 

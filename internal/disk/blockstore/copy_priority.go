@@ -52,14 +52,15 @@ func (p rebuildPlan) isDeferred() bool {
 }
 
 // planRebuild returns the zero plan unless record has a rebuilding replica on the local host.
-// A copy that has begun keeps its turn after a notice if it delays the others by less than the time that it gains them.
+// A merge, or a copy that has begun, keeps its turn after a notice if it delays the others by less than the time that it gains them.
 func (w *replicaWorker) planRebuild(record diskrecord.Record) rebuildPlan {
 	s, sources, merge := w.store, record.ListCompleteHosts(), w.getMerge()
 	if merge.source != 0 {
 		// The leader reports an unusable replica on a live host only after lossTimeout.
 		sources, record.Lost = []ids.HostID{merge.source}, true
 	}
-	keepsTurn := merge.keepsTurn || w.copiedBytes.Load() > 0 && s.estimateLinkTime(max(w.remainingBytes.Load(), 0)) < s.getExtraLifetime(sources, s.host)
+	isAhead := merge.source != 0 || w.copiedBytes.Load() > 0
+	keepsTurn := merge.keepsTurn || isAhead && s.estimateLinkTime(max(w.remainingBytes.Load(), 0)) < s.getExtraLifetime(sources, s.host)
 	return s.planRebuildOn(record, s.host, keepsTurn)
 }
 
@@ -140,6 +141,9 @@ func (w *replicaWorker) getCopyPriority(rank int, source ids.HostID) copyPriorit
 	}
 	priority := w.getReceiverPriority(rank)
 	switch isLeaving := w.store.isLeaving(source); {
+	case rank > 0 && w.store.isLeaving(w.store.host) && source == w.getMerge().source && w.store.getExtraLifetime([]ids.HostID{source}, w.store.host) > 0:
+		// The merge may be the only one that can start in time, and in a lower class its requests would wait behind the local tails.
+		priority.class = linksched.ClassUrgentRepair
 	case rank > 0 && isLeaving:
 		priority.class = linksched.ClassRepair
 	case rank == 0 && isLeaving:

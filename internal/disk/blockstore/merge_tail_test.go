@@ -281,3 +281,25 @@ func TestFormerHolderCopiesTailAfterInterruptedResync(t *testing.T) {
 		c.requireIdenticalReplicas(device)
 	})
 }
+
+// Host 4 has copied nothing yet, and needs one extent. Host 2 ends before any other member has the tail.
+func TestMergeOntoLeavingHolderPrecedesOthersIfItsSourceEndsFirst(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 4}, func(_ *testing.T, c *testCluster) {
+		const tailBlockCount = 2 * extentBytes / blockSize
+		loseSourceOfTailHolder(c, tailBlockCount)
+		c.setLeaving(4, true)
+		c.hosts[4].monitor.SetLeaving(true, time.Now().Add(5*time.Minute))
+		for _, host := range []hostNumber{2, 5, 6} {
+			c.startHost(host)
+		}
+		notice := c.getObserver().estimateLinkTime(tailBlockCount * blockSize)
+		c.setLeaving(2, true)
+		c.hosts[2].monitor.SetLeaving(true, time.Now().Add(notice))
+		time.Sleep(notice)
+		c.crashHost(2)
+		c.waitUntilComplete(5)
+		device := c.attachDisk(5, 2)
+		c.requireBlock(device, tailBlockCount-1, 2)
+		c.requireBlock(device, tailBlockCount, 1)
+	})
+}
