@@ -10,4 +10,7 @@ That receiver is not known yet, so the host assumes its own link rate.
 
 An earlier attempt stopped at the agent of the call, which does not know how much of a disk is allocated. The holders do.
 
-**Test.** `TestPlanIncludesTheTimeOfALastCopy`.
+An independent test of that fix (a model) gave three such disks one staying host. The plan said 9 s, and the copies needed 27. The agent of the call now also
+divides all copies by the links that stay. The same test saw times of minutes for 10 s after an import, because the estimate assumes that recent guest traffic continues; that errs on the safe side and stays.
+
+**Tests.** `TestPlanIncludesTheTimeOfALastCopy` and `TestPlanIncludesTheLinksThatReceiveLastCopies`.

@@ -43,6 +43,8 @@ type Status struct {
 
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
+	// LastCopyTime is for how long the last copies of disks take the uplink. It is set if the request has RevokedHosts.
+	LastCopyTime time.Duration `cbor:"97,keyasint,omitempty" since:"3"`
 	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk, group or gateway needs it.
 	VMsEvacuated, Released bool               `cbor:",omitempty"`
 	Migrations             []Migration        `cbor:",omitempty"`
@@ -149,6 +151,9 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime)
 	if forecast.Bytes > 0 {
 		forecast.Duration += copyTime
+	}
+	if len(request.RevokedHosts) > 0 {
+		status.LastCopyTime = copyTime
 	}
 	if request.Notice > 0 {
 		forecast.Duration = max(forecast.Duration, copyCompletionTime)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -43,11 +44,16 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 			statusRequest.RevokedHosts = append(statusRequest.RevokedHosts, member.ID)
 		}
 	}
-	for _, report := range s.Cluster.FetchHosts(ctx, selected, statusRequest) {
+	reports := s.Cluster.FetchHosts(ctx, selected, statusRequest)
+	receiveTime := estimateReceiveTime(reports, fleet)
+	for _, report := range reports {
 		if !report.IsReachable {
 			return nil, newError(connect.CodeUnavailable, "host %s does not answer", report.Member.Name)
 		}
 		status := report.Status
+		if delay := receiveTime - status.ProjectedTime; status.LastCopyTime > 0 && delay > 0 {
+			status.ProjectedTime, status.Slack = receiveTime, status.Slack-delay
+		}
 		response.Hosts = append(response.Hosts, &evacv1.HostPlan{
 			Host: report.Member.Name, VmCount: int32(status.VMCount), TransferBytes: status.TransferBytes,
 			ProjectedEvacuationTime: durationpb.New(status.ProjectedTime), Slack: durationpb.New(status.Slack), VmsAtRisk: status.VMsAtRisk,
@@ -56,6 +62,23 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	addRisks(response, selected, fleet, entries)
 	response.GroupsLosingMajority = listGroupsLosingMajority(selected, entries)
 	return response, nil
+}
+
+// estimateReceiveTime returns how long the links of the hosts that stay need together for the last copies of selected.
+func estimateReceiveTime(selected, fleet []clusterstate.Host) time.Duration {
+	var copyBytes, stayingRate float64
+	for _, report := range selected {
+		copyBytes += report.Status.LastCopyTime.Seconds() * float64(report.Status.Load.LinkBytesPerSecond)
+	}
+	for _, report := range fleet {
+		if report.IsStaying() && !slices.ContainsFunc(selected, func(other clusterstate.Host) bool { return other.Member.ID == report.Member.ID }) {
+			stayingRate += float64(report.Status.Load.LinkBytesPerSecond)
+		}
+	}
+	if stayingRate == 0 {
+		return 0
+	}
+	return time.Duration(copyBytes / stayingRate * float64(time.Second))
 }
 
 func (s *Server) selectAgents(names, zones []string) ([]membership.Member, error) {

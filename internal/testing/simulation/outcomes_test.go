@@ -17,6 +17,7 @@ import (
 	"evac/api/evac/v1/evacv1connect"
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
@@ -192,6 +193,36 @@ func TestPlanIncludesTheTimeOfALastCopy(t *testing.T) {
 			if actual, minimum := host.ProjectedEvacuationTime.AsDuration(), filledDiskBytes*time.Second/time.Duration(b.options.LinkBytesPerSecond); actual < minimum || actual > 2*minimum {
 				b.t.Errorf("the plan of host %s takes %v, expected %v to twice that for the copy of %d bytes", host.Host, actual, minimum, filledDiskBytes)
 			}
+		}
+	})
+}
+
+func TestPlanIncludesTheLinksThatReceiveLastCopies(t *testing.T) {
+	const diskBytes, slowRate = 1 << 20, 200_000
+	options := Options{GroupSize: 3, HostCount: 3, DiskBytes: 8 << 20, ConfigureMember: func(member *membership.Member) {
+		if member.Name == "host-3" {
+			member.LinkBytesPerSecond = slowRate
+		}
+	}}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		server := c.ListHosts()[0]
+		c.RequireNoError(server.CreateVM(&evacv1.VMSpec{Name: subjectVM, DiskBytes: diskBytes}))
+		c.WaitUntilConverged()
+		setWorkload(c, subjectVM, BusyWorkload)
+		time.Sleep(5 * time.Second)
+		c.RequireNoError(server.StopVM(subjectVM))
+		time.Sleep(30 * time.Second)
+		getPlannedTime := func() time.Duration {
+			request := &evacv1.PlanEvacuationRequest{Hosts: []string{"host-0", "host-1", "host-2"}, Notice: durationpb.New(time.Minute)}
+			plan, err := CallAPI(server, (*apiserver.Server).PlanEvacuation, request)
+			c.RequireNoError(err)
+			return plan.Hosts[0].ProjectedEvacuationTime.AsDuration()
+		}
+		equalLinkTime := getPlannedTime()
+		c.AddHost()
+		time.Sleep(5 * time.Second)
+		if actual := getPlannedTime(); actual <= 20*equalLinkTime {
+			t.Errorf("the plan takes %v, expected over 20 times %v for a receiver that is 40 times slower", actual, equalLinkTime)
 		}
 	})
 }
