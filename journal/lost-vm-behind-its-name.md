@@ -6,6 +6,9 @@
 
 **Fix.** It lists them all. The command restores an earlier one stopped, as `NAME-conflict-N`, and fails until it is started. It also takes a former ID.
 
+A second test (a model) broke that twice. The previous release's command took both VMs from the one list, and started either, so the earlier ones now have a field of their own. And a restore by ID
+reported `exists` beside the copy of the other VM, which it now refuses. At cluster version 2 a copy names no source, so that cannot be seen.
+
 **Cost.** A deleted VM whose marker never reached the bucket is reported in the same way.
 
 **Tests.** `TestNewVMDoesNotHideALostOneOfItsName`, `TestClusterRestoreReportsAnEarlierVMOfOneName`.

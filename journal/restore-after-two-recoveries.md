@@ -5,10 +5,12 @@ Six of eight VMs were restored without those, and the command exited with 0.
 
 **Cause.** A recovery's time gives the versions of its checkpoints, but not which recovery prevails. The restore takes the highest version.
 
-**Fix.** An uploader of a recovered disk lists its objects before each upload and in each sweep. If another recovery has higher versions, the checkpoints continue above them, with a whole upload.
-No object of either history is deleted. That waits until every replica is full, because a backed one would fetch from the highest version meanwhile. An uploader does it at most once per hour, since both
-sides may still run. While it waits, `evac status` reports `checkpoints_failing`.
+**Fix.** The rule for [old directories](old-directory-deletes-objects.md) had an exception for this case, which is gone. Beside higher versions a disk uploads nothing, its snapshots fail,
+and `evac status` reports `checkpoints_failing`. `evac vm recover` continues above those versions. An uploader of a recovered disk checks before each upload.
 
-**Cost.** A listing per checkpoint of a disk that was ever recovered. An idle disk whose uploader ran throughout notices the other history only in its hourly sweep.
+**A first fix failed.** The uploader continued above the other versions by itself. A second test (a model) then started hosts from directories that preceded a later recovery. They made their
+outdated disks the latest checkpoints, and a restore returned those. The bucket is the same in both cases, so only the operator can choose.
 
-**Test.** `TestCheckpointsContinueAfterThoseOfAnAbandonedRecovery`.
+**Cost.** That command for each affected VM, and a listing per checkpoint of a disk that was ever recovered. An idle disk notices the other history only in its hourly sweep.
+
+**Test.** `TestOnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery`.

@@ -9,6 +9,9 @@ Nothing is deleted, and its ID still restores it. At cluster version 3 the spec 
 
 A first fix left the marker to the copy's leader. It passed its test and failed the finder's script, which deleted the copy within a second.
 
+A second test (a model) found that the source stayed skipped after its hosts had returned, and while the copy had no checkpoint yet. The collection now removes the marker of a VM that exists.
+A copy without a whole checkpoint yields to the source that its spec names; at version 2 the copy fails the command instead.
+
 **Cost.** Such a restore waits up to 2 s for the spec of the copy to reach the bucket.
 
-**Test.** `TestDeletionOfARestoredVMDoesNotListItsSourceAgain`.
+**Tests.** `TestDeletionOfARestoredVMDoesNotListItsSourceAgain`, `TestSourceThatHasReturnedIsRestoredAgain`, `TestRestoreTakesTheSourceOfACopyWithoutACheckpoint`.

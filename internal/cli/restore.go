@@ -100,6 +100,7 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 	if err != nil {
 		return nil, err
 	}
+	backups.Vms = append(backups.Vms, backups.EarlierVms...)
 	for _, vm := range backups.CopiedVms {
 		if name := vm.Spec.GetName(); slices.Contains(names, vm.Id) {
 			backups.Vms = append(backups.Vms, vm)
@@ -116,7 +117,7 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 		reports = append(reports, newUnreadableReport("vm", name, fmt.Sprintf("it may be one of %d VMs whose specs cannot be read: %s",
 			len(backups.VmErrors), backups.VmErrors[slices.Min(slices.Collect(maps.Keys(backups.VmErrors)))])))
 	}
-	newNames := chooseConflictNames(backups.Vms, names)
+	newNames := chooseConflictNames(backups.EarlierVms, names)
 	slices.SortStableFunc(backups.Vms, func(a, b *evacv1.VM) int { return cmp.Compare(b.Spec.GetPriority(), a.Spec.GetPriority()) })
 	for _, vm := range backups.Vms {
 		if cause, isUnreadable := backups.VmErrors[vm.Id]; isUnreadable && (len(names) == 0 || slices.Contains(names, vm.Id)) {
@@ -138,13 +139,13 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 	return reports, nil
 }
 
-// chooseConflictNames returns, by ID, the names of the VMs whose own belongs to a later one, except those of selectedIDs.
+// chooseConflictNames returns, by ID, new names for vms, except those of selectedIDs.
 // A repetition chooses the same names.
 func chooseConflictNames(vms []*evacv1.VM, selectedIDs []string) map[string]string {
 	newNames := map[string]string{}
-	for index, vm := range vms {
-		if name := vm.Spec.GetName(); index > 0 && name == vms[index-1].Spec.GetName() && !slices.Contains(selectedIDs, vm.Id) {
-			newNames[vm.Id] = catalog.FormatConflictName(name, 1+int(crc32.ChecksumIEEE([]byte(vm.Id))%1e6))
+	for _, vm := range vms {
+		if !slices.Contains(selectedIDs, vm.Id) {
+			newNames[vm.Id] = catalog.FormatConflictName(vm.Spec.GetName(), 1+int(crc32.ChecksumIEEE([]byte(vm.Id))%1e6))
 		}
 	}
 	return newNames

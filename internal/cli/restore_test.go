@@ -95,7 +95,7 @@ type sharedNameService struct{ backupService }
 
 func (*sharedNameService) ListBackups(context.Context, *evacv1.ListBackupsRequest) (*evacv1.ListBackupsResponse, error) {
 	spec := &evacv1.VMSpec{Name: "db"}
-	return &evacv1.ListBackupsResponse{Vms: []*evacv1.VM{{Id: "3", Spec: spec}, {Id: "2", Spec: spec}}, CopiedVms: []*evacv1.VM{{Id: "1", Spec: spec}}}, nil
+	return &evacv1.ListBackupsResponse{Vms: []*evacv1.VM{{Id: "3", Spec: spec}}, EarlierVms: []*evacv1.VM{{Id: "2", Spec: spec}}, CopiedVms: []*evacv1.VM{{Id: "1", Spec: spec}}}, nil
 }
 
 func (f *sharedNameService) RestoreBackup(_ context.Context, request *evacv1.RestoreBackupRequest) (*evacv1.RestoreBackupResponse, error) {

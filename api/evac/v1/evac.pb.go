@@ -7457,8 +7457,7 @@ func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
 
 type ListBackupsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has only its former id, spec and address, and the state RUNNING or STOPPED. A VM that
-	// the cluster had lost follows a later one with its name.
+	// Each has only its former id, spec and address, and the state RUNNING or STOPPED. No two have one name.
 	Vms    []*VM    `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
 	Images []*Image `protobuf:"bytes,2,rep,name=images,proto3" json:"images,omitempty"`
 	// By id, why a spec cannot be read. Such a VM has only its id in vms.
@@ -7466,7 +7465,9 @@ type ListBackupsResponse struct {
 	// Why the list of images cannot be read.
 	ImagesError string `protobuf:"bytes,4,opt,name=images_error,json=imagesError,proto3" json:"images_error,omitempty"`
 	// The lost VMs that the cluster had restored itself. Their copies may have been deleted since.
-	CopiedVms     []*VM `protobuf:"bytes,5,rep,name=copied_vms,json=copiedVms,proto3" json:"copied_vms,omitempty"`
+	CopiedVms []*VM `protobuf:"bytes,5,rep,name=copied_vms,json=copiedVms,proto3" json:"copied_vms,omitempty"`
+	// The lost VMs whose name belongs to a later one in vms.
+	EarlierVms    []*VM `protobuf:"bytes,6,rep,name=earlier_vms,json=earlierVms,proto3" json:"earlier_vms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7532,6 +7533,13 @@ func (x *ListBackupsResponse) GetImagesError() string {
 func (x *ListBackupsResponse) GetCopiedVms() []*VM {
 	if x != nil {
 		return x.CopiedVms
+	}
+	return nil
+}
+
+func (x *ListBackupsResponse) GetEarlierVms() []*VM {
+	if x != nil {
+		return x.EarlierVms
 	}
 	return nil
 }
@@ -8458,14 +8466,16 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\bimage_id\x18\r \x01(\tR\aimageId\"\x15\n" +
 	"\x13DeleteImageResponse\"H\n" +
 	"\x12ListBackupsRequest\x122\n" +
-	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\xb1\x02\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\xdf\x02\n" +
 	"\x13ListBackupsResponse\x12\x1d\n" +
 	"\x03vms\x18\x01 \x03(\v2\v.evac.v1.VMR\x03vms\x12&\n" +
 	"\x06images\x18\x02 \x03(\v2\x0e.evac.v1.ImageR\x06images\x12G\n" +
 	"\tvm_errors\x18\x03 \x03(\v2*.evac.v1.ListBackupsResponse.VmErrorsEntryR\bvmErrors\x12!\n" +
 	"\fimages_error\x18\x04 \x01(\tR\vimagesError\x12*\n" +
 	"\n" +
-	"copied_vms\x18\x05 \x03(\v2\v.evac.v1.VMR\tcopiedVms\x1a;\n" +
+	"copied_vms\x18\x05 \x03(\v2\v.evac.v1.VMR\tcopiedVms\x12,\n" +
+	"\vearlier_vms\x18\x06 \x03(\v2\v.evac.v1.VMR\n" +
+	"earlierVms\x1a;\n" +
 	"\rVmErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x01\n" +
@@ -8830,108 +8840,109 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	103, // 92: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
 	126, // 93: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
 	6,   // 94: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	80,  // 95: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 96: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	129, // 97: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	129, // 98: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	128, // 99: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	116, // 100: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	127, // 101: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	32,  // 102: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	34,  // 103: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	36,  // 104: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	38,  // 105: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	40,  // 106: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	42,  // 107: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	44,  // 108: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	46,  // 109: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	48,  // 110: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	50,  // 111: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	52,  // 112: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	54,  // 113: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	56,  // 114: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	58,  // 115: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	60,  // 116: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	62,  // 117: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	64,  // 118: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	95,  // 119: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	97,  // 120: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	99,  // 121: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	101, // 122: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	104, // 123: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	106, // 124: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	108, // 125: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	110, // 126: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	112, // 127: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	66,  // 128: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	68,  // 129: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	70,  // 130: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	72,  // 131: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	74,  // 132: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	76,  // 133: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	85,  // 134: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	114, // 135: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	81,  // 136: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	83,  // 137: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	89,  // 138: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	17,  // 139: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	19,  // 140: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	21,  // 141: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	24,  // 142: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	26,  // 143: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	28,  // 144: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	30,  // 145: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	91,  // 146: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	33,  // 147: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	35,  // 148: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	37,  // 149: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	39,  // 150: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	41,  // 151: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	43,  // 152: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	45,  // 153: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	47,  // 154: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	49,  // 155: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	51,  // 156: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	53,  // 157: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	55,  // 158: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	57,  // 159: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	59,  // 160: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	61,  // 161: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	63,  // 162: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	65,  // 163: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	96,  // 164: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	98,  // 165: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	100, // 166: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	102, // 167: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	105, // 168: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	107, // 169: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	109, // 170: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	111, // 171: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	113, // 172: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	67,  // 173: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	69,  // 174: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	71,  // 175: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	73,  // 176: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	75,  // 177: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	77,  // 178: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	86,  // 179: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	115, // 180: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	82,  // 181: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	84,  // 182: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	90,  // 183: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	18,  // 184: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	20,  // 185: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	22,  // 186: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	25,  // 187: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	27,  // 188: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	29,  // 189: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	31,  // 190: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	92,  // 191: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	147, // [147:192] is the sub-list for method output_type
-	102, // [102:147] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	6,   // 95: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	80,  // 96: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 97: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	129, // 98: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	129, // 99: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	128, // 100: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	116, // 101: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	127, // 102: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	32,  // 103: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	34,  // 104: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	36,  // 105: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	38,  // 106: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	40,  // 107: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	42,  // 108: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	44,  // 109: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	46,  // 110: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	48,  // 111: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	50,  // 112: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	52,  // 113: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	54,  // 114: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	56,  // 115: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	58,  // 116: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	60,  // 117: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	62,  // 118: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	64,  // 119: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	95,  // 120: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	97,  // 121: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	99,  // 122: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	101, // 123: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	104, // 124: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	106, // 125: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	108, // 126: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	110, // 127: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	112, // 128: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	66,  // 129: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	68,  // 130: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	70,  // 131: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	72,  // 132: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	74,  // 133: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	76,  // 134: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	85,  // 135: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	114, // 136: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	81,  // 137: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	83,  // 138: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	89,  // 139: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	17,  // 140: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	19,  // 141: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	21,  // 142: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	24,  // 143: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	26,  // 144: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	28,  // 145: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	30,  // 146: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	91,  // 147: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	33,  // 148: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	35,  // 149: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	37,  // 150: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	39,  // 151: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	41,  // 152: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	43,  // 153: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	45,  // 154: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	47,  // 155: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	49,  // 156: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	51,  // 157: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	53,  // 158: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	55,  // 159: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	57,  // 160: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	59,  // 161: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	61,  // 162: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	63,  // 163: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	65,  // 164: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	96,  // 165: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	98,  // 166: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	100, // 167: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	102, // 168: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	105, // 169: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	107, // 170: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	109, // 171: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	111, // 172: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	113, // 173: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	67,  // 174: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	69,  // 175: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	71,  // 176: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	73,  // 177: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	75,  // 178: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	77,  // 179: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	86,  // 180: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	115, // 181: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	82,  // 182: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	84,  // 183: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	90,  // 184: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	18,  // 185: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	20,  // 186: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	22,  // 187: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	25,  // 188: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	27,  // 189: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	29,  // 190: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	31,  // 191: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	92,  // 192: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	148, // [148:193] is the sub-list for method output_type
+	103, // [103:148] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

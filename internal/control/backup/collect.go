@@ -56,12 +56,15 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	}
 	markers, err := checkpoint.ListMarkers(ctx, store, checkpoint.DeletionPrefix)
 	minVersions, listErr := checkpoint.ListMarkers(ctx, store, minVersionPrefix)
-	err = errors.Join(s.deletionResult.recordResult(err), listErr)
+	copied, copiedErr := checkpoint.ListMarkers(ctx, store, copiedPrefix)
+	err = errors.Join(s.deletionResult.recordResult(err), listErr, copiedErr)
 	for _, entry := range entries {
-		if markers[entry.Record.ID].Name != "" {
-			readCtx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
-			err = errors.Join(err, s.removeOutdatedMarker(readCtx, entry.Record.ID))
-			cancel()
+		for _, name := range []string{markers[entry.Record.ID].Name, copied[entry.Record.ID].Name} {
+			if name != "" {
+				readCtx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
+				err = errors.Join(err, s.removeOutdatedMarker(readCtx, entry.Record.ID, name))
+				cancel()
+			}
 		}
 	}
 	for _, document := range deleted {
@@ -106,9 +109,9 @@ func collectMarkers(ctx context.Context, store *objectstore.Store, markers map[i
 	return err
 }
 
-// removeOutdatedMarker deletes the marker of a VM whose deletion a forced recovery or an old data directory has lost.
-func (s *Service) removeOutdatedMarker(ctx context.Context, vm ids.VMID) error {
-	store, name := s.Objects.GetStore(), checkpoint.GetDeletionName(vm)
+// removeOutdatedMarker deletes a marker that keeps a restore from a VM, if the VM has returned or its deletion is lost.
+func (s *Service) removeOutdatedMarker(ctx context.Context, vm ids.VMID, name string) error {
+	store := s.Objects.GetStore()
 	if _, err := store.Get(ctx, name, metadataPriority); errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	}

@@ -1,8 +1,8 @@
 package backup
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -40,19 +40,33 @@ func (r *restoration) markSourceAsCopied(ctx context.Context) error {
 		return err
 	}
 	for {
-		if documents, err := listDocuments(ctx, store, getDocumentPrefix(r.Entry.Record.ID)); len(documents) > 0 {
+		record := r.Entry.Record
+		if stored, err := loadObject[Document](ctx, store, Document{ID: record.ID, ImageID: record.ImageID}.getName()); err == nil && stored.ImportID != 0 {
 			return store.PutVerified(ctx, fmt.Sprintf("%s%016x", copiedPrefix, uint64(source)), wire.Encode(checkpoint.GetVersion(r.copiedName)), metadataPriority)
-		} else if err := cmp.Or(err, workqueue.Sleep(ctx, pollInterval/2)); err != nil {
-			return fmt.Errorf("VM %s has its disk, but the object store lacks its spec: %w", r.Entry.Record.Spec.Name, err)
+		} else if err := workqueue.Sleep(ctx, pollInterval/2); err != nil {
+			return fmt.Errorf("VM %s has its disk, but the object store lacks its spec: %w", record.Spec.Name, err)
 		}
 	}
 }
 
+// lacksWholeDisk reports a copy whose checkpoints all precede the end of its import. Its source stands for it.
+func (s *Service) lacksWholeDisk(ctx context.Context, source Source, vm ids.VMID) bool {
+	stored, err := s.loadStoredVM(ctx, source, vm)
+	if err != nil {
+		return false
+	}
+	disk, err := stored.findNextDisk(ctx)
+	return err == nil && disk.name == "" && errors.Is(stored.defect, errImportUnfinished)
+}
+
 // findCopiedVMs returns the VMs whose copy has their name, and the marked ones that have no later checkpoint than the copied one.
-func findCopiedVMs(ctx context.Context, store *objectstore.Store, documents []Document) (map[ids.VMID]bool, error) {
+func findCopiedVMs(ctx context.Context, store *objectstore.Store, documents, unusableCopies []Document) (map[ids.VMID]bool, error) {
 	markers, err := checkpoint.ListMarkers(ctx, store, copiedPrefix)
 	if err != nil {
 		return nil, err
+	}
+	for _, unusable := range unusableCopies {
+		delete(markers, unusable.SourceVM)
 	}
 	isCopied := map[ids.VMID]bool{}
 	for _, document := range documents {

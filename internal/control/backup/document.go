@@ -12,6 +12,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
@@ -128,7 +129,7 @@ func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Re
 	err := state.document.publishIfDue(wire.Encode(document), func() error {
 		err := s.publishDocument(ctx, document)
 		if _, info, _ := vmrecord.Type.GetLocal(s.Provisioner.Groups, record.ID); info.Generation > 0 {
-			err = errors.Join(err, s.removeOutdatedMarker(ctx, record.ID))
+			err = errors.Join(err, s.removeOutdatedMarker(ctx, record.ID, checkpoint.GetDeletionName(record.ID)))
 		}
 		if err != nil {
 			return fmt.Errorf("store the spec of VM %s: %w", record.Spec.Name, err)

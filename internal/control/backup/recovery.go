@@ -186,7 +186,7 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 	}
 	if !existing.Equal(spec) {
 		return fmt.Errorf("VM %s: %w", spec.Name, provision.ErrExists)
-	} else if record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportIncomplete {
+	} else if record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportIncomplete || getSourceVM(record) != 0 {
 		return fmt.Errorf("another VM has the name %s, and its disk is not from the bucket; delete that VM if its disk and snapshots are not needed: %w", spec.Name, vmrecord.ErrConflict)
 	}
 	return nil

@@ -25,8 +25,9 @@ const maxConcurrentLoads = 64
 
 // Listing is the content of a Source.
 type Listing struct {
-	// Documents has the latest of several VMs with one name first. CopiedDocuments has those that the cluster had restored itself.
-	Documents, CopiedDocuments []Document
+	// Documents has the latest of several VMs with one name, and EarlierDocuments the others. CopiedDocuments has
+	// those that the cluster had restored itself.
+	Documents, EarlierDocuments, CopiedDocuments []Document
 	// DocumentErrors has the VMs whose documents cannot be read. Documents has only their IDs.
 	DocumentErrors map[ids.VMID]error
 	Images         []image.Image
@@ -83,10 +84,19 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 	slices.SortFunc(documents, func(a, b Document) int {
 		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
 	})
-	isCopied, err := findCopiedVMs(ctx, store, documents)
+	unusableCopies := slices.DeleteFunc(slices.Clone(documents), func(document Document) bool {
+		hasSource := document.IsImporting && slices.ContainsFunc(documents, func(other Document) bool { return other.ID == document.SourceVM })
+		return !hasSource || !s.lacksWholeDisk(ctx, source, document.ID)
+	})
+	documents = slices.DeleteFunc(documents, func(document Document) bool {
+		return slices.ContainsFunc(unusableCopies, func(other Document) bool { return other.ID == document.ID })
+	})
+	isCopied, err := findCopiedVMs(ctx, store, documents, unusableCopies)
 	for _, document := range documents {
 		if isCopied[document.ID] {
 			listing.CopiedDocuments = append(listing.CopiedDocuments, document)
+		} else if count := len(listing.Documents); count > 0 && document.Spec.Name != "" && listing.Documents[count-1].Spec.Name == document.Spec.Name {
+			listing.EarlierDocuments = append(listing.EarlierDocuments, document)
 		} else {
 			listing.Documents = append(listing.Documents, document)
 		}

@@ -16,10 +16,11 @@ import (
 )
 
 // This file keeps a disk's record from an old data directory away from the objects of its later history. A sole
-// voter leads its group from any copy of its directory, and only the bucket may be there to show that.
+// voter leads its group from any copy of its directory, and only the bucket may be there to show that. Of two
+// independent recoveries the earlier can prevail, and then looks the same.
 
 // ErrOutdatedRecord reports that the bucket has a checkpoint which the disk's record has never committed.
-var ErrOutdatedRecord = wire.NewError("blockstore.outdated_record", "the disk's record is from an old data directory; start the other hosts, or accept that state with evac vm recover VM")
+var ErrOutdatedRecord = wire.NewError("blockstore.outdated_record", "the disk's record is from an old data directory, or precedes another recovery; start the other hosts, or accept that state with evac vm recover VM")
 
 // listObjects returns the objects of disk, and a later read of its record. It returns ErrOutdatedRecord if one of the
 // manifests cannot belong to the history of that record.
@@ -34,10 +35,8 @@ func (s *Store) listObjects(ctx context.Context, disk ids.VMID) (names []string,
 	isLatestCollected := len(record.Replicas) == 1 && c.Latest.Version > 0 && !c.NeedsRewrite && !slices.Contains(manifestNames, c.Latest.Manifest)
 	for _, name := range manifestNames {
 		version, nextVersion := checkpoint.GetVersion(name), c.GetNextVersion()
-		// Of two forced recoveries from one state, the one with the lower versions can prevail. See supersedeOtherRecovery.
-		isOtherRecovery := c.FirstVersion > 0 && checkpoint.FollowsRecovery(version, nextVersion)
-		if !isOtherRecovery && (version > nextVersion || version == nextVersion && isLatestCollected) {
-			return nil, record, fmt.Errorf("the bucket has checkpoint %d of disk %s, and its record has %d: %w", version, disk, c.Latest.Version, ErrOutdatedRecord)
+		if version > nextVersion || version == nextVersion && isLatestCollected {
+			return names, record, fmt.Errorf("the bucket has checkpoint %d of disk %s, and its record has %d: %w", version, disk, c.Latest.Version, ErrOutdatedRecord)
 		}
 	}
 	return names, record, nil
@@ -55,31 +54,16 @@ func (s *Store) ValidateHistory(ctx context.Context, disk ids.VMID) error {
 // AcceptOutdatedRecord does nothing unless ValidateHistory returns ErrOutdatedRecord. Checkpoints then continue after
 // those in the bucket, which are never deleted.
 func (s *Store) AcceptOutdatedRecord(ctx context.Context, disk ids.VMID) error {
-	if err := s.ValidateHistory(objectstore.WithoutStallRetries(ctx), disk); !errors.Is(err, ErrOutdatedRecord) {
+	if !s.HasObjectStore() {
+		return nil
+	}
+	names, _, err := s.listObjects(objectstore.WithoutStallRetries(ctx), disk)
+	if !errors.Is(err, ErrOutdatedRecord) {
 		return nil // A recovery does not depend on the store.
 	}
-	_, err := s.proposeCommand(ctx, disk, diskrecord.SuspendCheckpoints(time.Now()))
-	return err
-}
-
-// supersedeOtherRecovery takes a result of listObjects. A restore selects the highest version, so the checkpoints continue
-// after those of another forced recovery. Each time uploads the whole disk, and the other side may still run and do the same.
-func (w *replicaWorker) supersedeOtherRecovery(ctx context.Context, names []string, record diskrecord.Record) error {
-	if len(names) == 0 || record.Checkpoints.FirstVersion == 0 {
-		return nil
-	}
-	highestVersion := checkpoint.GetVersion(names[len(names)-1])
-	if !checkpoint.FollowsRecovery(highestVersion, record.Checkpoints.GetNextVersion()) {
-		return nil
-	}
-	// Until the next commit, a backed replica would fetch from the highest version.
-	if len(record.ListFullHosts()) < len(record.Replicas) || time.Since(w.uploader.supersessionTime) < maxSweepInterval {
-		return fmt.Errorf("a restore would select checkpoint %d of disk %s, which is from another forced recovery", highestVersion, w.disk)
-	}
-	_, err := w.store.proposeCommand(ctx, w.disk, diskrecord.SuspendCheckpoints(time.Unix(1, int64(highestVersion))))
-	if err == nil {
-		w.uploader.supersessionTime = time.Now()
-	}
+	// The versions of a recovery are its time, on a clock that may be ahead of this one.
+	highestVersion := int64(checkpoint.GetVersion(names[len(names)-1]))
+	_, err = s.proposeCommand(ctx, disk, diskrecord.SuspendCheckpoints(time.Unix(0, max(time.Now().UnixNano(), highestVersion+int64(time.Second)))))
 	return err
 }
 
@@ -89,8 +73,6 @@ func (w *replicaWorker) confirmHistory(ctx context.Context) (names []string, err
 	names, record, err := w.store.listObjects(ctx, w.disk)
 	if errors.Is(err, ErrOutdatedRecord) {
 		u.isHistoryConfirmed = false
-	} else if err == nil {
-		u.otherRecoveryErr = w.supersedeOtherRecovery(ctx, names, record)
 	}
 	if err != nil || u.isHistoryConfirmed {
 		return names, err

@@ -396,7 +396,7 @@ func TestForcedRecoveryUploadsANewCheckpointAndDeletesNoEarlierObject(t *testing
 	})
 }
 
-func TestCheckpointsContinueAfterThoseOfAnAbandonedRecovery(t *testing.T) {
+func TestOnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
 		store, prefix := c.getObserver().getObjectStore(), checkpoint.GetDiskPrefix(testDisk)
 		abandoned := c.openCheckpoint(c.pinCheckpoint("common")).Manifest
@@ -411,6 +411,10 @@ func TestCheckpointsContinueAfterThoseOfAnAbandonedRecovery(t *testing.T) {
 		abandonedName, err := writer.PutManifest(abandoned)
 		requireNoError(t, err)
 		c.writeBlock(device, 6, 3)
+		if _, err := c.getObserver().UploadCheckpoint(t.Context(), testDisk); !errors.Is(err, ErrOutdatedRecord) {
+			t.Fatalf("the upload returned %v, expected %v", err, ErrOutdatedRecord)
+		}
+		requireNoError(t, c.getObserver().AcceptOutdatedRecord(t.Context(), testDisk))
 		later := c.pinCheckpoint("later")
 		if later.Version <= checkpoint.GetVersion(abandonedName) {
 			t.Errorf("checkpoint %s precedes the abandoned %s", later.Manifest, abandonedName)

@@ -53,8 +53,6 @@ type uploader struct {
 	// confirmHistory sets these. No object of foreignPins is collected.
 	isHistoryConfirmed bool
 	foreignPins        []diskrecord.Pin
-	otherRecoveryErr   error
-	supersessionTime   time.Time
 
 	// The task and the scheduler use these fields in turn.
 	hasExcessGarbage bool
@@ -167,7 +165,7 @@ func (w *replicaWorker) sweepObjects(ctx context.Context, record diskrecord.Reco
 	if isMissing(latest.Manifest) || isMissing(checkpoint.GetCopyName(latest.Manifest)) || slices.ContainsFunc(u.manifest.Objects, func(object checkpoint.Object) bool { return !object.IsInherited && isMissing(object.Name) }) {
 		w.reportObjectFailure(ctx, latest.Version, objectstore.ErrNotFound)
 	}
-	return errors.Join(w.collectGarbage(ctx, record, names), u.otherRecoveryErr)
+	return w.collectGarbage(ctx, record, names)
 }
 
 // collectGarbage requires the uploader's lock.

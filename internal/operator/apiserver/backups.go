@@ -32,6 +32,7 @@ func (s *Server) ListBackups(ctx context.Context, request *evacv1.ListBackupsReq
 		response.VmErrors[vm.String()] = err.Error()
 	}
 	response.Vms, response.CopiedVms = convertDocuments(listing.Documents), convertDocuments(listing.CopiedDocuments)
+	response.EarlierVms = convertDocuments(listing.EarlierDocuments)
 	return response, err
 }
 

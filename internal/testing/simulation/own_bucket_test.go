@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,12 +60,15 @@ func TestNewVMDoesNotHideALostOneOfItsName(t *testing.T) {
 		b.createFilledVM(2)
 	})
 	runBackupCluster(t, source, func(b *backupCluster) {
-		vms := b.listBackups().Vms
-		if len(vms) != 2 {
-			b.t.Fatalf("the bucket has the VMs %v, expected two", vms)
+		listing := b.listBackups()
+		vms := slices.Concat(listing.Vms, listing.EarlierVms)
+		if len(listing.Vms) != 1 || len(listing.EarlierVms) != 1 {
+			b.t.Fatalf("the listing is %v, expected one VM and an earlier one", listing)
 		}
 		b.RequireNoError(getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vms[0].Id, NewName: "other"})))
 		b.RequireNoError(getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vms[1].Id})))
+		_, err := b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vms[0].Id})
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, err)
 		b.requireDisk(1)
 	})
 }
@@ -80,6 +84,32 @@ func TestDeletionOfARestoredVMDoesNotListItsSourceAgain(t *testing.T) {
 			time.Sleep(2 * time.Minute)
 		}))
 	})
+}
+
+func TestRestoreTakesTheSourceOfACopyWithoutACheckpoint(t *testing.T) {
+	t.Parallel()
+	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	requireRestoredDisk(t, runBackupCluster(t, nil, func(b *backupCluster) {
+		b.addLostVM(lost)
+		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
+		b.RequireNoError(getError(b.restoreBackup()))
+		time.Sleep(publicationTime)
+	}), 1)
+}
+
+func TestSourceThatHasReturnedIsRestoredAgain(t *testing.T) {
+	t.Parallel()
+	requireRestoredDisk(t, runBackupClusterWithOptions(t, Options{HostCount: 1}, nil, func(b *backupCluster) {
+		time.Sleep(publicationTime)
+		dataWithoutVM := b.ListHosts()[0].CopyData()
+		b.createFilledVM(1)
+		dataWithVM := b.ListHosts()[0].CopyData()
+		b.startFromOldDirectory(dataWithoutVM)
+		b.RequireNoError(getError(b.restoreBackup()))
+		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		b.startFromOldDirectory(dataWithVM)
+		time.Sleep(time.Minute)
+	}), 1)
 }
 
 func TestRestoreOfAnUnlistedVMFromTheOwnBucketIsRepeatable(t *testing.T) {
