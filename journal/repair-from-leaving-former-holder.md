@@ -8,6 +8,6 @@ notice, and nobody asked it.
 **Fix.** While a disk has fewer than two lasting copies, each pass of its leader offers the live former hosts to the complete replicas, whatever the kind of damage. Such a repair from a leaving host
 has the rank of a last copy.
 
-**Cost.** Three requests per pass and pair of hosts in that state.
+**Cost.** One request per pass and complete replica in that state.
 
 **Test.** `TestLeavingFormerHolderRepairsLastCompleteReplica`.

@@ -9,7 +9,7 @@ A healthy former holder does not rejoin. I/O continues with one complete replica
 
 **Failed attempts.** Without any refusal, `evac vm recover --accept-data-loss` had nothing to adopt after the loss of both other hosts. Once a resync
 [could be undone](unfinished-tail-copy.md), the refusal was dropped again. That failed `TestMergeSourceIsNotOverwrittenBeforeItsReplacementIsComplete`, which is still right:
-a copy with a gap cannot repair what the only complete replica loses meanwhile.
+a resync overwrites the blocks whose stamps the only complete replica loses meanwhile.
 
 **Cost.** That window exists beside a stalled holder. One field in a replica's status, from cluster version 3.
 

@@ -33,14 +33,14 @@ var offerRepairMethod = transport.Method[repairOffer, bool]{Name: "disk.v2.offer
 // inspectMethod reads the extents that have changed since a batch, and reports whether the replica is damaged.
 var inspectMethod = transport.Method[changesRequest, bool]{Name: "disk.v2.inspect", Class: linksched.ClassControl}
 
-// canSupplyBlocks also accepts a replica whose resync has not skipped a batch.
+// canSupplyBlocks also accepts a replica whose resync has begun.
 func canSupplyBlocks(status replicastore.Status) bool {
-	return status.First.IsZero() && !status.Progress.IsZero()
+	return !status.GetWholeProgress().IsZero()
 }
 
-// canOfferTail reports whether a replica has later batches, which can prove the values that a resync has saved current.
+// canOfferTail reports whether a replica has batches after a gap. They can supply blocks, and prove the values that a resync has saved current.
 func (s *Store) canOfferTail(status replicastore.Status) bool {
-	return status.HasUnfilledGap() && s.canCopyTails()
+	return !status.First.IsZero() && s.canCopyTails()
 }
 
 // offerTail precedes the preparation of a former host, whose next gap discards its batches.
@@ -66,6 +66,10 @@ func computeProgressLimits(sources map[ids.HostID]replicastore.Status, local rep
 	limits := make(map[ids.HostID]diskrecord.Stamp)
 	for host, source := range sources {
 		switch {
+		case !source.First.IsZero():
+			if mayBeAbandoned(source.GetWholeProgress()) {
+				limits[host] = diskrecord.Stamp{}
+			}
 		case source.Acknowledged == source.Progress || !mayBeAbandoned(source.Progress):
 		case mayBeAbandoned(source.Acknowledged):
 			limits[host] = diskrecord.Stamp{}
@@ -115,11 +119,14 @@ func (s *Store) repairFromFormerHosts(ctx context.Context, disk ids.VMID, record
 	return isExhausted
 }
 
-// startRepairOffers lets a disk with fewer than two lasting copies repair its damage from the former hosts, which may end
-// before they can rejoin. It runs in the background.
+// startRepairOffers lets a disk with fewer than two lasting copies repair its damage from the former and rebuilding
+// replicas, which may end before they are complete. It runs in the background.
 func (c *controller) startRepairOffers(record diskrecord.Record) {
 	s := c.store
 	sources, targets := filterHosts(record.FormerHosts, s.isAlive), filterHosts(record.ListCompleteHosts(), s.isAlive)
+	if len(targets) < diskrecord.MinCopyCount {
+		sources = append(sources, filterHosts(listRebuildingHosts(record), s.isAlive)...)
+	}
 	if len(sources) == 0 || len(targets) == 0 || s.hasTwoLastingCopies(record) || c.isOfferingRepair.Swap(true) {
 		return
 	}
@@ -127,8 +134,10 @@ func (c *controller) startRepairOffers(record diskrecord.Record) {
 	defer s.mu.Unlock()
 	s.startGoroutineLocked(func() {
 		defer c.isOfferingRepair.Store(false)
-		for _, source := range sources {
-			_, _ = s.offerRepair(s.ctx, c.disk, source, targets...) // The next pass repeats it.
+		for target, status := range s.fetchStatuses(s.ctx, c.disk, targets) {
+			for index := 0; index < len(sources) && status.DamagedExtentCount > 0; index++ {
+				_, _ = s.offerRepair(s.ctx, c.disk, sources[index], target) // The next pass repeats it.
+			}
 		}
 	})
 }
@@ -168,13 +177,6 @@ func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request rep
 	if err := cmp.Or(localErr, err); err != nil {
 		return false, err
 	}
-	if s.canOfferTail(source) {
-		defer replica.ReleaseFormerImage()
-		return false, replica.RepairFromFormerImage(ctx, func(first, count int64) ([]replicastore.Block, replicastore.Status, error) {
-			status, blocks, err := fetchBlocks[replicastore.Status](ctx, s, readMethod, request.Source, readRequest{Disk: request.Disk, First: first, Count: count})
-			return blocks, status, err
-		})
-	}
 	copier := &extentCopy{
 		worker: worker, replica: replica, sources: []copySource{{request.Source, request.Generation}}, rank: repairRank,
 		progressLimits: computeProgressLimits(map[ids.HostID]replicastore.Status{request.Source: source}, local),
@@ -184,6 +186,13 @@ func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request rep
 	}
 	if err = copier.repairExtents(ctx); errors.Is(err, replicastore.ErrIncomplete) && copier.queue.isExhausted(copier.getAllSources()) {
 		err = nil
+	}
+	if s.canOfferTail(source) {
+		defer replica.ReleaseFormerImage()
+		err = errors.Join(err, replica.RepairFromFormerImage(ctx, func(first, count int64) ([]replicastore.Block, replicastore.Status, error) {
+			status, blocks, err := fetchBlocks[replicastore.Status](ctx, s, readMethod, request.Source, readRequest{Disk: request.Disk, First: first, Count: count})
+			return blocks, status, err
+		}))
 	}
 	return copier.hasUnprovenBlocks, err
 }

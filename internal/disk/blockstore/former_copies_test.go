@@ -306,3 +306,24 @@ func TestLeavingFormerHolderRepairsLastCompleteReplica(t *testing.T) {
 		c.requireBlock(device, 200, 1)
 	})
 }
+
+// Host 2 has block 200 from before its gap, block 2 from after it, and an outdated block 1. Its resync never continues.
+func TestUnfinishedResyncRepairsOnlyItsCurrentBlocks(t *testing.T) {
+	for _, isLeaving := range []bool{false, true} {
+		runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+			device := attachBesideTailHolder(c)
+			openGapOnHost2(c, device)
+			for _, index := range []int64{1, 2, 200} {
+				c.corruptBlock(1, index)
+			}
+			c.readLocalBlocks(1)
+			c.setLeaving(2, isLeaving)
+			c.setBlocked(1, 4, true)
+			time.Sleep(20 * time.Second)
+			blocks := c.readLocalBlocks(1)
+			if !blocks[1].Corrupt || !slices.Equal(blocks[2].Data, makeBlock(4)) || !slices.Equal(blocks[200].Data, makeBlock(1)) {
+				t.Fatalf("blocks 1, 2 and 200 have Corrupt=%t, %t and %t, expected only the first", blocks[1].Corrupt, blocks[2].Corrupt, blocks[200].Corrupt)
+			}
+		})
+	}
+}

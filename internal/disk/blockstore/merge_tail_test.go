@@ -252,17 +252,22 @@ func TestTailsLeaveBeforeMergesOntoTheirLeavingHolder(t *testing.T) {
 	}
 }
 
+// openGapOnHost2 writes value 4 to block 2 until host 2 has rejoined. Its resync waits until its next start.
+func openGapOnHost2(c *testCluster, device *Device) {
+	c.startHost(2)
+	c.blockRebuilds(2)
+	c.prepareResync(2)
+	c.waitUntil("host 2 has a gap", func() bool {
+		c.writeBlock(device, 2, 4)
+		return c.getStatus(2).HasUnfilledGap()
+	})
+}
+
 // Host 2 is removed a second time, while it has a gap.
 func TestFormerHolderCopiesTailAfterInterruptedResync(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(_ *testing.T, c *testCluster) {
 		device := attachBesideTailHolder(c)
-		c.startHost(2)
-		c.blockRebuilds(2)
-		c.prepareResync(2)
-		c.waitUntil("host 2 has a gap", func() bool {
-			c.writeBlock(device, 2, 4)
-			return c.getStatus(2).HasUnfilledGap()
-		})
+		openGapOnHost2(c, device)
 		c.crashHost(2)
 		for range 3 {
 			c.writeBlock(device, 3, 5)
