@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -17,8 +18,8 @@ import (
 	"evac/internal/network/transport"
 )
 
-// maxWitnessCount bounds the hosts that one call of isCutFromMajorityZone asks.
-const maxWitnessCount = 3
+// maxWitnessCount bounds the hosts that one call of isReachedBySample asks.
+const maxWitnessCount = 8
 
 // syncOwnerMethod makes a voter send its record of a VM to the owner, on behalf of a leader that cannot.
 var syncOwnerMethod = transport.Method[ids.VMID, struct{}]{Name: "reconciler.sync-owner", Class: linksched.ClassControl}
@@ -49,12 +50,14 @@ func (r *Reconciler) reconcileContacts(ctx context.Context, group ids.GroupID) (
 		return nil
 	}
 	contacts := quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, hosts)
-	// Only a leader that reaches the owner's zone can end a zone's majority by adding a voter there.
-	needsVoterNearOwner := slices.Contains(failed, record.Owner.Host) && r.isCutFromMajorityZone(ctx, info, record.Owner.Host)
-	if needsVoterNearOwner || slices.ContainsFunc(r.listFailedHosts(info.Voters...), func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) > 0 }) {
+	witnesses := contacts.ListWitnesses(record.Owner.Host)
+	isOwnerCut := slices.Contains(failed, record.Owner.Host) && len(witnesses) > 0
+	// An owner that most voters have lost needs new voters and replicas, which only a leader with contact to it chooses well.
+	if isOwnerCut && 2*len(witnesses) < len(info.Voters) && r.canOwnerServe(ctx, record, witnesses) ||
+		slices.ContainsFunc(r.listFailedHosts(info.Voters...), func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) > 0 }) {
 		r.transferToBestConnectedVoter(info, contacts)
 	}
-	if witnesses := contacts.ListWitnesses(record.Owner.Host); slices.Contains(failed, record.Owner.Host) && len(witnesses) > 0 {
+	if isOwnerCut {
 		_, err = syncOwnerMethod.Call(ctx, r.Transport, witnesses[rand.N(len(witnesses))], record.ID)
 		if !record.SilenceTime.IsZero() && 2*len(witnesses) >= len(info.Voters) {
 			err = errors.Join(err, r.proposeCommand(ctx, record.ID, vmrecord.SetSilenceTime(record.Epoch, time.Time{})))
@@ -90,19 +93,38 @@ func (r *Reconciler) listDisputedVoters(ctx context.Context, info multiraft.Grou
 }
 
 // isCutFromMajorityZone reports whether another zone than that of the silent host has a majority of the voters, and a host of
-// a third zone that could take a vote has contact with it. That majority is then the view from one side of a partition.
+// a third zone has contact with it. That majority is then the view from one side of a partition.
 func (r *Reconciler) isCutFromMajorityZone(ctx context.Context, info multiraft.GroupInfo, host ids.HostID) bool {
 	majorityZone, found := r.Placer.FindMajorityZone(info.Voters)
 	hostZone := r.Placer.GetZone(host)
 	if !found || majorityZone == hostZone {
 		return false
 	}
+	return r.isReachedBySample(ctx, host, func(member membership.Member) bool { return member.Zone != majorityZone && member.Zone != hostZone })
+}
+
+// canOwnerServe reports whether an owner that only witnesses among the voters hear still has what its VM needs: a voter
+// that relays its requests and resumes its address, a complete replica, and a second host for a copy.
+func (r *Reconciler) canOwnerServe(ctx context.Context, record vmrecord.Record, witnesses []ids.HostID) bool {
+	if len(witnesses) == 0 {
+		return false
+	}
+	owner := record.Owner.Host
+	disk, _ := r.getDisk(ctx, record.ID)
+	holders := disk.ListCompleteHosts()
+	return (slices.Contains(holders, owner) || quorumcheck.IsReachedByAny(ctx, r.Transport, holders, owner)) &&
+		(len(witnesses) >= writeCopyCount || r.isReachedBySample(ctx, owner, func(member membership.Member) bool {
+			return member.ID != witnesses[0] && placement.IsUsable(member)
+		}))
+}
+
+// isReachedBySample reports whether one of maxWitnessCount random agents that satisfy isEligible has contact with host.
+func (r *Reconciler) isReachedBySample(ctx context.Context, host ids.HostID, isEligible func(membership.Member) bool) bool {
 	var witnesses []ids.HostID
 	members := r.Placer.Members.ListMembers()
 	for _, index := range rand.Perm(len(members)) {
-		member := members[index]
-		if len(witnesses) < maxWitnessCount && member.Zone != majorityZone && member.Zone != hostZone &&
-			placement.IsUsable(member) && !member.IsUnfitVoter && !r.Liveness.GetStatus(member.ID).Suspect {
+		if member := members[index]; len(witnesses) < maxWitnessCount && member.Role == membership.RoleAgent && member.Alive &&
+			isEligible(member) && !r.Liveness.GetStatus(member.ID).Suspect {
 			witnesses = append(witnesses, member.ID)
 		}
 	}

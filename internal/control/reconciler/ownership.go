@@ -137,6 +137,10 @@ func (r *Reconciler) superviseFailedOwner(ctx context.Context, record vmrecord.R
 	// timeout once they are connected again. After a crash that time has passed already.
 	silence := r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters)
 	if silence >= timeout {
+		contacts := quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, []ids.HostID{record.Owner.Host})
+		if witnesses := contacts.ListWitnesses(record.Owner.Host); r.canOwnerServe(ctx, record, witnesses) {
+			return fmt.Errorf("host %s serves VM %s through voters %v", record.Owner.Name, record.Spec.Name, witnesses)
+		}
 		if silence < timeout+zoneSpreadTimeout && r.isCutFromMajorityZone(ctx, info, record.Owner.Host) {
 			return fmt.Errorf("host %s runs, but is cut from the zone with most voters of VM %s", record.Owner.Name, record.Spec.Name)
 		}

@@ -57,13 +57,67 @@ func TestSuccessivePartitionsBetweenZonesRestartNoVM(t *testing.T) {
 func requireFirstBootWrites(c *Cluster, names ...string) {
 	c.t.Helper()
 	for _, name := range names {
-		writeCount := c.GetVMStats(name).AcknowledgedWriteCount
 		requireBootCount(c, name, 1)
-		c.WaitUntil(2*time.Second, func() error {
-			if c.GetVMStats(name).AcknowledgedWriteCount == writeCount {
-				return fmt.Errorf("VM %s stays at %d acknowledged writes", name, writeCount)
-			}
-			return nil
+		requireAcknowledgedWrite(c, name)
+	}
+}
+
+func requireAcknowledgedWrite(c *Cluster, name string) {
+	c.t.Helper()
+	writeCount := c.GetVMStats(name).AcknowledgedWriteCount
+	c.WaitUntil(2*time.Second, func() error {
+		if c.GetVMStats(name).AcknowledgedWriteCount == writeCount {
+			return fmt.Errorf("VM %s stays at %d acknowledged writes", name, writeCount)
+		}
+		return nil
+	})
+}
+
+// cutOwnerFromMostVoters moves the VM to a host without a vote, and cuts that from the leader and from all voters
+// but one, which has a replica of the disk if keepsReplica is set.
+func cutOwnerFromMostVoters(c *Cluster, keepsReplica bool) (owner, witness *Host) {
+	createVMs(c, 1)
+	hosts := getVMHosts(c, subjectVM)
+	owner = getAPIHost(c, hosts.voters...)
+	moveVM(c, subjectVM, owner)
+	for _, voter := range hosts.voters {
+		if witness == nil && voter != hosts.leader && slices.Contains(hosts.replicas, voter) == keepsReplica {
+			witness = voter
+		} else {
+			c.BlockLink(owner, voter)
+		}
+	}
+	return owner, witness
+}
+
+func TestOwnerThatMostVotersHaveLostRunsUntilItsCrash(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 9}, func(_ *testing.T, c *Cluster) {
+		owner, _ := cutOwnerFromMostVoters(c, true)
+		for range 3 {
+			time.Sleep(10 * time.Second)
+			requireFirstBootWrites(c, subjectVM)
+		}
+		owner.Crash()
+		waitUntilBootCount(c, subjectVM, 2, restartLimit)
+		restoreCluster(c)
+	})
+}
+
+func TestWritesResumeIfOwnerThatOneVoterHearsCannotWrite(t *testing.T) {
+	for name, keepsReplica := range map[string]bool{"no replica": false, "no host for a second copy": true} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+				owner, witness := cutOwnerFromMostVoters(c, keepsReplica)
+				if c.AllowRestart(subjectVM); keepsReplica {
+					for _, host := range listOtherHosts(c, owner, witness) {
+						c.BlockLink(owner, host)
+					}
+				}
+				// The VM restarts, unless a replica moves within the owner's reach first.
+				time.Sleep(2 * restartLimit)
+				requireAcknowledgedWrite(c, subjectVM)
+				restoreCluster(c)
+			})
 		})
 	}
 }
