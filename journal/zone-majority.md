@@ -10,7 +10,7 @@ That zone's two voters then confirmed each other's view.
 **Fix.**
 
 - A replica's host gets no vote that would give its zone the majority, if another zone can take it. Moving a vote needs no copy of the disk, and is allowed during a partial partition too.
-- While a zone has the majority, the leader asks up to eight hosts of a third zone about a silent owner or voter. If one hears it, the voter stays, and the eviction waits up to 15 s for the vote to move.
+- While a zone has the majority, the leader asks up to eight hosts of a third zone about a silent owner or voter. If one hears it, the voter stays, and the eviction waits up to 15 s for the vote to move, unless the owner is [cut from its disk](owner-cut-from-its-disk.md).
   At first only usable hosts were asked, and five VMs restarted when the whole third zone had notices, just as its first replacement joined.
 - A voter or a replica counts as failed only if a majority of the voters answers that it has no contact. Before, a question that nobody answered confirmed the leader's view.
 - The leader refused to drop any working voter beside a suspect one, which would have delayed that move. It now refuses only a change that leaves fewer working voters.

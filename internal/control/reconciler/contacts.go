@@ -13,12 +13,11 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/cluster/placement"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
 
-// maxWitnessCount bounds the hosts that one call of isReachedBySample asks.
+// maxWitnessCount bounds the hosts that one call of isCutFromMajorityZone asks.
 const maxWitnessCount = 8
 
 // syncOwnerMethod makes a voter send its record of a VM to the owner, on behalf of a leader that cannot.
@@ -53,7 +52,7 @@ func (r *Reconciler) reconcileContacts(ctx context.Context, group ids.GroupID) (
 	witnesses := contacts.ListWitnesses(record.Owner.Host)
 	isOwnerCut := slices.Contains(failed, record.Owner.Host) && len(witnesses) > 0
 	// An owner that most voters have lost needs new voters and replicas, which only a leader with contact to it chooses well.
-	if isOwnerCut && 2*len(witnesses) < len(info.Voters) && r.canOwnerServe(ctx, record, witnesses) ||
+	if isOwnerCut && 2*len(witnesses) < len(info.Voters) ||
 		slices.ContainsFunc(r.listFailedHosts(info.Voters...), func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) > 0 }) {
 		r.transferToBestConnectedVoter(info, contacts)
 	}
@@ -100,35 +99,20 @@ func (r *Reconciler) isCutFromMajorityZone(ctx context.Context, info multiraft.G
 	if !found || majorityZone == hostZone {
 		return false
 	}
-	return r.isReachedBySample(ctx, host, func(member membership.Member) bool { return member.Zone != majorityZone && member.Zone != hostZone })
-}
-
-// canOwnerServe reports whether an owner that only witnesses among the voters hear still has what its VM needs: a voter
-// that relays its requests and resumes its address, a complete replica, and a second host for a copy.
-func (r *Reconciler) canOwnerServe(ctx context.Context, record vmrecord.Record, witnesses []ids.HostID) bool {
-	if len(witnesses) == 0 {
-		return false
-	}
-	owner := record.Owner.Host
-	disk, _ := r.getDisk(ctx, record.ID)
-	holders := disk.ListCompleteHosts()
-	return (slices.Contains(holders, owner) || quorumcheck.IsReachedByAny(ctx, r.Transport, holders, owner)) &&
-		(len(witnesses) >= writeCopyCount || r.isReachedBySample(ctx, owner, func(member membership.Member) bool {
-			return member.ID != witnesses[0] && placement.IsUsable(member)
-		}))
-}
-
-// isReachedBySample reports whether one of maxWitnessCount random agents that satisfy isEligible has contact with host.
-func (r *Reconciler) isReachedBySample(ctx context.Context, host ids.HostID, isEligible func(membership.Member) bool) bool {
 	var witnesses []ids.HostID
 	members := r.Placer.Members.ListMembers()
 	for _, index := range rand.Perm(len(members)) {
 		if member := members[index]; len(witnesses) < maxWitnessCount && member.Role == membership.RoleAgent && member.Alive &&
-			isEligible(member) && !r.Liveness.GetStatus(member.ID).Suspect {
+			member.Zone != majorityZone && member.Zone != hostZone && !r.Liveness.GetStatus(member.ID).Suspect {
 			witnesses = append(witnesses, member.ID)
 		}
 	}
-	return quorumcheck.IsReachedByAny(ctx, r.Transport, witnesses, host)
+	for _, hasContact := range quorumcheck.PollWitnesses(ctx, r.Transport, witnesses, host) {
+		if hasContact {
+			return true
+		}
+	}
+	return false
 }
 
 // givesZoneMajority reports whether a new voter gives one zone a majority of next, which it does not have of current.

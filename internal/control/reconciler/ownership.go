@@ -24,9 +24,6 @@ const (
 	syncTimeout = time.Second
 	// deadlineTolerance is the smallest correction of vmrecord.Record.OwnerDeadline that is committed.
 	deadlineTolerance = time.Second
-	// zoneSpreadTimeout is how long an eviction waits for a group to move a vote out of its majority's zone. It covers
-	// an election, a leader transfer and the replacement of a new member that stalls.
-	zoneSpreadTimeout = 15 * time.Second
 	// A guest that keeps failing is restarted after restartBackoff, doubled per further failure.
 	restartBackoff    = 250 * time.Millisecond
 	maxRestartBackoff = 30 * time.Second
@@ -137,12 +134,8 @@ func (r *Reconciler) superviseFailedOwner(ctx context.Context, record vmrecord.R
 	// timeout once they are connected again. After a crash that time has passed already.
 	silence := r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters)
 	if silence >= timeout {
-		contacts := quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, []ids.HostID{record.Owner.Host})
-		if witnesses := contacts.ListWitnesses(record.Owner.Host); r.canOwnerServe(ctx, record, witnesses) {
-			return fmt.Errorf("host %s serves VM %s through voters %v", record.Owner.Name, record.Spec.Name, witnesses)
-		}
-		if silence < timeout+zoneSpreadTimeout && r.isCutFromMajorityZone(ctx, info, record.Owner.Host) {
-			return fmt.Errorf("host %s runs, but is cut from the zone with most voters of VM %s", record.Owner.Name, record.Spec.Name)
+		if r.canOwnerServe(ctx, record, info, silence < timeout+partitionRepairTimeout) {
+			return fmt.Errorf("the leader of VM %s has lost host %s, which other hosts hear", record.Spec.Name, record.Owner.Name)
 		}
 		return r.evictFailedOwner(ctx, record, info, cause, timeout)
 	}

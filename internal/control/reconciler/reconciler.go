@@ -70,6 +70,7 @@ type vmState struct {
 	suspension suspension
 	// leaseExpiry is when the last route lease of the deleted VM ends, or zero if that is not known yet.
 	leaseExpiry time.Time
+	diskCut     diskCut
 }
 
 // Reconciler runs until it is closed.
@@ -83,7 +84,7 @@ type Reconciler struct {
 	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
 	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
 	fenceQueue                                                             *workqueue.Queue[struct{}]
-	addressQueue, separationQueue                                          *workqueue.Queue[ids.VMID]
+	addressQueue, separationQueue, diskCutQueue                            *workqueue.Queue[ids.VMID]
 	rebuildQueue, hostQueue                                                *workqueue.Queue[catalog.Shard]
 	contactQueue                                                           *workqueue.Queue[ids.GroupID]
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
@@ -116,6 +117,7 @@ func Start(config Config) *Reconciler {
 	r.hostQueue = workqueue.New(r.Logger.With("queue", "hosts"), r.reconcileHosts)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
 	r.contactQueue = newQueue(r, "contacts", r.reconcileContacts)
+	r.diskCutQueue = newQueue(r, "disk cut", r.reconcileDiskCut)
 	r.fenceQueue = newQueue(r, "fences", r.exchangeFences)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
@@ -124,6 +126,7 @@ func Start(config Config) *Reconciler {
 	r.Catalog.OnSettingsChange(r.NoteFleetChange)
 	republishMethod.Handle(r.Transport, r.handleRepublish)
 	syncOwnerMethod.Handle(r.Transport, r.handleSyncOwner)
+	lostOwnerMethod.Handle(r.Transport, r.handleLostOwner)
 	separationMethod.Handle(r.Transport, r.handleSeparation)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
@@ -144,7 +147,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue, r.separationQueue, r.contactQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue, r.separationQueue, r.contactQueue, r.diskCutQueue} {
 		queue.Close()
 	}
 }
@@ -240,6 +243,9 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	r.mu.Unlock()
 	if r.isSeparated(vm) {
 		r.separationQueue.Add(vm)
+	}
+	if r.Liveness.GetStatus(record.Owner.Host).Failed {
+		r.diskCutQueue.Add(vm)
 	}
 	if address.Suspended || r.Liveness.GetStatus(address.Owner).Suspect {
 		r.suspensionQueue.Add(vm)

@@ -121,3 +121,31 @@ func TestWritesResumeIfOwnerThatOneVoterHearsCannotWrite(t *testing.T) {
 		})
 	}
 }
+
+// The volumes without a replica are full, so no repair can bring one within the owner's reach.
+func TestOwnerThatIsCutFromItsDiskIsEvictedUnderAnyLeader(t *testing.T) {
+	for _, cutCount := range []int{2, 3} {
+		t.Run(fmt.Sprint("cut replicas=", cutCount), func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+				createVMs(c, 1)
+				hosts := getVMHosts(c, subjectVM)
+				owner, full := getAPIHost(c, hosts.voters...), listOtherHosts(c, hosts.replicas...)
+				moveVM(c, subjectVM, owner)
+				c.AllowRestart(subjectVM)
+				for _, host := range full {
+					host.SetStorageFault(StorageFault{IsFullAtWrite: true})
+				}
+				cut := slices.DeleteFunc(hosts.replicas, func(host *Host) bool { return cutCount == 2 && host == hosts.leader })
+				for _, host := range cut[:cutCount] {
+					c.BlockLink(owner, host)
+				}
+				waitUntilBootCount(c, subjectVM, 2, 3*restartLimit)
+				requireAcknowledgedWrite(c, subjectVM)
+				for _, host := range full {
+					host.SetStorageFault(StorageFault{})
+				}
+				restoreCluster(c)
+			})
+		})
+	}
+}

@@ -2,6 +2,7 @@ package quorumcheck
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"evac/internal/base/ids"
@@ -48,23 +49,29 @@ func IsCutFromHosts(ctx context.Context, t *transport.Transport, monitor *livene
 	return isAnswered && !hasContact
 }
 
-// IsReachedByAny reports whether one of witnesses, which need not watch host, has contact with it. It is false before version.V3.
-func IsReachedByAny(ctx context.Context, t *transport.Transport, witnesses []ids.HostID, host ids.HostID) bool {
-	answers := make(chan bool, len(witnesses))
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for _, witness := range witnesses {
-		go func() {
-			hasContact, _ := fetchReach(ctx, t, witness, reachRequest{Hosts: []ids.HostID{host}, MinCount: 1})
-			answers <- hasContact
-		}()
+// PollWitnesses yields, in the order of their answers, whether each of witnesses has contact with host, which it need
+// not watch. It omits those that do not answer, and so all before version.V3.
+func PollWitnesses(ctx context.Context, t *transport.Transport, witnesses []ids.HostID, host ids.HostID) iter.Seq2[ids.HostID, bool] {
+	type answer struct {
+		witness                ids.HostID
+		hasContact, isAnswered bool
 	}
-	for range witnesses {
-		if <-answers {
-			return true
+	return func(yield func(ids.HostID, bool) bool) {
+		answers := make(chan answer, len(witnesses))
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for _, witness := range witnesses {
+			go func() {
+				hasContact, isAnswered := fetchReach(ctx, t, witness, reachRequest{Hosts: []ids.HostID{host}, MinCount: 1})
+				answers <- answer{witness, hasContact, isAnswered}
+			}()
+		}
+		for range witnesses {
+			if a := <-answers; a.isAnswered && !yield(a.witness, a.hasContact) {
+				return
+			}
 		}
 	}
-	return false
 }
 
 func fetchReach(ctx context.Context, t *transport.Transport, host ids.HostID, request reachRequest) (hasContact, isAnswered bool) {
