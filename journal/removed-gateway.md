@@ -19,3 +19,9 @@ A node of an earlier release stores that entry as any other removal, so no forma
 A gateway that last ran an earlier release, or could not store the file, is removed only under its last ID. A signing node can always issue itself a new identity, so only a key rotation excludes a hostile one.
 
 **Tests.** `TestRemovedGatewayIsRefusedAtItsNextStart`, `TestRemovalOfGatewayCoversItsLaterIDs`.
+Both fail if only the exact ID is refused.
+
+## Mixed clusters
+
+With one upgraded agent and two of the previous release, an upgraded gateway was refused after its removal. One of the previous release rejoined, although the command had exited with 0.
+Its starts have only their name in common. The command now removes its last ID and fails, with the remedy: `TestRemovalOfGatewayOfEarlierReleaseFails`.
