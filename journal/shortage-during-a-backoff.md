@@ -8,6 +8,9 @@ Another guest then got `restart_expected` with 117 s left. One that obeys the wa
 **Fix.** The end of the guest counts against no target, and an operator's cancellation only for that VM. For 4 s after a target begins to fail, the time in which its agent may restart,
 a failed search is not reported. Suppressing the report during every backoff would never warn a guest whose only target keeps failing.
 
+An independent test of that fix (a model) killed the target's agent twice, and got the warning after the second time. While a retry is pending, the shortage is
+now reported, so that hosts can be added, but the guest is warned only in the second half of the notice.
+
 **Cost.** A true shortage in those 4 s is reported that much later.
 
-**Test.** `TestEndOfOneMoveWarnsNoOtherGuest`.
+**Tests.** `TestEndOfOneMoveWarnsNoOtherGuest` and `TestRepeatedFailuresOfTheSoleTargetWarnOnlyInTheSecondHalfOfTheNotice`.

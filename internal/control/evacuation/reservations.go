@@ -42,6 +42,8 @@ type reservations struct {
 	startFailures map[ids.VMID]targetFailures
 	// targetLossTime is when a target with room last began to fail.
 	targetLossTime time.Time
+	// backoffEnd is when every failed target may be tried again.
+	backoffEnd time.Time
 }
 
 // setWaiting takes the VMs that fit before the deadline and the others, each in plan order.
@@ -112,6 +114,16 @@ func (r *reservations) addFailureLocked(failures targetFailures, host ids.HostID
 		r.targetLossTime = time.Now()
 	}
 	failures.addFailure(host, time.Now())
+	if end := time.Now().Add(computeBackoff(failures[host].count)); end.After(r.backoffEnd) {
+		r.backoffEnd = end
+	}
+}
+
+// isRetryPending reports whether a failed target has yet to be tried again.
+func (r *reservations) isRetryPending() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.backoffEnd) < liveness.FailureTimeout
 }
 
 // mayRegainTarget reports whether a failed search is no shortage yet: a target may be in its first backoff, or its agent may be restarting.

@@ -85,3 +85,19 @@ func TestVMThatFitsNoTargetCancelsNoMigration(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedFailuresOfTheSoleTargetWarnOnlyInTheSecondHalfOfTheNotice(t *testing.T) {
+	runParallelCluster(t, slowMoveOptions, func(t *testing.T, c *Cluster) {
+		source, _ := createVMsWithSoleTarget(c, &evacv1.VMSpec{Name: subjectVM, MemoryBytes: 6 * DefaultMemoryBytes})
+		c.RequireNoError(source.Revoke(2 * time.Minute))
+		for _, isWarningExpected := range []bool{false, true} {
+			for range 45 {
+				time.Sleep(time.Second)
+				_, _ = CallAPI(source, (*apiserver.Server).CancelMigration, &evacv1.CancelMigrationRequest{Name: subjectVM}) // It fails during a backoff.
+			}
+			if isWarned := hasEvent(c, subjectVM, vmrecord.EventRestartExpected); isWarned != isWarningExpected {
+				t.Errorf("the warning of a restart is %v, expected %v", isWarned, isWarningExpected)
+			}
+		}
+	})
+}
