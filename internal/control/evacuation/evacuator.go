@@ -47,8 +47,9 @@ type Evacuator struct {
 	reports       *workqueue.Queue[migration.Key]
 	warningEvents *workqueue.Queue[warningEvent]
 	// instancesChanged wakes repairAntiAffinity.
-	instancesChanged workqueue.Signal
-	isMakingRoom     atomic.Bool
+	instancesChanged    workqueue.Signal
+	isMakingRoom        atomic.Bool
+	isRefreshingRecords atomic.Bool
 
 	mu       sync.Mutex
 	leaving  bool

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
@@ -60,9 +61,27 @@ func (e *Evacuator) listPreemptible(instances []supervisor.InstanceStatus, prior
 	return preemptible
 }
 
+// refreshArrivingRecords lets the next request see the priorities that have changed during a move. It reads
+// each record at most once per searchRetryDelay.
+func (e *Evacuator) refreshArrivingRecords() {
+	if e.isRefreshingRecords.Swap(true) {
+		return
+	}
+	e.startTask(func() {
+		defer e.isRefreshingRecords.Store(false)
+		for _, instance := range e.Supervisor.ListInstances() {
+			if instance.Incoming != nil && instance.Incoming.Phase < supervisor.PhaseCutover {
+				e.Supervisor.RefreshRecord(instance.Key)
+			}
+		}
+		_ = workqueue.Sleep(e.ctx, searchRetryDelay) // It fails only at Close.
+	})
+}
+
 // handlePreemption cancels no migration unless those that it may cancel free enough memory. A repeated
 // request selects the same ones until they have ended.
 func (e *Evacuator) handlePreemption(ctx context.Context, _ ids.HostID, request placement.PreemptionRequest) (int32, error) {
+	e.refreshArrivingRecords()
 	demand, ledger := request.Demand, e.Supervisor.Ledger
 	instances, load := e.Supervisor.ListInstances(), ledger.GetMemoryLoad()
 	// The ledger itself preempts these.
@@ -80,7 +99,6 @@ func (e *Evacuator) handlePreemption(ctx context.Context, _ ids.HostID, request 
 		// After an error the migration has reached its cutover, or the next request repeats the call.
 		if hasYielded, err := yieldMemoryMethod.Call(ctx, e.Transport, instance.Incoming.Source.Host, yieldRequest{instance.Key, demand.Priority}); err == nil && !hasYielded {
 			ledger.Cancel(demand.VM)
-			e.startTask(func() { e.Supervisor.RefreshRecord(instance.Key) })
 			break
 		}
 	}

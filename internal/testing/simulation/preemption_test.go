@@ -43,6 +43,18 @@ func TestPriorityThatRoseDuringAMoveIsNotPreempted(t *testing.T) {
 	})
 }
 
+func TestPriorityThatFellDuringAMoveIsPreempted(t *testing.T) {
+	runParallelCluster(t, preemptionOptions, func(_ *testing.T, c *Cluster) {
+		hosts := c.ListHosts()[3:]
+		createVMsOn(c, hosts[0], newLargeSpec(subjectVM, 9))
+		createVMsOn(c, hosts[1], newLargeSpec("later", 5))
+		holdEvacuation(c, hosts[0], hosts[2], subjectVM, longNotice)
+		updateVMSpec(c, subjectVM, func(spec *evacv1.VMSpec) { spec.Priority = 0 })
+		hosts[1].GetNode().Controller.ApplyChange(longNotice)
+		waitUntilOnlyGuestIsOn(c, "later", 3*time.Second, hosts[2])
+	})
+}
+
 func TestPreemptionCancelsTheLowestPriorityOfAllTargets(t *testing.T) {
 	runParallelCluster(t, preemptionOptions, func(_ *testing.T, c *Cluster) {
 		hosts := c.ListHosts()[3:]
