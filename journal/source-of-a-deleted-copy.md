@@ -11,7 +11,8 @@ A first fix left the marker to the copy's leader. It passed its test and failed 
 
 A second test (a model) found that the source stayed skipped after its hosts had returned, and while the copy had no checkpoint yet. The collection now removes the marker of a VM that exists.
 A copy without a whole checkpoint yields to the source that its spec names; at version 2 the copy fails the command instead.
+The spec of a lost copy also hid a source that had returned and written. Only the marker does that now.
 
 **Cost.** Such a restore waits up to 2 s for the spec of the copy to reach the bucket.
 
-**Tests.** `TestDeletionOfARestoredVMDoesNotListItsSourceAgain`, `TestSourceThatHasReturnedIsRestoredAgain`, `TestRestoreTakesTheSourceOfACopyWithoutACheckpoint`.
+**Tests.** `TestDeletionOfARestoredVMDoesNotListItsSourceAgain`, `TestSourceThatHasReturnedIsRestoredAgain`, `TestSourceThatHasReturnedIsListedBesideItsLostCopy`, `TestRestoreTakesTheSourceOfACopyWithoutACheckpoint`.

@@ -59,7 +59,7 @@ func (s *Service) lacksWholeDisk(ctx context.Context, source Source, vm ids.VMID
 	return err == nil && disk.name == "" && errors.Is(stored.defect, errImportUnfinished)
 }
 
-// findCopiedVMs returns the VMs whose copy has their name, and the marked ones that have no later checkpoint than the copied one.
+// findCopiedVMs returns the marked VMs that have no later checkpoint than the copied one.
 func findCopiedVMs(ctx context.Context, store *objectstore.Store, documents, unusableCopies []Document) (map[ids.VMID]bool, error) {
 	markers, err := checkpoint.ListMarkers(ctx, store, copiedPrefix)
 	if err != nil {
@@ -70,11 +70,6 @@ func findCopiedVMs(ctx context.Context, store *objectstore.Store, documents, unu
 	}
 	isCopied := map[ids.VMID]bool{}
 	for _, document := range documents {
-		if document.SourceVM != 0 && slices.ContainsFunc(documents, func(source Document) bool {
-			return source.ID == document.SourceVM && source.Spec.Name == document.Spec.Name
-		}) {
-			isCopied[document.SourceVM] = true
-		}
 		if markers[document.ID].Name == "" {
 			continue
 		}

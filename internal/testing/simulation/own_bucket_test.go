@@ -97,19 +97,32 @@ func TestRestoreTakesTheSourceOfACopyWithoutACheckpoint(t *testing.T) {
 	}), 1)
 }
 
-func TestSourceThatHasReturnedIsRestoredAgain(t *testing.T) {
+// runReturnOfASource loses and restores a VM, calls endCopy, and then loses the copy while the source returns.
+func runReturnOfASource(t *testing.T, endCopy func(*backupCluster)) *objectstoretest.Bucket {
 	t.Parallel()
-	requireRestoredDisk(t, runBackupClusterWithOptions(t, Options{HostCount: 1}, nil, func(b *backupCluster) {
+	return runBackupClusterWithOptions(t, Options{HostCount: 1}, nil, func(b *backupCluster) {
 		time.Sleep(publicationTime)
 		dataWithoutVM := b.ListHosts()[0].CopyData()
 		b.createFilledVM(1)
 		dataWithVM := b.ListHosts()[0].CopyData()
 		b.startFromOldDirectory(dataWithoutVM)
 		b.RequireNoError(getError(b.restoreBackup()))
-		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		endCopy(b)
 		b.startFromOldDirectory(dataWithVM)
 		time.Sleep(time.Minute)
-	}), 1)
+	})
+}
+
+func TestSourceThatHasReturnedIsRestoredAgain(t *testing.T) {
+	requireRestoredDisk(t, runReturnOfASource(t, func(b *backupCluster) { b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM)) }), 1)
+}
+
+func TestSourceThatHasReturnedIsListedBesideItsLostCopy(t *testing.T) {
+	runBackupCluster(t, runReturnOfASource(t, func(*backupCluster) { time.Sleep(publicationTime) }), func(b *backupCluster) {
+		if listing := b.listBackups(); len(listing.EarlierVms) != 1 {
+			b.t.Errorf("the listing is %v, expected the source as an earlier VM", listing)
+		}
+	})
 }
 
 func TestRestoreOfAnUnlistedVMFromTheOwnBucketIsRepeatable(t *testing.T) {
