@@ -136,7 +136,7 @@ func TestStopWhoseReplyIsLostDoesNotUndoALaterStart(t *testing.T) {
 				c.AllowRestart(subjectVM)
 				vm, err := getAPIHost(c).GetVM(subjectVM)
 				c.RequireNoError(err)
-				hosts := slices.DeleteFunc(c.ListHosts(), func(host *Host) bool { return host.Name == vm.Host || slices.Contains(vm.Groups[0].Voters, host.Name) })
+				hosts := listUninvolvedHosts(c, vm)
 				time.AfterFunc(delay, hosts[0].BlockInput)
 				stop := startCall(hosts[0], (*apiserver.Server).StopVM, &evacv1.StopVMRequest{Name: subjectVM})
 				c.WaitUntil(time.Minute, func() error { vm, err = hosts[1].GetVM(subjectVM); return err })

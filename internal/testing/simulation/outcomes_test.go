@@ -304,3 +304,29 @@ func TestRepeatedRecoveryStillReportsALostDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestAgentThatIsCutFromTheHoldersReportsNoLostDisk(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 7, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		vm, err := getAPIHost(c).GetVM(subjectVM)
+		c.RequireNoError(err)
+		observer := listUninvolvedHosts(c, vm)[0]
+		for _, voter := range vm.Groups[0].Voters {
+			c.BlockLink(observer, c.FindHost(voter))
+		}
+		for attempt := 0; attempt < 10 && vm.State != evacv1.VMState_VM_STATE_DISK_LOST; attempt++ {
+			time.Sleep(3 * time.Second)
+			c.WaitUntil(time.Minute, func() error { vm, err = observer.GetVM(subjectVM); return err })
+		}
+		knownbug.ExpectFailure(t, "lost-disk-from-a-cut-agent", func(t testing.TB) {
+			if vm.State == evacv1.VMState_VM_STATE_DISK_LOST {
+				t.Errorf("the disk is reported lost because %s, although its holders run", vm.StateReason)
+			}
+		})
+	})
+}
+
+// listUninvolvedHosts returns the hosts that neither run vm nor vote in its group.
+func listUninvolvedHosts(c *Cluster, vm *evacv1.VM) []*Host {
+	return slices.DeleteFunc(c.ListHosts(), func(host *Host) bool { return host.Name == vm.Host || slices.Contains(vm.Groups[0].Voters, host.Name) })
+}
