@@ -7,6 +7,7 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/workqueue"
+	"evac/internal/memory/migration"
 )
 
 // failpointRemainderDivisor is the ratio of a guest's memory to what the post-copy failpoint leaves missing.
@@ -21,8 +22,12 @@ func (o *outgoingMigration) runPrecopyUntilFailpoint() error {
 	defer cancel(nil)
 	o.operations.Go(func() {
 		for workqueue.Sleep(ctx, 20*time.Millisecond) == nil {
-			if o.getState().IsThrottled && o.Failpoints.IsArmed(failpoint.Postcopy, o.name, o.request.Target.Name) &&
-				o.sender.GetProgress().RemainingBytes <= o.region.GetProfile().NonZeroBytes/failpointRemainderDivisor {
+			sender, ok := o.sender.(*migration.Sender)
+			if !ok || !o.getState().IsThrottled || !o.Failpoints.IsArmed(failpoint.Postcopy, o.name, o.request.Target.Name) {
+				continue
+			}
+			// The remainder can be sent between two polls, or before the pause.
+			if sender.ForcePostcopy(); sender.GetProgress().RemainingBytes <= o.region.GetProfile().NonZeroBytes/failpointRemainderDivisor {
 				cancel(errPostcopyFailpoint)
 			}
 		}

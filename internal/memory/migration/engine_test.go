@@ -352,3 +352,21 @@ func TestBulkFlowsStopYieldingOnlyNearTheDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestForcedPostcopyFollowsAPrecopyThatHasConverged(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			simulation := startSimulation(t, 1, 3_000_000, Options{}, guestSpecification{pageCount: 300, workingSetFraction: 0.5, pagesPerSecond: 20})
+			attempt := simulation.startAttempt(2, SenderOptions{})
+			requireSuccess(t, attempt.sender.Precopy(simulation.ctx))
+			if time.Sleep(2 * requestInterval); isForced {
+				attempt.sender.ForcePostcopy()
+			}
+			if isPostcopy := attempt.cutOver().Postcopy; isPostcopy != isForced {
+				t.Errorf("Postcopy is %t, expected %t", isPostcopy, isForced)
+			}
+			attempt.waitUntilComplete()
+			simulation.guest.verifyMemory()
+		})
+	}
+}

@@ -108,9 +108,10 @@ type Sender struct {
 	// latestPatchRatio is that of the estimate which was updated last, or 1.
 	latestPatchRatio float64
 	// isPrecopying is set during Precopy. At other times before the handoff no page is sent.
-	isPrecopying bool
-	isEnding     bool
-	isHeld       bool
+	isPrecopying     bool
+	isEnding         bool
+	isHeld           bool
+	isPostcopyForced bool
 	// handoff is nil until Finalize, and then immutable.
 	handoff *pendingHandoff
 }
@@ -225,9 +226,9 @@ func (s *Sender) createHandoff(deviceState []byte) error {
 	s.pages.collectMissing(missing)
 	handoff := &pendingHandoff{missing: missing, required: missing}
 	message := handoffMessage{DeviceState: deviceState, Missing: missing.Encode()}
-	if missing.GetCount() > 2*pausePages {
+	if fitsPause := missing.GetCount() <= 2*pausePages; !fitsPause || s.isPostcopyForced && missing.GetCount() > 0 {
 		limit := max(minPausePages, pausePages/8)
-		if s.engine.options.DisableEagerPages {
+		if s.engine.options.DisableEagerPages || fitsPause {
 			limit = 0
 		}
 		// A page that was sent after its last write is recent but not missing.
@@ -267,6 +268,13 @@ func (s *Sender) getResult() error {
 		return err
 	}
 	return nil
+}
+
+// ForcePostcopy makes Finalize leave the missing pages to a post-copy even if they would fit the pause.
+func (s *Sender) ForcePostcopy() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isPostcopyForced = true
 }
 
 // HoldPostcopy suspends or resumes the background push of a post-copy. Faults are still served.
