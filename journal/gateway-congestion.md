@@ -69,3 +69,17 @@ The runs had 2 gateways, revoked two or three hosts and one of their targets, an
 
 None of these is a violation of safety. Of the kinds on 400 hosts, the old epoch did not recur, and the unread Restart, No bystanders and Evidence now have a likely cause. Unchecked disks and
 Memory did not recur, because here the overload ended before the final checks. No host evacuated because of the gateways. `ferrowood` itself has not run again, and has not passed.
+
+## A second repetition, with more hosts
+
+The same mix at scale 1/1024, with 2 gateways and links of 100 Gbit/s. Four hosts and one of their targets were revoked, and one host crashed later. The machine's load was 100 to 460.
+
+| Run | Result |
+|---|---|
+| 30 hosts, 300 VMs, on 10 shared cores | No violation. All 51 VMs left live, and the crash restarted 10 within 6.1 s. The pause p99 of 940 ms missed its limit. |
+| 45 hosts, 450 VMs, on those cores | Collapsed while seeding, before any event. No history was checked. |
+| 30 hosts again, twice, beside a full test run | Stopped after 90 and 130 s of seeding. |
+| 24 hosts, 120 VMs. The gateways' links had 1.5 Mbit/s for 45 s, and one gateway was stopped for 0.7 s of each of 19 s. | All 26 VMs left live, and only the crashed host's 8 restarted. No write was lost, and every disk was checked. 508 packets of old epochs were rejected, and none passed. Pause p99 68 s. 12 violations. |
+
+Eleven of those are cutovers without a probe's replies, as above. The twelfth is an epoch that replied but has no packet in the capture. It lasted 4 s, on the revoked target, and its first reply
+reached the client 38 s after the next epoch had begun: the guest had retransmitted it from there. The checker expects that only on a host that is cut from the gateways. It was left that strict.
