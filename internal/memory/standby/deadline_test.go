@@ -296,15 +296,44 @@ func TestCompareHolderLayouts(t *testing.T) {
 	}
 }
 
+func hasFallback(guest *testGuest) bool { return guest.copy.GetStatus().HasRemoteFallback }
+
+func waitUntilAnyHasFallback(t *testing.T, guests []*testGuest) {
+	t.Helper()
+	for start := time.Now(); !slices.ContainsFunc(guests, hasFallback); time.Sleep(time.Second) {
+		if time.Since(start) > 10*time.Minute {
+			t.Fatalf("no guest has had a remote fallback within %v", time.Since(start))
+		}
+	}
+}
+
+// The additional probes remove the sampling error of the estimates. They refresh no page.
+func TestDecayedColdReplicaIsNoFallbackGivenLargeSample(t *testing.T) {
+	const probeCount = 4
+	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
+		guests := c.bootHeapGuests()
+		waitUntilAnyHasFallback(t, guests)
+		time.Sleep(10*time.Minute - probeCount*maintenanceInterval - maintenanceInterval/2)
+		for range probeCount {
+			for _, guest := range guests {
+				for _, r := range guest.copy.listReplicas() {
+					if !r.isInZone {
+						r.setGrant(refreshGrant{probePageCount: maxProbePageCount})
+					}
+				}
+			}
+			time.Sleep(maintenanceInterval)
+		}
+		if index := slices.IndexFunc(guests, hasFallback); index >= 0 {
+			t.Errorf("guest %d has a remote fallback 10 minutes after the first guest had one", index)
+		}
+	})
+}
+
 func TestColdReplicaIsFallbackOnlyWhileNearlyCurrent(t *testing.T) {
 	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
 		guests, start := c.bootHeapGuests(), time.Now()
-		hasFallback := func(guest *testGuest) bool { return guest.copy.GetStatus().HasRemoteFallback }
-		for ; !slices.ContainsFunc(guests, hasFallback); time.Sleep(time.Second) {
-			if time.Since(start) > 10*time.Minute {
-				t.Fatalf("no guest has had a remote fallback within %v", time.Since(start))
-			}
-		}
+		waitUntilAnyHasFallback(t, guests)
 		time.Sleep(15 * time.Minute)
 		// Each estimate is from a sample of eight pages, so a single one may be wrong.
 		if count := len(guests) - len(slices.DeleteFunc(slices.Clone(guests), hasFallback)); count > len(guests)/3 {
