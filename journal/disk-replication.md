@@ -78,3 +78,4 @@ fail before. A rebuild fetches the disk's last batch by an unpaced call, and tha
 disk: with relocation disabled, the six copies took 25 to 27 s against a limit of 30. They now take 27 to 36 s with
 relocation and 39 to 43 s without, and the limit is what one link needs. Two links could do it in 20 s; the gap is
 unexplained. In 100 runs at 2a50837 the copies took 28 to 36 s against a limit of 38.5, whether two or three had moved, so the receiving links are not the limit.
+The test also requires that at least two of the six copies end on the new host, which does not depend on their speed.

@@ -256,6 +256,16 @@ func TestWaitingRebuildsMoveToFreeLinks(t *testing.T) {
 		if elapsed := time.Since(start); elapsed > singleLinkTime {
 			t.Errorf("%d copies of %v each took %v of simulated time on two links", diskCount, copyTime, elapsed)
 		}
+		movedCount := 0
+		for disk := range ids.VMID(diskCount) {
+			record, err := c.getObserver().readRecord(t.Context(), disk+1)
+			if requireNoError(t, err); slices.Contains(record.ListCompleteHosts(), c.hosts[7].id) {
+				movedCount++
+			}
+		}
+		if t.Logf("host 7 has %d of %d copies after %v", movedCount, diskCount, time.Since(start)); movedCount < diskCount/3 {
+			t.Errorf("expected at least %d copies on host 7", diskCount/3)
+		}
 	})
 }
 
