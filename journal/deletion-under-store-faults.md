@@ -18,3 +18,4 @@ A deletion during an outage is lost with the cluster, as the writes of that time
 A put that is delayed beyond the marker's collection, at least 30 s, lists the VM without its disk until the next collection.
 
 **Test.** `TestClusterRestoreOmitsAVMThatWasDeletedUnderStoreFaults`. Five of its six cases failed before; the late put passed at version 3.
+`TestClusterRestoreOmitsAVMThatWasDeletedDuringAnUnfinishedOutage` shows the open `deletion-during-store-outage`.

@@ -12,3 +12,4 @@ reported `exists` beside the copy of the other VM, which it now refuses. At clus
 **Cost.** A deleted VM whose marker never reached the bucket is reported in the same way.
 
 **Tests.** `TestNewVMDoesNotHideALostOneOfItsName`, `TestClusterRestoreReportsAnEarlierVMOfOneName`.
+`TestRestoreByIDRefusesTheCopyOfAnotherVMAtVersion2` shows the open `restore-by-id-at-version-2`.

@@ -16,3 +16,4 @@ The spec of a lost copy also hid a source that had returned and written. Only th
 **Cost.** Such a restore waits up to 2 s for the spec of the copy to reach the bucket.
 
 **Tests.** `TestDeletionOfARestoredVMDoesNotListItsSourceAgain`, `TestSourceThatHasReturnedIsRestoredAgain`, `TestSourceThatHasReturnedIsListedBesideItsLostCopy`, `TestRestoreTakesTheSourceOfACopyWithoutACheckpoint`.
+`TestRestoreTakesTheSourceOfACopyWithoutACheckpointAtVersion2` shows the open `skipped-source-at-version-2`.

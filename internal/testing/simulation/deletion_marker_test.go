@@ -11,6 +11,7 @@ import (
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
+	"evac/internal/testing/knownbug"
 )
 
 // The only survivor has a disk replica, and has missed the deletion.
@@ -80,6 +81,24 @@ func TestClusterRestoreOmitsAVMThatWasDeletedUnderStoreFaults(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClusterRestoreOmitsAVMThatWasDeletedDuringAnUnfinishedOutage(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		time.Sleep(time.Minute)
+	})
+	runBackupCluster(t, source, func(b *backupCluster) {
+		response, _ := b.restoreBackup()
+		knownbug.ExpectFailure(t, "deletion-during-store-outage", func(t testing.TB) {
+			if response.GetRestored() {
+				t.Errorf("VM %s was restored, expected it to stay deleted", subjectVM)
+			}
+		})
+	})
 }
 
 func TestBucketListsAVMThatAnOldDirectoryHasRevived(t *testing.T) {

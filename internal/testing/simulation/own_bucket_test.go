@@ -13,6 +13,7 @@ import (
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
+	"evac/internal/testing/knownbug"
 )
 
 func TestRestoreFromTheOwnBucketWarnsAgainstADeletion(t *testing.T) {
@@ -52,14 +53,32 @@ func (b *backupCluster) addLostVM(source *objectstoretest.Bucket) {
 	b.copyObjects(source, b.listBackups().Vms[0].Id)
 }
 
-func TestNewVMDoesNotHideALostOneOfItsName(t *testing.T) {
-	t.Parallel()
+// buildBucketWithReusedName returns a bucket with a lost VM (bytes of 1) and a later one of an equal spec (bytes of 2).
+func buildBucketWithReusedName(t *testing.T) *objectstoretest.Bucket {
 	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
-	source := runBackupCluster(t, nil, func(b *backupCluster) {
+	return runBackupCluster(t, nil, func(b *backupCluster) {
 		b.addLostVM(lost)
 		b.createFilledVM(2)
 	})
-	runBackupCluster(t, source, func(b *backupCluster) {
+}
+
+func TestRestoreByIDRefusesTheCopyOfAnotherVMAtVersion2(t *testing.T) {
+	t.Parallel()
+	runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, buildBucketWithReusedName(t), func(b *backupCluster) {
+		b.RequireNoError(getError(b.restoreBackup()))
+		_, err := b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: b.listBackups().EarlierVms[0].Id})
+		b.requireDisk(2)
+		knownbug.ExpectFailure(t, "restore-by-id-at-version-2", func(t testing.TB) {
+			if err == nil {
+				t.Error("the restore of the earlier VM succeeded beside the disk of the later one, expected a conflict")
+			}
+		})
+	})
+}
+
+func TestNewVMDoesNotHideALostOneOfItsName(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, buildBucketWithReusedName(t), func(b *backupCluster) {
 		listing := b.listBackups()
 		vms := slices.Concat(listing.Vms, listing.EarlierVms)
 		if len(listing.Vms) != 1 || len(listing.EarlierVms) != 1 {
@@ -86,15 +105,32 @@ func TestDeletionOfARestoredVMDoesNotListItsSourceAgain(t *testing.T) {
 	})
 }
 
-func TestRestoreTakesTheSourceOfACopyWithoutACheckpoint(t *testing.T) {
-	t.Parallel()
-	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
-	requireRestoredDisk(t, runBackupCluster(t, nil, func(b *backupCluster) {
+// buildBucketWithUnfinishedCopy returns a bucket with a lost VM (bytes of 1) and its copy, which has no checkpoint.
+func buildBucketWithUnfinishedCopy(t *testing.T, options Options) *objectstoretest.Bucket {
+	lost := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	return runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) {
 		b.addLostVM(lost)
 		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
 		b.RequireNoError(getError(b.restoreBackup()))
 		time.Sleep(publicationTime)
-	}), 1)
+	})
+}
+
+func TestRestoreTakesTheSourceOfACopyWithoutACheckpoint(t *testing.T) {
+	t.Parallel()
+	requireRestoredDisk(t, buildBucketWithUnfinishedCopy(t, Options{}), 1)
+}
+
+func TestRestoreTakesTheSourceOfACopyWithoutACheckpointAtVersion2(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, buildBucketWithUnfinishedCopy(t, Options{ClusterVersion: version.V2}), func(b *backupCluster) {
+		_, err := b.restoreBackup()
+		knownbug.ExpectFailure(t, "skipped-source-at-version-2", func(t testing.TB) {
+			if err != nil {
+				t.Fatalf("the restore returned %v, expected the disk of the source", err)
+			}
+		})
+	})
 }
 
 // runReturnOfASource loses and restores a VM, calls endCopy, and then loses the copy while the source returns.
