@@ -12,6 +12,6 @@ the proof the call is `unavailable`, which no client repeats. Only a deletion, w
 Asking the router whether it had sent the proposal twice was not built, because a replica also proposes it again after a snapshot.
 
 **Cost.** A change that more than eight others overtake is `unavailable`. At cluster version 2 only updates have IDs, so the same holds for a start or stop that another one overtakes.
-A change of the object store's setting can still be applied again.
+The object store's setting is also proposed once. It has several fields, so a change that rejects it need not supersede it, and the call is `unavailable`.
 
-**Tests.** `TestStopWhoseReplyIsLostDoesNotUndoALaterStart`, `TestRecordProvesOnlyOfAChangeWithoutEffectThatItHadNone`. The settings have none.
+**Tests.** `TestStopWhoseReplyIsLostDoesNotUndoALaterStart`, `TestRecordProvesOnlyOfAChangeWithoutEffectThatItHadNone`, `TestStoreSettingWhoseReplyIsLostDoesNotUndoALaterChange`. The other settings have none.

@@ -89,13 +89,21 @@ func (s Setting[T]) Update(ctx context.Context, c *Client, change func(current T
 
 // SetValue commits value once. A change that makes it fail may have followed an earlier delivery, and so prevails.
 func (s Setting[T]) SetValue(ctx context.Context, c *Client, value T) error {
+	if err := s.UpdateOnce(ctx, c, func(T) (T, error) { return value, nil }); !errors.Is(err, errSettingChanged) {
+		return err
+	}
+	return nil
+}
+
+// UpdateOnce is Update, but fails if the setting changes concurrently, because a second proposal could undo that change.
+func (s Setting[T]) UpdateOnce(ctx context.Context, c *Client, change func(current T) (T, error)) error {
 	wasProposed := false
 	_, err := s.Update(ctx, c, func(current T) (T, error) {
 		if wasProposed {
-			return current, nil
+			return current, fmt.Errorf("the update of setting %s may have been executed, and was not repeated: %w", s.Name, errSettingChanged)
 		}
 		wasProposed = true
-		return value, nil
+		return change(current)
 	})
 	return err
 }

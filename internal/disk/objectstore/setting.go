@@ -182,7 +182,7 @@ func (f *Follower) Configure(ctx context.Context, url string, secrets Secrets) e
 		return err
 	}
 	clusterID, updated := f.config.Authority.GetClusterID(), newSetting(f.config.Authority, url, secrets)
-	_, err = storeSetting.Update(ctx, f.config.Catalog, func(current Setting) (Setting, error) {
+	return storeSetting.UpdateOnce(ctx, f.config.Catalog, func(current Setting) (Setting, error) {
 		current = f.applyDefault(current)
 		updated.FetchRate = cmp.Or(current.FetchRate, updated.FetchRate)
 		if err := f.validateChange(ctx, current, candidate, url, secrets.Key); err != nil {
@@ -192,7 +192,6 @@ func (f *Follower) Configure(ctx context.Context, url string, secrets Secrets) e
 		}
 		return updated, candidate.ClaimDirectory(ctx, clusterID)
 	})
-	return err
 }
 
 func (f *Follower) validateChange(ctx context.Context, current Setting, candidate *Store, url string, key Key) error {
@@ -221,12 +220,11 @@ func (f *Follower) validateChange(ctx context.Context, current Setting, candidat
 
 // SetFetchRate changes Setting.FetchRate.
 func (f *Follower) SetFetchRate(ctx context.Context, bytesPerSecond int64) error {
-	_, err := storeSetting.Update(ctx, f.config.Catalog, func(current Setting) (Setting, error) {
+	return storeSetting.UpdateOnce(ctx, f.config.Catalog, func(current Setting) (Setting, error) {
 		current = f.applyDefault(current)
 		if current.FetchRate = bytesPerSecond; current.URL == "" || bytesPerSecond <= 0 {
 			return current, fmt.Errorf("%w: a fetch rate needs an object store, and must be positive", ErrInvalidChange)
 		}
 		return current, nil
 	})
-	return err
 }
