@@ -20,3 +20,8 @@
 | The time at which the agent first saw the revision | Exact, but the first call for any VM on an idle connection is refused, also if it changed last year. |
 
 **Tests.** `TestDelayedStopWithoutRevisionDoesNotUndoAStart`, and the same `AtVersion2`.
+
+## Snapshots
+
+`delayed-snapshot-deletion` stays open: a delayed `DeleteSnapshot` without `version` deletes a later snapshot of that name. The rule above needs the time of that snapshot's creation, and a pin has only
+the time of its checkpoint. On an idle disk that precedes the request, as in `TestDelayedDeletionWithoutVersionKeepsALaterSnapshot`. A fix needs a new field in the pin, and was not attempted.

@@ -14,3 +14,9 @@ outdated disks the latest checkpoints, and a restore returned those. The bucket 
 **Cost.** That command for each affected VM, and a listing per checkpoint of a disk that was ever recovered. An idle disk notices the other history only in its hourly sweep.
 
 **Test.** `TestOnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery`.
+
+## What remains
+
+`restore-after-two-recoveries` stays open. Until `evac vm recover`, the abandoned history has the spec and the highest version in the bucket. A restore returns that disk, starts the VM
+if it ran in that history, and exits with 0. `TestClusterRestoreStartsNoVMOnTheHistoryOfAnAbandonedRecovery` shows it.
+With real processes, 3 of 8 VMs ran on such a disk (one run).
