@@ -152,3 +152,6 @@ The collector of a shard now depends on the shard. It was the lowest ID, and so 
 Without its variable the test compares 50 and 100 hosts with 3 VMs each, in about 40 s. A first version compared every row and failed three
 of five runs: such a fleet is released after either 1.1 or 2.7 s, and its busiest host varies by a factor of 2. It now compares the median evacuation and the means over 5 s.
 That catches traffic that grows with the number of hosts, and, since the busiest host may send at most five times the mean, a gross concentration. That ratio was 1.7 to 2.5 in eight fleets. Only the large run checks the limit of 1.5.
+
+In eight runs at a1fa090 the busiest host sent 462 to 700 kB at 50 hosts and 480 to 652 kB at 100; the means differ by a factor of 1.13. One size alone varies by 1.52,
+so the comparison of single runs was not restored. Averaging would cost `make test` about a minute per run.
