@@ -189,3 +189,27 @@ func TestFullReplicaSuppliesReadBlockAndKeepsOverwrittenOneAfterDiscardedWrite(t
 		c.requireBlock(device, 9, 1)
 	})
 }
+
+func TestLeaderThatIsCutFromWriterAddsNoUnreachableReplica(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 9, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.cutLeaderFromHost(1)
+		for _, host := range []hostNumber{2, 5, 8} {
+			c.setBlocked(1, host, true)
+			c.setBlocked(host, 1, true)
+		}
+		c.writeBlock(device, 0, 1)
+		removalVersion, maxDuration := c.readRecord().RemovalVersion, time.Duration(0)
+		for range 300 {
+			time.Sleep(200 * time.Millisecond)
+			maxDuration = max(maxDuration, c.writeBlock(device, 0, 2))
+		}
+		c.requireBlock(device, 0, 2)
+		hasRemoval := c.readRecord().RemovalVersion != removalVersion
+		knownbug.ExpectFailure(t, "leader-cut-from-writer", func(t testing.TB) {
+			if hasRemoval || maxDuration > time.Second {
+				t.Errorf("the slowest write took %s with hasRemoval=%t, expected at most 1 s and no further removal", maxDuration, hasRemoval)
+			}
+		})
+	})
+}

@@ -2,6 +2,7 @@ package replicastore
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/format/version"
+	"evac/internal/testing/knownbug"
 )
 
 func newVersion3Config(fileSystem vfs.FS) Config {
@@ -140,6 +142,26 @@ func TestRebuiltReplicaSuppliesNoValueFromItsGap(t *testing.T) {
 		requireNoError(t, rebuilt.FinishRebuild(t.Context(), getStatus(t, rebuilt).Generation))
 		checkDiskAsOf(t, rebuilt, makeStamp(2), modelDisk{}.applyBatch(makeBatch(1, 0)))
 	})
+}
+
+// Batch 3 replaces block 0 after the rebuild has copied it, and a takeover then discards that batch.
+func TestRebuiltReplicaSuppliesValueBeforeBatchInFlight(t *testing.T) {
+	for _, endGap := range []func(*Replica, context.Context, uint64) error{(*Replica).MarkGapFilled, (*Replica).CloseGap, (*Replica).FinishRebuild} {
+		synctest.Test(t, func(t *testing.T) {
+			source, rebuilt := createTestReplica(t, State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+			writeBatches(t, source, makeBatch(1, 0), makeBatch(2))
+			writeBatches(t, rebuilt, makeBatch(2))
+			copyAllExtents(t, rebuilt, source, diskrecord.Stamp{}, AcceptNoLoss)
+			writeBatches(t, rebuilt, makeBatch(3, 0))
+			requireNoError(t, endGap(rebuilt, t.Context(), getStatus(t, rebuilt).Generation))
+			missing := checkDiskAsOf(t, rebuilt, makeStamp(2), modelDisk{}.applyBatch(makeBatch(1, 0)))
+			knownbug.ExpectFailure(t, "discarded-write-at-end-of-rebuild", func(t testing.TB) {
+				if len(missing) > 0 {
+					t.Errorf("blocks %v are missing", missing)
+				}
+			})
+		})
+	}
 }
 
 func TestAcknowledgementReleasesUndoLogAndItsSlots(t *testing.T) {
