@@ -6,13 +6,13 @@ of later writes. `evac vm recover --accept-data-loss` failed. Before former hold
 **Cause.** The copy opens a gap in the former holder. Each of its blocks then has its old or its new value, but together they are the image of no batch, and
 `findFormerCopy` accepts only such an image.
 
-**Fix.** While a replica has an unfilled gap, it appends each value that it is about to replace to a file beside it (`replicastore/former_image.go`). That covers every resync,
+**Partial fix.** While a replica has an unfilled gap, it appends each value that it is about to replace to a file beside it (`replicastore/former_image.go`). That covers every resync,
 and not only a tail. The last resort writes those values back. It first widens the gap to all batches, so a crash in between leaves a state that claims nothing, and the
 command can be repeated. Only last resorts read the file, so it has no sync and no part in the journal. A block without a saved value becomes corrupt.
 
-An attempt to copy a tail also tells its receiver of later acknowledged batches, for which the command refused the former copy. It now ignores what a replica with an
-unfilled gap knows, unless that is a recorded tail holder or continues some copy, and undoes those rebuilds too. It therefore also accepts a former copy beside a later rebuild that
-got those batches from the writer, which it refused before.
+**Still open.** An attempt to copy a tail also tells its receiver of later acknowledged batches, and the command refuses a copy that is known to lack one. The fix therefore helps only if
+the gap has no such batch, and not in the reported case. Ignoring that knowledge recovered the disk, but [broke a promise](adoption-of-outdated-copy.md). What remains is a separate
+consent to a proven loss, which is not built. The saved values stay on the host.
 
 **Failed attempt.** Removing those members from the set failed in 2 of 10 runs, because the leader added them again with their batches.
 
@@ -26,4 +26,4 @@ got those batches from the writer, which it refused before.
 **Cost.** One more read and buffered write of each replaced block, up to 512 MiB per resync. That bound keeps the last resort from costing a notice more than seconds.
 Beyond it, replaced blocks fail to read after the recovery. One file and one request, from cluster version 3.
 
-**Tests.** `TestOperatorRestoresFormerCopyAfterUnfinishedTailCopy`, `TestUnfinishedResyncReturnsToFormerImage`.
+**Tests.** `TestOperatorRestoresFormerImageAfterUnacknowledgedGap`, `TestUnfinishedResyncReturnsToFormerImage`. `TestOperatorRestoresFormerCopyAfterUnfinishedTailCopy` is marked as expected to fail.

@@ -80,7 +80,8 @@ func printRecovery(table io.Writer, response *evacv1.RecoverGroupsResponse) {
 		printLine(table, "Every group has a majority; none was rebuilt.")
 	}
 	if response.FormerCopyHost != "" {
-		printLine(table, "Adopted the former copy of the disk on %s. Nothing proves that no write was acknowledged after it left the replica set.", response.FormerCopyHost)
+		printLine(table, "Adopted the former copy of the disk on %s. Nothing proves that no write was acknowledged after it left the replica set. "+
+			"It may also have writes that a restart had discarded.", response.FormerCopyHost)
 	}
 	if len(response.RecoveredVms) > 0 {
 		printLine(table, "VMs recovered: %s", formatCountedNames(response.RecoveredVms))

@@ -181,3 +181,45 @@ func TestForcedRecoveryTreatsMemberWithoutBatchAsFormerCopy(t *testing.T) {
 		})
 	}
 }
+
+// Host 2 has received the stamp of an acknowledged batch that its former image lacks.
+func TestOperatorAdoptsNoFormerImageThatIsKnownToBeOutdated(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		openGapOnHost2(c, attachBesideTailHolder(c))
+		c.crashHosts(1, 4, controlHosts[1])
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		if status := c.getStatus(2); !status.GetWholeProgress().IsBefore(status.Acknowledged) {
+			t.Fatalf("host 2 has status %+v, expected an acknowledged batch after its former image", status)
+		}
+		_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
+		requireError(t, err, ErrDiskLost)
+		if blocks := c.readLocalBlocks(2); !slices.Equal(blocks[2].Data, makeBlock(4)) {
+			t.Fatal("host 2 has lost the acknowledged value 4 of block 2")
+		}
+	})
+}
+
+// Host 2 has the second of two batches in flight, so its former image has every acknowledged write.
+func TestOperatorRestoresFormerImageAfterUnacknowledgedGap(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(controlHosts[1], 1), 1)
+		c.crashHost(2)
+		c.waitUntil("host 2 is removed", func() bool { return !c.readRecord().HasReplica(2) })
+		c.crashHosts(1, 3, controlHosts[1])
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		c.startHost(2)
+		c.prepareResync(2)
+		missed := replicastore.GetNextStamp(c.getStatus(2).Progress)
+		batch := replicastore.Batch{Stamp: replicastore.GetNextStamp(missed), Previous: missed}
+		batch.Blocks = []replicastore.Block{{Stamp: batch.Stamp, Data: makeBlock(2)}}
+		requireNoError(t, c.getTestReplica(2).CatchUp(t.Context(), batch))
+		if status := c.getStatus(2); !status.HasUnfilledGap() {
+			t.Fatalf("host 2 has status %+v, expected a gap", status)
+		}
+		_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
+		requireNoError(t, err)
+		c.startHost(4)
+		c.waitUntilReplicasAre(2, 4)
+		c.requireBlock(c.attachDisk(2, 2), 0, 1)
+	})
+}
