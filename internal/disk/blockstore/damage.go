@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -145,7 +146,7 @@ func (w *replicaWorker) startScrub(replica *replicastore.Replica) {
 	})
 }
 
-// repairExtents copies the damaged extents.
+// repairExtents copies the damaged extents. It starts at a random one, so that irreparable extents do not use up the timeout of every attempt.
 func (c *extentCopy) repairExtents(ctx context.Context) error {
 	var extents []replicastore.PendingExtent
 	for _, extent := range c.replica.ListDamagedExtents() {
@@ -157,7 +158,8 @@ func (c *extentCopy) repairExtents(ctx context.Context) error {
 			}
 		}
 	}
-	return c.copyExtents(ctx, extents)
+	start := rand.IntN(max(len(extents), 1))
+	return c.copyExtents(ctx, slices.Concat(extents[start:], extents[:start]))
 }
 
 // listUndamagedHosts returns the trusted replicas without known damage.

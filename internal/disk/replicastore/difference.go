@@ -143,7 +143,25 @@ func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) er
 		}
 		return bound, inventory.getOmittedBound()
 	})
+	if inventory.Limit.IsZero() {
+		blocks = omitUnprovableValues(blocks, &targetBlocks, view.status.GetWholeProgress())
+	}
 	return visit(Difference{Blocks: blocks, Status: view.status, buffer: buffer})
+}
+
+// omitUnprovableValues removes the values for corrupt blocks that StageExtent rejects from a source at progress, because
+// every attempt of a repair would transfer them again. The first one remains, and sets StagedExtent.HasUnprovenBlocks.
+func omitUnprovableValues(blocks []Block, targetBlocks *extentBlocks, progress diskrecord.Stamp) []Block {
+	kept, hasUnprovable := blocks[:0], false
+	for _, block := range blocks {
+		target, _ := targetBlocks.getBlock(block.Index)
+		isUnprovable := target.Corrupt && len(block.Data) > 0 && progress.IsBefore(target.Stamp) && block.Stamp != target.Stamp
+		if !isUnprovable || !hasUnprovable {
+			kept = append(kept, block)
+		}
+		hasUnprovable = hasUnprovable || isUnprovable
+	}
+	return kept
 }
 
 // readBlockAsOf returns the value that the replica would supply to a target whose gap ends at limit. ok is false if a

@@ -233,3 +233,28 @@ func checkTailCopy(t *testing.T, hasUndoLog bool) {
 		requireEqualReplicas(t, target, complete)
 	})
 }
+
+// The target has lost the stamps of an extent whose last write the source has missed.
+func TestSourceSendsOneUnprovableValuePerExtent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target, source := createTestReplica(t, State{}), createTestReplica(t, State{})
+		filled := makeBatch(1, listIndexes(0, ExtentBlockCount)...)
+		writeBatches(t, source, filled)
+		writeBatches(t, target, filled, makeBatch(2, 0))
+		inventory, err := target.InspectExtent(0, diskrecord.Stamp{})
+		requireNoError(t, err)
+		for index := range inventory.Blocks {
+			inventory.Blocks[index] = Block{Index: int64(index), Stamp: makeStamp(2), Corrupt: true}
+		}
+		inventory.Blocks[7].Stamp = filled.Stamp // Only this value is provable.
+		requireNoError(t, source.ReadDifference(inventory, func(difference Difference) error {
+			staged, err := target.StageExtent(inventory, difference.Blocks, difference.Status.GetWholeProgress(), AcceptNoLoss)
+			requireNoError(t, err)
+			if len(difference.Blocks) != 2 || !staged.HasUnprovenBlocks || staged.RepairedCount != 1 || len(staged.Missing) != ExtentBlockCount-1 {
+				t.Errorf("%d blocks were sent, %d repaired and %d missing with HasUnprovenBlocks=%t, expected 2, 1, all others and true",
+					len(difference.Blocks), staged.RepairedCount, len(staged.Missing), staged.HasUnprovenBlocks)
+			}
+			return target.CommitExtents(t.Context(), []StagedExtent{staged})
+		}))
+	})
+}
