@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -21,8 +24,13 @@ const partitionRepairTimeout = 15 * time.Second
 
 var errLostOwner = errors.New("this voter has no contact with the owner")
 
+type lostOwnerRequest struct {
+	VM      ids.VMID      `cbor:"1,keyasint"`
+	Silence time.Duration `cbor:"2,keyasint"`
+}
+
 // lostOwnerMethod tells the leader of a VM group that the calling voter has lost the owner.
-var lostOwnerMethod = transport.Method[ids.VMID, struct{}]{Name: "reconciler.lost-owner", Class: linksched.ClassControl}
+var lostOwnerMethod = transport.Method[lostOwnerRequest, struct{}]{Name: "reconciler.lost-owner", Class: linksched.ClassControl}
 
 // diskCut is a period in which every check found the owner at epoch unable to write.
 type diskCut struct {
@@ -30,9 +38,19 @@ type diskCut struct {
 	startTime, checkTime time.Time
 }
 
-func (r *Reconciler) handleLostOwner(_ context.Context, _ ids.HostID, vm ids.VMID) (struct{}, error) {
-	r.diskCutQueue.Add(vm)
+func (r *Reconciler) handleLostOwner(_ context.Context, _ ids.HostID, request lostOwnerRequest) (struct{}, error) {
+	r.limitDiskCut(request)
+	r.diskCutQueue.Add(request.VM)
 	return struct{}{}, nil
+}
+
+// limitDiskCut lets the cut begin no earlier than the voter's last contact, which may have fallen between two checks.
+func (r *Reconciler) limitDiskCut(request lostOwnerRequest) {
+	r.withState(request.VM, func(state *vmState) {
+		if contactTime := time.Now().Add(-request.Silence); contactTime.After(state.diskCut.startTime) {
+			state.diskCut.startTime = contactTime
+		}
+	})
 }
 
 // reconcileDiskCut returns an error while this voter has lost the owner, so that the leader repeats its check.
@@ -41,11 +59,15 @@ func (r *Reconciler) reconcileDiskCut(ctx context.Context, vm ids.VMID) (err err
 	if !record.HasOwner() || !r.Transport.GetVersions().IsEnabled(version.V3) {
 		return nil
 	}
-	hasLostOwner := r.Liveness.GetStatus(record.Owner.Host).Failed
+	status := r.Liveness.GetStatus(record.Owner.Host)
+	hasLostOwner, request := status.Failed, lostOwnerRequest{VM: vm, Silence: status.Silence}
 	if info.IsLeader {
+		if hasLostOwner {
+			r.limitDiskCut(request)
+		}
 		err = r.evictOwnerWithoutDisk(ctx, record, info)
 	} else if hasLostOwner && info.Leader != 0 {
-		_, err = lostOwnerMethod.Call(ctx, r.Transport, info.Leader, vm)
+		_, err = lostOwnerMethod.Call(ctx, r.Transport, info.Leader, request)
 	}
 	if hasLostOwner {
 		return errors.Join(errLostOwner, err)
@@ -58,6 +80,10 @@ func (r *Reconciler) evictOwnerWithoutDisk(ctx context.Context, record vmrecord.
 	canRead, canWrite := true, true
 	if r.isHeardByVoter(ctx, info, record.Owner.Host) {
 		canRead, canWrite = r.fetchDiskAccess(ctx, record, true)
+		if r.isCutFromClients(ctx, record, info) {
+			// A wait reason shows that the owner has searched for a target in vain.
+			canRead, canWrite = canRead && record.WaitReason == "", false
+		}
 	}
 	var duration time.Duration
 	r.withState(record.ID, func(state *vmState) {
@@ -73,12 +99,26 @@ func (r *Reconciler) evictOwnerWithoutDisk(ctx context.Context, record vmrecord.
 	if duration < record.Spec.GetFailoverTimeout() || canRead && duration < partitionRepairTimeout {
 		return nil
 	}
-	r.Logger.Warn("evicting VM whose host is cut from its disk", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch)
+	r.Logger.Warn("evicting VM whose host is cut from its disk or its clients", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch)
 	return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, vmrecord.CauseHostFailure))
 }
 
+// isCutFromClients reports whether the owner is degraded, as without gateways, has lost most voters, and is not moving the VM, while another host is healthy.
+func (r *Reconciler) isCutFromClients(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) bool {
+	owner, _ := r.Placer.Members.GetMember(record.Owner.Host)
+	isHealthy := func(member membership.Member) bool { return placement.IsUsable(member) && !member.IsDegraded() }
+	if !owner.IsDegraded() || record.Migration != nil || !slices.ContainsFunc(r.Placer.Members.ListMembers(), isHealthy) {
+		return false
+	}
+	return 2*len(r.listWitnessVoters(ctx, info, owner.ID)) < len(info.Voters)
+}
+
+func (r *Reconciler) listWitnessVoters(ctx context.Context, info multiraft.GroupInfo, host ids.HostID) []ids.HostID {
+	return quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, []ids.HostID{host}).ListWitnesses(host)
+}
+
 func (r *Reconciler) isHeardByVoter(ctx context.Context, info multiraft.GroupInfo, host ids.HostID) bool {
-	return len(quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, []ids.HostID{host}).ListWitnesses(host)) > 0
+	return len(r.listWitnessVoters(ctx, info, host)) > 0
 }
 
 // canOwnerServe reports whether an owner that the leader has lost reaches its disk, and a voter that relays its requests

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"evac/internal/cluster/placement"
 )
 
 func TestZoneMajorityAfterNoticeRestartsNoVMInPartition(t *testing.T) {
@@ -143,6 +145,40 @@ func TestOwnerThatIsCutFromItsDiskIsEvictedUnderAnyLeader(t *testing.T) {
 				requireAcknowledgedWrite(c, subjectVM)
 				for _, host := range full {
 					host.SetStorageFault(StorageFault{})
+				}
+				restoreCluster(c)
+			})
+		})
+	}
+}
+
+func TestOwnerThatMostVotersHaveLostIsEvictedIfItAloneLacksGateways(t *testing.T) {
+	for name, bootCount := range map[string]int{"owner": 2, "all hosts": 1} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+				owner, witness := cutOwnerFromMostVoters(c, true)
+				// The owner reaches two hosts, which can take its replicas but not its VM.
+				neighbors := []*Host{witness, getAPIHost(c, append(getVMHosts(c, subjectVM).voters, owner)...)}
+				for _, host := range listOtherHosts(c, owner, neighbors[0], neighbors[1]) {
+					c.BlockLink(owner, host)
+				}
+				var releases []func()
+				for _, host := range neighbors {
+					ledger := host.GetNode().Supervisor.Ledger
+					release, err := ledger.Acquire(placement.Demand{MemoryBytes: ledger.GetMemoryLoad().GetAvailableBytes(true), Displaced: true})
+					c.RequireNoError(err)
+					releases = append(releases, release)
+				}
+				cutHosts := c.ListHosts()
+				if bootCount > 1 {
+					c.AllowRestart(subjectVM)
+					cutHosts = []*Host{owner}
+				}
+				cutFromGateways(c, c.gateways, cutHosts...)
+				time.Sleep(45 * time.Second)
+				requireBootCount(c, subjectVM, bootCount)
+				for _, release := range releases {
+					release()
 				}
 				restoreCluster(c)
 			})
