@@ -14,6 +14,7 @@ The old rule also canceled migrations to a host that could not run the VM.
 
 An independent test of the first version (a model) found two mistakes. It asked the host with the most free memory first, and so canceled priority 5 where 0 would have done.
 And it trusted the target's record, which misses a priority that rises during the move. The source now checks, and the target reads the records again while VMs ask for room. Reading only after a refusal missed a priority that fell.
+The first request can still be refused, so a reported shortage ends as soon as a host makes room; otherwise the guest was warned of a restart.
 
 **Cost.** A target with the previous release does not know the request, so during an upgrade nothing is canceled there.
 

@@ -281,7 +281,9 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	}
 	if err == nil {
 		r.addReservation(record.ID, target)
-	} else if !errors.Is(err, placement.ErrMakingRoom) && !r.mayRegainTarget() {
+	} else if errors.Is(err, placement.ErrMakingRoom) {
+		r.evacuator.endShortage(record)
+	} else if !r.mayRegainTarget() {
 		r.evacuator.reportShortage(record, err)
 	}
 }

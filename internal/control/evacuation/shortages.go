@@ -24,6 +24,12 @@ func (e *Evacuator) reportShortage(record vmrecord.Record, reason error) {
 	e.reports.Add(key)
 }
 
+func (e *Evacuator) endShortage(record vmrecord.Record) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.endShortageLocked(migration.Key{VM: record.ID, Epoch: record.Epoch})
+}
+
 // endShortageLocked withdraws the report about key, if there is one.
 func (e *Evacuator) endShortageLocked(key migration.Key) {
 	if _, reported := e.shortages[key]; reported {

@@ -44,7 +44,7 @@ func TestPriorityThatRoseDuringAMoveIsNotPreempted(t *testing.T) {
 }
 
 func TestPriorityThatFellDuringAMoveIsPreempted(t *testing.T) {
-	runParallelCluster(t, preemptionOptions, func(_ *testing.T, c *Cluster) {
+	runParallelCluster(t, preemptionOptions, func(t *testing.T, c *Cluster) {
 		hosts := c.ListHosts()[3:]
 		createVMsOn(c, hosts[0], newLargeSpec(subjectVM, 9))
 		createVMsOn(c, hosts[1], newLargeSpec("later", 5))
@@ -52,6 +52,9 @@ func TestPriorityThatFellDuringAMoveIsPreempted(t *testing.T) {
 		updateVMSpec(c, subjectVM, func(spec *evacv1.VMSpec) { spec.Priority = 0 })
 		hosts[1].GetNode().Controller.ApplyChange(longNotice)
 		waitUntilOnlyGuestIsOn(c, "later", 3*time.Second, hosts[2])
+		if hasEvent(c, "later", vmrecord.EventRestartExpected) {
+			t.Error("the VM was warned of a restart while a host made room for it")
+		}
 	})
 }
 
