@@ -2,7 +2,7 @@
 
 **Found by** `TestDrillMovesHotGuestByPostcopy`, once, at a load average near 200. Its guest moved live without a post-copy, so an event with `when: postcopy` was not applied.
 
-**Cause, from reading.** The failpoint ends a throttled guest's pre-copy when 5% are left, which take 0.1 s there. A source without CPU time can send them before it pauses the guest. The run's logs were not kept.
+**Cause, from reading.** The failpoint ends a throttled guest's pre-copy when 5% are left, which take 0.1 s there. A source without CPU time can send them before it pauses the guest. The run's logs confirm a move without a post-copy, but do not show why.
 
 **Fix.** Once the failpoint has seen the guest throttled, any page that is missing at the pause is left to a post-copy. Agents without `--enable-failpoints` are unchanged, and so is the test.
 

@@ -7,7 +7,6 @@ Earlier runs recorded these. None loses an acknowledged write or lets two instan
 | A notice of 20 s keeps a third of the VMs live in `notice-curve`, and one of 30 s half of them with holders on network disks | The memory does not fit the links or the holders' disks in that time, or only with an ideal order of loads. The others restart with an event, as promised for a missed deadline. Saving more needs [lazy loading](lazy-loading.md) or one plan for all sources. |
 | Repairs that fill a holder drop its standby copies | Disk copies protect acknowledged writes, and standby copies only shorten a move. |
 | A post-copy waited 44 s behind a last copy | For the same reason. The guest's page faults are never delayed; only its remaining pages are. |
-| Priorities do not order the standby loads of different sources on one target | No fix was tried. They do order the [memory](priority-across-sources.md) of a target. |
 | The link estimator misreads small policers, and a collapse on a busy machine | It cannot tell a queue from a wait for a processor. No further fix was tried. |
 | `filled-disks` at scales of 1/1536 and below pauses over 200 ms | Pages do not shrink with the scale, so a few dozen take that long on a link of under 1 MB/s. |
 | Linux guests have gaps of up to a second | Without KVM, QEMU [translates their code again](qemu-migration.md) on the target, as it does without evac. That explains about 100 ms; the longer gaps were not traced. |

@@ -48,6 +48,7 @@ type Assignment struct {
 	MinRate float64
 	// TimeToGoal is positive.
 	TimeToGoal time.Duration
+	claim      linkClaim
 }
 
 // Decision is the result of Decide.
@@ -82,6 +83,7 @@ func Decide(snapshot *Snapshot) Decision {
 	}
 	d.startLoad(d.startTransfer())
 	d.assignLink()
+	d.assignClaims()
 	return d.Decision
 }
 

@@ -44,6 +44,7 @@ type Evacuator struct {
 	cancel        context.CancelFunc
 	group         sync.WaitGroup
 	reservations  *reservations
+	claims        linkClaims
 	reports       *workqueue.Queue[migration.Key]
 	warningEvents *workqueue.Queue[warningEvent]
 	// instancesChanged wakes repairAntiAffinity.
@@ -78,7 +79,7 @@ type Evacuator struct {
 // Start returns an idle evacuator.
 func Start(config Config) *Evacuator {
 	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, attempts: map[migration.Key]Attempts{}}
-	e.loadRetryTimes = map[ids.HostID]time.Time{}
+	e.loadRetryTimes, e.claims.byVM = map[ids.HostID]time.Time{}, map[ids.VMID]receivedClaim{}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),

@@ -68,22 +68,27 @@ func (e *Evacuator) executeAction(action Action, assigned Assignment, deadline t
 		if errors.Is(action.Reason, errPreempted) {
 			totalBytes := vm.estimateTotalBytes(e.Link.GetAverageRate())
 			e.updateAttempts(vm, func(a *Attempts) { a.PreemptedBytes = max(a.PreemptedBytes, totalBytes) })
+		} else if errors.Is(action.Reason, errLinkPreempted) {
+			e.recordYield(vm)
 		}
 		_ = e.Supervisor.CancelMigration(vm.Key, action.Reason)
 	case ActionRetarget:
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		if m := e.migrations[vm.Key]; m != nil && time.Since(m.retargetTime) > linksched.LeaseLifetime {
-			m.retargetTime = time.Now()
-			e.group.Go(func() { e.replaceTarget(vm, action.Reason) })
-		}
+		e.startSearch(action, e.replaceTarget)
 	case ActionCheckOnwardRoom:
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		if m := e.migrations[vm.Key]; m != nil && time.Since(m.onwardCheckTime) > linksched.LeaseLifetime {
-			m.onwardCheckTime = time.Now()
-			e.group.Go(func() { e.checkOnwardRoom(vm, action.Reason) })
+		e.startSearch(action, e.checkOnwardRoom)
+	}
+}
+
+// startSearch runs search in the background, at most once per LeaseLifetime for each migration and kind of action.
+func (e *Evacuator) startSearch(action Action, search func(*VM, error)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if m := e.migrations[action.VM.Key]; m != nil && time.Since(m.searchTimes[action.Kind]) > linksched.LeaseLifetime {
+		if m.searchTimes == nil {
+			m.searchTimes = map[ActionKind]time.Time{}
 		}
+		m.searchTimes[action.Kind] = time.Now()
+		e.group.Go(func() { search(action.VM, action.Reason) })
 	}
 }
 
@@ -117,7 +122,7 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	e.mu.Unlock()
 	e.group.Go(func() {
 		request.Target = e.selectTarget(vm, assigned, action.BusyTargets)
-		if !assigned.Lease.HasLoad || vm.Standby.IsHolder(request.Target.Host) || e.admitLoad(vm, assigned, request.Target) {
+		if e.admitMigration(vm, assigned, request.Target) {
 			defer e.startLease(m, request.Target)()
 			_ = e.migrateInstance(request) // After a failure the next plan includes the VM again.
 		}
@@ -188,7 +193,8 @@ func (e *Evacuator) recordOutcome(vm ids.VMID, target ids.HostID, err error) {
 	switch {
 	case err == nil:
 		e.reservations.clearFailures(target)
-	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
+	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errLinkPreempted):
+	case errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
 	case !errors.Is(err, supervisor.ErrAborted): // The guest has ended, for example by a stop, or the migration did not begin.
 	case errors.Is(err, supervisor.ErrStartFailed), errors.Is(err, supervisor.ErrCanceled):
 		// The cause may be the VM's alone. A target that fails to start two VMs reports its driver as unusable.

@@ -8,6 +8,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -18,6 +19,9 @@ type leaseRequest struct {
 	MinRate int64 `cbor:"2,keyasint,omitempty"`
 	// TimeToGoal, unless it is zero, makes the request conditional on canAdmitLoad.
 	TimeToGoal time.Duration `cbor:"3,keyasint,omitempty"`
+	Claim      linkClaim     `cbor:"4,keyasint,omitzero" since:"3"`
+	// IsAdmission marks the request of a migration that has not started. It is refused if Claim must yield.
+	IsAdmission bool `cbor:"5,keyasint,omitempty" since:"3"`
 }
 
 func (r leaseRequest) isAcceptable(offer linksched.Offer) bool {
@@ -45,13 +49,24 @@ type leaseReply struct {
 	Offer      linksched.Offer `cbor:"1,keyasint"`
 	IsGranted  bool            `cbor:"2,keyasint,omitempty"`
 	IsDegraded bool            `cbor:"3,keyasint,omitempty"`
+	// MustYield answers a request with a Claim.
+	MustYield bool `cbor:"4,keyasint,omitempty" since:"3"`
 }
 
 var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.lease-link", Class: linksched.ClassControl}
 
-func (e *Evacuator) handleLease(_ context.Context, _ ids.HostID, request leaseRequest) (reply leaseReply, _ error) {
+func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request leaseRequest) (reply leaseReply, _ error) {
 	request.Lease.Class = linksched.ClassMigration
-	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, request.isAcceptable)
+	claim := receivedClaim{linkClaim: request.Claim, lease: request.Lease, source: source, requestTime: time.Now(), isWaiting: request.IsAdmission}
+	hasClaim := request.Claim != linkClaim{}
+	reply.MustYield = hasClaim && e.claims.mustYield(claim, computeBestRate(e.Link.GetBudget(linksched.Ingress)))
+	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool {
+		return request.isAcceptable(offer) && (!request.IsAdmission || !reply.MustYield)
+	})
+	// A source that is still comparing targets claims none of them.
+	if claim.isWaiting = !reply.IsGranted; hasClaim && request.MinRate == 0 {
+		e.claims.storeClaim(claim)
+	}
 	local, _ := e.Placer.Members.GetMember(e.Transport.GetHost())
 	reply.IsDegraded = local.IsDegraded()
 	return reply, nil
@@ -61,6 +76,9 @@ func (e *Evacuator) handleLease(_ context.Context, _ ids.HostID, request leaseRe
 func (e *Evacuator) requestLease(target vmrecord.Owner, request leaseRequest, timeout time.Duration) (leaseReply, error) {
 	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
+	if !e.Transport.GetVersions().IsEnabled(version.V3) {
+		request.Claim, request.IsAdmission = linkClaim{}, false
+	}
 	return leaseMethod.Call(ctx, e.Transport, target.Host, request)
 }
 
@@ -78,7 +96,7 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 		searchTime = safetyFactor * minSetupTime // A load takes the target's link for seconds, and the local link does not wait.
 	}
 	askTarget := func(target vmrecord.Owner) (leaseReply, error) {
-		request := leaseRequest{Lease: assigned.Lease, MinRate: max(int64(assigned.MinRate), 1)}
+		request := leaseRequest{Lease: assigned.Lease, MinRate: max(int64(assigned.MinRate), 1), Claim: assigned.claim, IsAdmission: true}
 		// An offer ignores the transfers of this host.
 		if busyTargets[target.Host] > 0 {
 			request.MinRate = math.MaxInt64
@@ -93,6 +111,9 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 		return best
 	}
 	getDuration := func(target vmrecord.Owner, reply leaseReply) time.Duration {
+		if reply.MustYield {
+			return noDeadline
+		}
 		return estimateLeaseDuration(assigned.Lease, reply.Offer, busyTargets[target.Host])
 	}
 	for excluded := e.reservations.listExcluded(record, true); time.Since(startTime) < searchTime && !bestReply.IsGranted; {
@@ -109,25 +130,39 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 	return best
 }
 
-// admitLoad reports whether target takes another load. If not, vm keeps its reservation and waits again, as do
-// the other loads for target, until the link is about to be free or a lease may have ended early.
-func (e *Evacuator) admitLoad(vm *VM, assigned Assignment, target vmrecord.Owner) bool {
-	reply, err := e.requestLease(target, leaseRequest{Lease: assigned.Lease, TimeToGoal: assigned.TimeToGoal}, linksched.LeaseLifetime)
+// admitMigration reports whether target takes another load, or a VM that has yielded its link. If not, vm keeps its
+// reservation and waits again, as do the other loads for target, until the link is about to be free or a lease may have ended early.
+func (e *Evacuator) admitMigration(vm *VM, assigned Assignment, target vmrecord.Owner) bool {
+	request := leaseRequest{Lease: assigned.Lease, Claim: assigned.claim, IsAdmission: true}
+	if assigned.Lease.HasLoad && !vm.Standby.IsHolder(target.Host) {
+		request.TimeToGoal = assigned.TimeToGoal
+	} else if vm.YieldTime.IsZero() {
+		return true
+	}
+	reply, err := e.requestLease(target, request, linksched.LeaseLifetime)
 	if err != nil || reply.IsGranted {
 		return true
 	}
-	waitTime := computeLinkTime(reply.Offer.LoadBytes, float64(reply.Offer.UnsharedRate)) - minSetupTime
-	e.mu.Lock()
-	e.loadRetryTimes[target.Host] = time.Now().Add(min(waitTime, linksched.LeaseLifetime))
-	e.mu.Unlock()
+	if reply.MustYield {
+		e.recordYield(vm)
+	} else {
+		waitTime := computeLinkTime(reply.Offer.LoadBytes, float64(reply.Offer.UnsharedRate)) - minSetupTime
+		e.mu.Lock()
+		e.loadRetryTimes[target.Host] = time.Now().Add(min(waitTime, linksched.LeaseLifetime))
+		e.mu.Unlock()
+	}
 	e.reservations.returnReservation(vm.Record, target)
 	return false
+}
+
+func (e *Evacuator) recordYield(vm *VM) {
+	e.updateAttempts(vm, func(a *Attempts) { a.YieldTime = time.Now() })
 }
 
 // holdLease renews the lease of m until ctx ends, and then gives it back. The renewals take the path and the
 // processors that a page fault would, so their round trips predict its time.
 func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target vmrecord.Owner) {
-	var lease linksched.Lease
+	var request leaseRequest
 	for renewTime := (time.Time{}); ctx.Err() == nil; _ = workqueue.Sleep(ctx, planInterval) {
 		e.mu.Lock()
 		assigned := m.assignment
@@ -136,17 +171,17 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target v
 		if assigned.Lease.MaxRate == 0 {
 			interval = linksched.LeaseLifetime - minSetupTime
 		}
-		if time.Since(renewTime) < interval && assigned.Lease.Sender == lease.Sender {
+		if time.Since(renewTime) < interval && assigned.Lease.Sender == request.Lease.Sender {
 			continue
 		}
-		lease, renewTime = assigned.Lease, time.Now()
-		reply, err := e.requestLease(target, leaseRequest{Lease: lease}, linksched.LeaseLifetime)
+		request, renewTime = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}, time.Now()
+		reply, err := e.requestLease(target, request, linksched.LeaseLifetime)
 		if roundTrip := time.Since(renewTime); err == nil {
 			e.mu.Lock()
 			m.addReply(reply, roundTrip)
 			e.mu.Unlock()
 		}
 	}
-	lease.Bytes = 0
-	_, _ = e.requestLease(target, leaseRequest{Lease: lease}, linksched.LeaseLifetime) // It also expires.
+	request.Lease.Bytes = 0
+	_, _ = e.requestLease(target, request, linksched.LeaseLifetime) // It also expires.
 }

@@ -22,9 +22,9 @@ type managedMigration struct {
 	roundTrip time.Duration
 	transferMeasure
 	// peakLoadBytes is the highest Offer.LoadBytes since starvedCount was zero.
-	peakLoadBytes                 int64
-	retargetTime, onwardCheckTime time.Time
-	load                          loadMeter
+	peakLoadBytes int64
+	searchTimes   map[ActionKind]time.Time
+	load          loadMeter
 }
 
 func (m *managedMigration) addReply(reply leaseReply, roundTrip time.Duration) {
@@ -51,6 +51,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 	s.HasRefusedLoad = len(e.loadRetryTimes) > 0
 	for _, vm := range s.VMs {
 		vm.Attempts, vm.Target.IsRefusingLoads = e.attempts[vm.Key], time.Now().Before(e.loadRetryTimes[vm.Target.Host])
+		vm.Target.IsLinkClaimed = time.Since(vm.YieldTime) < minSetupTime
 		m := e.migrations[vm.Key]
 		if m == nil {
 			continue
@@ -62,7 +63,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		vm.PacketRate = float64(vm.SentPacketCount-m.startPacketCount) / max(time.Since(m.startTime), planInterval).Seconds()
 		target := &vm.Target
 		target.Delay, target.RoundTrip, target.IsDegraded, target.StarvedCount = m.reply.Offer.Delay, m.roundTrip, m.reply.IsDegraded, m.starvedCount
-		target.LoadTime = computeLinkTime(m.peakLoadBytes, target.Rate)
+		target.LoadTime, target.IsLinkClaimed = computeLinkTime(m.peakLoadBytes, target.Rate), m.reply.MustYield
 		target.Rate = cmp.Or(float64(m.reply.Offer.Rate), target.Rate, m.limitedRate)
 		target.Rate = min(target.Rate, cmp.Or(m.limitedRate, target.Rate))
 	}

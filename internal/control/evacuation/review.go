@@ -14,6 +14,7 @@ import (
 
 var (
 	errPreempted     = errors.New("the link is needed for VMs that can still be saved")
+	errLinkPreempted = errors.New("the target's link is needed for a VM of a higher priority")
 	errUrgentCopy    = errors.New("an urgent disk copy")
 	errTargetLeaving = errors.New("is leaving")
 )
@@ -45,6 +46,8 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	switch {
 	case isAtRisk && !vm.isQueued() && d.isSavedVMWaiting():
 		action.Kind, action.Reason = ActionCancel, errPreempted
+	case target.IsLinkClaimed:
+		action.Kind, action.Reason = ActionCancel, errLinkPreempted
 	case target.IsLeaving && d.shouldAbandonLeavingTarget(transfer, wholeTime):
 		// A target that outlasts this host is better than none.
 		if action.Reason = fmt.Errorf("host %s %w", target.Name, errTargetLeaving); target.TimeToDeadline <= d.TimeToDeadline {

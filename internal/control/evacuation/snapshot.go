@@ -55,6 +55,8 @@ type Attempts struct {
 	AbandonedRate float64
 	// LacksOtherTarget is set if the latest search for another target found none.
 	LacksOtherTarget bool
+	// YieldTime is when the VM last yielded a target's link.
+	YieldTime time.Time
 }
 
 // Target describes the host to which a VM moves.
@@ -72,6 +74,8 @@ type Target struct {
 	IsDegraded, IsLeaving bool
 	// IsRefusingLoads is set while the loads that the target has admitted need its link.
 	IsRefusingLoads bool
+	// IsLinkClaimed is set while a VM of a higher priority on another source needs the target's link.
+	IsLinkClaimed bool
 	// TimeToDeadline is that of a leaving target. Slack is what remains of it if the target is full of its own VMs.
 	TimeToDeadline, Slack time.Duration
 	// LoadDuration is how long a remote load and its transfer will take at the rate that they have had beside an
@@ -99,7 +103,7 @@ func (vm *VM) isWaiting() bool {
 }
 
 func (vm *VM) canStart() bool {
-	return vm.isWaiting() && vm.Target.Host != 0 && (vm.isQueued() || !vm.Target.IsRefusingLoads || !vm.hasRemoteLoad())
+	return vm.isWaiting() && vm.Target.Host != 0 && !vm.Target.IsLinkClaimed && (vm.isQueued() || !vm.Target.IsRefusingLoads || !vm.hasRemoteLoad())
 }
 
 // hasRemoteLoad reports whether a substantial copy crosses the target's link. It stays true until the migration ends.
@@ -135,7 +139,11 @@ func (s *Snapshot) getFreeRate() float64 {
 }
 
 // getBestRate returns what the transfers get if the guests are slowed as far as possible.
-func (s *Snapshot) getBestRate() float64 { return max(s.PeakCapacity-s.MinGuestRate, 1) }
+func (s *Snapshot) getBestRate() float64 { return computeBestRate(s.Budget) }
+
+func computeBestRate(budget linksched.Budget) float64 {
+	return max(budget.PeakCapacity-budget.MinGuestRate, 1)
+}
 
 func (s *Snapshot) countVMs(isCounted func(*VM) bool) (count int) {
 	for _, vm := range s.VMs {

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/evacuation"
+)
+
+// runSharedLinkCluster puts the VMs batch and important on two hosts, and adds their only target. Each VM needs about 3.5 s of its link.
+func runSharedLinkCluster(t *testing.T, hasStandby bool, test func(c *Cluster, batchHost, importantHost *Host)) {
+	const memoryBytes, linkRate = 16 * DefaultMemoryBytes, 4e6
+	options := Options{GroupSize: 3, HostCount: 6, MemoryBytes: 8 * memoryBytes, DiskBytes: 256 << 20, LinkBytesPerSecond: linkRate}
+	if !hasStandby {
+		options.ConfigureNode = disableStandby
+	}
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		batchHost, importantHost := c.ListHosts()[0], c.ListHosts()[3]
+		createVMsOn(c, batchHost, &evacv1.VMSpec{Name: "batch", MemoryBytes: memoryBytes})
+		createVMsOn(c, importantHost, &evacv1.VMSpec{Name: "important", MemoryBytes: memoryBytes, Priority: 1})
+		setCordoned(c, false, c.ListHosts()...)
+		if time.Sleep(30 * time.Second); hasStandby {
+			waitUntilStandbyFilled(c, "batch")
+			waitUntilStandbyFilled(c, "important")
+		}
+		setCordoned(c, true, c.ListHosts()...)
+		c.AddHost()
+		time.Sleep(2 * time.Second)
+		test(c, batchHost, importantHost)
+	})
+}
+
+func TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
+	const notice = 5500*time.Millisecond + evacuation.StopMargin
+	t.Parallel()
+	for _, hasStandby := range []bool{false, true} {
+		t.Run(fmt.Sprint("standby=", hasStandby), func(t *testing.T) {
+			runSharedLinkCluster(t, hasStandby, func(c *Cluster, batchHost, importantHost *Host) {
+				c.AllowRestart("batch")
+				c.RequireNoError(batchHost.Revoke(notice))
+				time.Sleep(500 * time.Millisecond)
+				c.RequireNoError(importantHost.Revoke(notice))
+				time.Sleep(notice + restartLimit)
+				requireBootCount(c, "important", 1)
+			})
+		})
+	}
+}
+
+func TestVMThatHasYieldedALinkMovesAfterwards(t *testing.T) {
+	runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
+		c.RequireNoError(batchHost.Revoke(10 * time.Second))
+		time.Sleep(500 * time.Millisecond)
+		c.RequireNoError(importantHost.Revoke(6 * time.Second))
+		time.Sleep(10*time.Second + restartLimit)
+		requireBootCount(c, "important", 1)
+		requireBootCount(c, "batch", 1)
+		if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != 1 {
+			c.t.Errorf("batch has %d aborted migrations, expected 1", count)
+		}
+	})
+}
+
+func TestNoMigrationYieldsALinkThatHasTimeForAll(t *testing.T) {
+	runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
+		c.RequireNoError(batchHost.Revoke(10 * time.Second))
+		c.RequireNoError(importantHost.Revoke(10 * time.Second))
+		time.Sleep(10*time.Second + restartLimit)
+		requireBootCount(c, "important", 1)
+		requireBootCount(c, "batch", 1)
+		if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != 0 {
+			c.t.Errorf("batch has %d aborted migrations, expected none", count)
+		}
+	})
+}
