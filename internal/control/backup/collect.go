@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
 	"evac/internal/disk/checkpoint"
@@ -70,7 +71,8 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	for _, document := range deleted {
 		err = errors.Join(err, collectVM(ctx, store, document))
 	}
-	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, markers, documents), collectMarkers(ctx, store, minVersions, documents))
+	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, markers, documents), collectMarkers(ctx, store, minVersions, documents),
+		s.collectDivergenceMarkers(ctx, listedVMs, documents))
 	for _, candidate := range images {
 		if candidate.IsDeleted() && !usedImages[candidate.ID] {
 			err = errors.Join(err, s.collectImage(ctx, store, candidate))
@@ -107,6 +109,30 @@ func collectMarkers(ctx context.Context, store *objectstore.Store, markers map[i
 		}
 	}
 	return err
+}
+
+// collectDivergenceMarkers deletes those of VMs that are gone, or whose record has the latest stored checkpoint again.
+func (s *Service) collectDivergenceMarkers(ctx context.Context, listedVMs map[ids.VMID]bool, documents []Document) error {
+	store := s.Objects.GetStore()
+	markers, err := checkpoint.ListMarkers(ctx, store, checkpoint.DivergencePrefix)
+	for _, vm := range slices.Sorted(maps.Keys(markers)) {
+		if listedVMs[vm] && s.hasLatestStoredCheckpoint(ctx, vm) {
+			err = errors.Join(err, store.Delete(ctx, markers[vm].Name))
+		}
+	}
+	return errors.Join(err, collectMarkers(ctx, store, markers, documents))
+}
+
+// hasLatestStoredCheckpoint reports whether a restore is known to take the history of the disk's committed record.
+func (s *Service) hasLatestStoredCheckpoint(ctx context.Context, vm ids.VMID) bool {
+	ctx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
+	defer cancel()
+	disk, err := diskrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
+	if err != nil {
+		return false
+	}
+	names, err := checkpoint.ListNames(ctx, s.Objects.GetStore(), checkpoint.GetDiskPrefix(vm))
+	return err == nil && slices.Index(checkpoint.ListManifests(names), disk.Checkpoints.Latest.Manifest) == 0
 }
 
 // removeOutdatedMarker deletes a marker that keeps a restore from a VM, if the VM has returned or its deletion is lost.

@@ -42,7 +42,7 @@ func (r *restoration) markSourceAsCopied(ctx context.Context) error {
 	for {
 		record := r.Entry.Record
 		if stored, err := loadObject[Document](ctx, store, Document{ID: record.ID, ImageID: record.ImageID}.getName()); err == nil && stored.ImportID != 0 {
-			return store.PutVerified(ctx, fmt.Sprintf("%s%016x", copiedPrefix, uint64(source)), wire.Encode(checkpoint.GetVersion(r.copiedName)), metadataPriority)
+			return store.PutVerified(ctx, checkpoint.GetMarkerName(copiedPrefix, source), wire.Encode(checkpoint.GetVersion(r.copiedName)), metadataPriority)
 		} else if err := workqueue.Sleep(ctx, pollInterval/2); err != nil {
 			return fmt.Errorf("VM %s has its disk, but the object store lacks its spec: %w", record.Spec.Name, err)
 		}

@@ -70,7 +70,7 @@ func ValidateImportPublished(ctx context.Context, store *objectstore.Store, reco
 	return err
 }
 
-func getDocumentPrefix(vm ids.VMID) string { return fmt.Sprintf("%s%016x", documentPrefix, uint64(vm)) }
+func getDocumentPrefix(vm ids.VMID) string { return checkpoint.GetMarkerName(documentPrefix, vm) }
 
 // listDocuments returns documents that have only their two IDs.
 func listDocuments(ctx context.Context, store *objectstore.Store, prefix string) (documents []Document, err error) {
@@ -139,21 +139,21 @@ func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Re
 	return errors.Join(err, s.publishMinVersion(ctx, record, &state.minVersion))
 }
 
-func getMinVersionName(vm ids.VMID) string {
-	return fmt.Sprintf("%s%016x", minVersionPrefix, uint64(vm))
-}
+func getMinVersionName(vm ids.VMID) string { return checkpoint.GetMarkerName(minVersionPrefix, vm) }
 
-// publishMinVersion stores the bound of a disk with pins at cluster version 2. A release of that version rejects
-// Document.MinVersion, but never reads this object.
+// publishMinVersion stores the bound of a disk with pins or a recovery at cluster version 2. A release of that version
+// rejects Document.MinVersion, but never reads this object. Either bound differs between two recoveries, and so reveals the other.
 func (s *Service) publishMinVersion(ctx context.Context, record vmrecord.Record, state *publication) error {
 	disk, _, _ := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
-	if s.isVersion3Enabled() || len(disk.Checkpoints.Pins) == 0 {
+	if s.isVersion3Enabled() || len(disk.Checkpoints.Pins) == 0 && disk.Checkpoints.FirstVersion == 0 {
 		return state.result.recordResult(nil)
 	}
 	store, name, content := s.Objects.GetStore(), getMinVersionName(record.ID), wire.Encode(computeMinVersion(record, false, disk.Checkpoints))
 	return state.publishIfDue(content, func() error {
 		stored, err := readBack(ctx, store, name)
 		if err != nil || bytes.Equal(stored, content) {
+			return err
+		} else if err := s.Provisioner.Disks.ValidateHistory(ctx, record.ID); errors.Is(err, blockstore.ErrOutdatedRecord) {
 			return err
 		}
 		return store.PutVerified(ctx, name, content, metadataPriority)

@@ -240,6 +240,8 @@ func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err erro
 	defect := "it is not in the bucket"
 	if r.stored.defect != nil {
 		defect = r.stored.defect.Error()
+	} else if r.stored.hasDiverged {
+		defect = "the disk has two histories since a recovery, and its last checkpoint is not from the one that ran last"
 	}
 	switch {
 	case record.HasUnfinishedImport():

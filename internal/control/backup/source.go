@@ -163,6 +163,8 @@ type storedVM struct {
 	lastResort    storedDisk
 	// isBlank reports that findNextDisk has yet to return a disk that never had data.
 	isBlank bool
+	// hasDiverged reports that the disk has last run on a history that lacks latestName.
+	hasDiverged bool
 	// defect is the first reason to pass over a checkpoint.
 	defect error
 }
@@ -216,6 +218,11 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 		v.latestName = v.manifestNames[0]
 		v.latestVersion = max(v.latestVersion, checkpoint.GetVersion(v.latestName))
 	}
+	divergedVersion, err := checkpoint.LoadDivergedVersion(ctx, store, vm)
+	if err != nil {
+		return nil, err
+	}
+	v.hasDiverged = v.latestName != "" && checkpoint.GetVersion(v.latestName) <= divergedVersion
 	// An upload begins only after the commit of the preceding version, except the first after a forced recovery.
 	var previousVersion uint64
 	for _, name := range checkpoint.SelectNames(v.objects) {
@@ -262,7 +269,7 @@ func (v *storedVM) isEarlier(name, otherName string) bool {
 
 // isOutdated reports whether a later checkpoint than the given storedDisk.name has existed, or may have.
 func (v *storedVM) isOutdated(name string) bool {
-	return checkpoint.GetVersion(name) < v.latestVersion || v.isEarlier(name, v.latestName) || v.unprovenNames[name]
+	return checkpoint.GetVersion(name) < v.latestVersion || v.isEarlier(name, v.latestName) || v.unprovenNames[name] || v.hasDiverged
 }
 
 // findNextDisk returns the latest whole disk that it has not returned before. It does not find damaged blocks.

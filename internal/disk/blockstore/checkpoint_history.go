@@ -23,7 +23,8 @@ import (
 var ErrOutdatedRecord = wire.NewError("blockstore.outdated_record", "the disk's record is from an old data directory, or precedes another recovery; start the other hosts, or accept that state with evac vm recover VM")
 
 // listObjects returns the objects of disk, and a later read of its record. It returns ErrOutdatedRecord if one of the
-// manifests cannot belong to the history of that record.
+// manifests cannot belong to the history of that record. If that manifest follows a recovery, which may be an abandoned
+// one, it also marks it for the restore of a cluster.
 func (s *Store) listObjects(ctx context.Context, disk ids.VMID) (names []string, record diskrecord.Record, err error) {
 	if names, err = checkpoint.ListNames(ctx, s.getObjectStore(), checkpoint.GetDiskPrefix(disk)); err != nil {
 		return nil, record, err
@@ -36,7 +37,10 @@ func (s *Store) listObjects(ctx context.Context, disk ids.VMID) (names []string,
 	for _, name := range manifestNames {
 		version, nextVersion := checkpoint.GetVersion(name), c.GetNextVersion()
 		if version > nextVersion || version == nextVersion && isLatestCollected {
-			return names, record, fmt.Errorf("the bucket has checkpoint %d of disk %s, and its record has %d: %w", version, disk, c.Latest.Version, ErrOutdatedRecord)
+			if checkpoint.FollowsRecovery(version, 0) {
+				err = checkpoint.RecordDivergence(ctx, s.getObjectStore(), disk, version)
+			}
+			return names, record, errors.Join(fmt.Errorf("the bucket has checkpoint %d of disk %s, and its record has %d: %w", version, disk, c.Latest.Version, ErrOutdatedRecord), err)
 		}
 	}
 	return names, record, nil

@@ -13,15 +13,20 @@ import (
 // DeletionPrefix begins the names of the empty objects that mark deleted disks.
 const DeletionPrefix = "deleted/"
 
-// GetDeletionName returns the name of the marker of disk.
-func GetDeletionName(disk ids.VMID) string {
-	return fmt.Sprintf("%s%016x", DeletionPrefix, uint64(disk))
+var markerPriority = objectstore.FixedPriority(linksched.ClassControl)
+
+// GetMarkerName returns the name that ListMarkers finds for disk under prefix.
+func GetMarkerName(prefix string, disk ids.VMID) string {
+	return fmt.Sprintf("%s%016x", prefix, uint64(disk))
 }
+
+// GetDeletionName returns the name of the marker of disk.
+func GetDeletionName(disk ids.VMID) string { return GetMarkerName(DeletionPrefix, disk) }
 
 // RecordDeletion precedes the removal of the latest checkpoint of a deleted disk, so that the restore of a cluster does
 // not take what remains for the disk. A release of cluster version 2 ignores the marker.
 func RecordDeletion(ctx context.Context, store *objectstore.Store, disk ids.VMID) error {
-	return store.Put(ctx, GetDeletionName(disk), nil, objectstore.FixedPriority(linksched.ClassControl))
+	return store.Put(ctx, GetDeletionName(disk), nil, markerPriority)
 }
 
 // ListMarkers returns the objects whose names start with prefix, and end with a slash and the ID of a disk.

@@ -1,56 +1,98 @@
 package simulation
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
-// Two copies of one data directory stand for the two sides, so that no random generation decides which prevails.
-func TestClusterRestoreStartsNoVMOnTheHistoryOfAnAbandonedRecovery(t *testing.T) {
-	t.Parallel()
-	const prevailingValue, abandonedValue, latestValue = 3, 0, 5 // The oracle lets a guest boot from zeros.
-	source := runBackupClusterWithOptions(t, Options{HostCount: 1}, nil, func(b *backupCluster) {
+const firstHistoryValue, secondHistoryValue = 3, 0 // The oracle lets a guest boot from zeros.
+
+func (b *backupCluster) recoverSubjectVM() {
+	b.RequireNoError(getError(CallAPI(b.ListHosts()[0], (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM})))
+}
+
+// runTwoRecoveries calls finish once the first of two independent recoveries has prevailed. Two copies of one data
+// directory stand for the two sides, so that no random generation decides that.
+func runTwoRecoveries(t *testing.T, number version.Number, finish func(b *backupCluster, secondData *vfs.MemFS)) *objectstoretest.Bucket {
+	return runBackupClusterWithOptions(t, Options{HostCount: 1, ClusterVersion: number}, nil, func(b *backupCluster) {
 		host := b.ListHosts()[0]
-		recoverVM := func() {
-			b.RequireNoError(getError(CallAPI(host, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM})))
-		}
 		b.createFilledVM(1)
 		firstData, secondData := host.CopyData(), host.CopyData()
 		b.fillDisk(2)
 		time.Sleep(2 * time.Minute)
 
 		b.startFromOldDirectory(firstData)
-		recoverVM()
-		b.fillDisk(prevailingValue)
+		b.recoverSubjectVM()
+		b.fillDisk(firstHistoryValue)
 		firstData = host.CopyData()
 
 		b.startFromOldDirectory(secondData)
-		recoverVM()
-		b.fillDisk(abandonedValue)
+		b.recoverSubjectVM()
+		b.fillDisk(secondHistoryValue)
 		b.RequireNoError(host.StartVM(subjectVM))
 		time.Sleep(publicationTime)
+		secondData = host.CopyData()
 
 		b.startFromOldDirectory(firstData)
-		b.fillDisk(latestValue)
-		time.Sleep(time.Minute)
-		b.waitUntilBackupsFail(true)
+		finish(b, secondData)
 	})
-	runBackupCluster(t, source, func(b *backupCluster) {
-		restoreErr := getError(b.restoreBackup())
-		time.Sleep(publicationTime)
-		state := readSubjectVM(b.Cluster, b.api).State
-		b.RequireNoError(getAPIHost(b.Cluster).StopVM(subjectVM))
-		content, _, err := exportSubjectDisk(b.Cluster, b.api)
-		b.RequireNoError(err)
-		knownbug.ExpectFailure(t, "restore-after-two-recoveries", func(t testing.TB) {
-			if restoreErr == nil && state == evacv1.VMState_VM_STATE_RUNNING && bytes.HasSuffix(content, []byte{abandonedValue}) {
-				t.Errorf("the restore succeeded with bytes of %d and a VM in %v, expected bytes of %d or an error", abandonedValue, state, latestValue)
-			}
+}
+
+func TestClusterRestoreStartsNoVMOnTheHistoryOfAnAbandonedRecovery(t *testing.T) {
+	for name, finish := range map[string]func(*backupCluster, *vfs.MemFS){
+		"idle disk": func(*backupCluster, *vfs.MemFS) {},
+		"later writes": func(b *backupCluster, _ *vfs.MemFS) {
+			b.fillDisk(5)
+			time.Sleep(time.Minute)
+			b.waitUntilBackupsFail(true)
+		},
+		"recovery without a checkpoint": func(b *backupCluster, _ *vfs.MemFS) {
+			b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
+			b.recoverSubjectVM()
+			time.Sleep(2 * time.Minute)
+		},
+		"damaged marker": func(b *backupCluster, _ *vfs.MemFS) {
+			b.failRequests(objectstore.OperationPut, checkpoint.DivergencePrefix, objectstore.ErrUnavailable)
+			editObjects(b.bucket, checkpoint.DivergencePrefix, nil, flipFirstByte)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachVersion(t, func(t *testing.T, number version.Number) {
+				runBackupCluster(t, runTwoRecoveries(t, number, finish), (*backupCluster).requireReportedLoss)
+			})
 		})
-	})
+	}
+}
+
+func TestClusterRestoreAcceptsTheHistoryThatAnOperatorHasChosen(t *testing.T) {
+	t.Parallel()
+	requireRestoredDisk(t, runTwoRecoveries(t, version.V3, func(b *backupCluster, _ *vfs.MemFS) {
+		b.recoverSubjectVM()
+		time.Sleep(time.Minute)
+	}), firstHistoryValue)
+}
+
+func TestDivergenceMarkerIsCollected(t *testing.T) {
+	for name, endDivergence := range map[string]func(*backupCluster, *vfs.MemFS){
+		"return of the later history": (*backupCluster).startFromOldDirectory,
+		"deletion":                    func(b *backupCluster, _ *vfs.MemFS) { b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runTwoRecoveries(t, version.V3, func(b *backupCluster, secondData *vfs.MemFS) {
+				b.RequireNoError(validateObjectCount(b.Cluster, checkpoint.DivergencePrefix, 1))
+				endDivergence(b, secondData)
+				b.WaitUntil(3*time.Minute, func() error { return validateObjectCount(b.Cluster, checkpoint.DivergencePrefix, 0) })
+			})
+		})
+	}
 }
