@@ -27,6 +27,10 @@ const (
 type Snapshot struct {
 	Name string
 	diskrecord.Checkpoint
+	// ListSnapshots sets the next fields. CreateTime is zero for a snapshot of cluster version 2.
+	CreateTime time.Time
+	// PinRevision differs between two snapshots with the same name and version. It can also change for one snapshot.
+	PinRevision uint64
 }
 
 // CreateSnapshot returns the snapshot that has snapshotName, which it takes unless the VM has one. record is committed.
@@ -47,7 +51,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, sn
 		return Snapshot{}, err
 	}
 	pinned, err := s.Provisioner.Disks.PinCheckpoint(ctx, record.ID, pinPrefix+snapshotName)
-	snapshot := Snapshot{snapshotName, pinned}
+	snapshot := Snapshot{Name: snapshotName, Checkpoint: pinned}
 	if errors.Is(err, diskrecord.ErrPartialCheckpoint) {
 		err = fmt.Errorf("%w: %w", err, vmrecord.ErrConflict)
 	} else if err == nil && pinned.Stamp.Epoch > record.LastEpoch {
@@ -80,7 +84,11 @@ func (s *Service) ListSnapshots(ctx context.Context, vm ids.VMID) (snapshots []S
 	disk, err := diskrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
 	for _, pin := range disk.Checkpoints.Pins {
 		if name, isSnapshot := strings.CutPrefix(pin.ID, pinPrefix); isSnapshot {
-			snapshots = append(snapshots, Snapshot{name, pin.Checkpoint})
+			snapshot := Snapshot{Name: name, Checkpoint: pin.Checkpoint, CreateTime: pin.CreateTime}
+			if snapshot.Version == disk.Checkpoints.Latest.Version { // No other version can be pinned again.
+				snapshot.PinRevision = disk.Checkpoints.Revision
+			}
+			snapshots = append(snapshots, snapshot)
 		}
 	}
 	return snapshots, err

@@ -15,6 +15,7 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -152,7 +153,11 @@ func (s *Store) PinLatestCheckpoint(ctx context.Context, disk ids.VMID, id strin
 }
 
 func (s *Store) addPin(ctx context.Context, disk ids.VMID, id string, minVersion uint64) (diskrecord.Checkpoint, error) {
-	record, err := s.proposeCommand(ctx, disk, diskrecord.AddPin(id, minVersion))
+	command := diskrecord.AddPin(id, minVersion)
+	if s.config.Transport.GetVersions().IsEnabled(version.V3) {
+		command.PinTime = time.Now()
+	}
+	record, err := s.proposeCommand(ctx, disk, command)
 	pinned, _ := record.Checkpoints.GetPin(id)
 	return pinned, err
 }

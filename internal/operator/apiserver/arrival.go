@@ -57,11 +57,6 @@ func getArrival(ctx context.Context) arrival {
 	return arrival{connection: &connection{}, time: now, earliestSendTime: now, isConnectionNew: true}
 }
 
-// mayPrecedeChange reports whether the request may have been delayed by more than maxRequestDelay, past changeTime.
-func (a arrival) mayPrecedeChange(changeTime time.Time) bool {
-	return a.time.Sub(a.earliestSendTime) > maxRequestDelay && changeTime.After(a.earliestSendTime) && changeTime.Before(a.time)
-}
-
 // validateDelay refuses a request that was held up on its way, in the socket's buffer or in its handler.
 func (a arrival) validateDelay() error {
 	const format = "the request may have been delayed by %v, and was not executed; repeat it"

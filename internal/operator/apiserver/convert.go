@@ -43,6 +43,7 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 		summary.Leader = 0
 	}
 	record := summary.Record
+	s.observations.observeChange(getLatestChange(record))
 	vm := &evacv1.VM{
 		Id: record.ID.String(), Spec: convertSpec(record.GetDesiredSpec()),
 		State: clusterstate.GetVMState(&summary, outage), StateReason: clusterstate.GetStateReason(&summary, outage),

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -93,8 +95,23 @@ func (s *Server) ListImages(ctx context.Context, _ *evacv1.ListImagesRequest) (*
 // DeleteImage implements the API call of the same name.
 func (s *Server) DeleteImage(ctx context.Context, request *evacv1.DeleteImageRequest) (*evacv1.DeleteImageResponse, error) {
 	id, err := parseOptionalID[vmrecord.ImageID]("image_id", request.ImageId)
+	if err == nil && id == 0 {
+		id, err = s.findTargetImage(ctx, request.Name)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &evacv1.DeleteImageResponse{}, s.Provisioner.Images.DeleteImage(ctx, request.Name, id)
+}
+
+// findTargetImage returns the image, which may be incomplete, that had name when the request was sent.
+func (s *Server) findTargetImage(ctx context.Context, name string) (vmrecord.ImageID, error) {
+	images, err := s.Provisioner.Images.ListImages(ctx)
+	index := slices.IndexFunc(images, func(i image.Image) bool { return !i.IsDeleted() && i.Name == name })
+	if index < 0 {
+		return 0, cmp.Or(err, fmt.Errorf("image %.80q: %w", name, image.ErrNotFound))
+	} else if s.mayPrecedeChange(ctx, change{storedTime: images[index].CreateTime}) {
+		return 0, newRefusal(connect.CodeUnavailable, client.RefusalDelayed, "image %s may have been created after the request was sent, so it was not executed; repeat it, or set image_id", name)
+	}
+	return images[index].ID, nil
 }

@@ -111,7 +111,7 @@ func (s *Server) probeDisk(ctx context.Context, vm ids.VMID, request *evacv1.Imp
 	record, err := vmrecord.Type.Read(claimCtx, s.Groups, vm)
 	if err != nil || record.HasUnfinishedImport() {
 		return err
-	} else if err := cmp.Or(requireRevision(ctx, request.Revision)(record), record.ValidateStopped()); err != nil {
+	} else if err := cmp.Or(s.requireRevision(ctx, request.Revision)(record), record.ValidateStopped()); err != nil {
 		return err
 	} else if err := s.Provisioner.Disks.ValidateNotLost(claimCtx, vm); err != nil {
 		return fmt.Errorf("the disk of VM %s is unchanged: %w", record.Spec.Name, err)
@@ -146,7 +146,7 @@ func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequ
 	}
 	ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return s.Provisioner.BeginImport(ctx, entry.Record.ID, "", requireRevision(ctx, request.Revision))
+	return s.Provisioner.BeginImport(ctx, entry.Record.ID, "", s.requireRevision(ctx, request.Revision))
 }
 
 // importDestination is a disk or an image.

@@ -148,9 +148,9 @@ func validateCounter(ctx context.Context, name, field string, actual, expected u
 	return newRefusal(connect.CodeAborted, client.RefusalOutdated, "VM %s has changed: its %s is %d, expected %d; the request was not executed", name, field, actual, expected)
 }
 
-func requireRevision(ctx context.Context, expected uint64) provision.Precondition {
+func (s *Server) requireRevision(ctx context.Context, expected uint64) provision.Precondition {
 	return func(record vmrecord.Record) error {
-		if expected == 0 && getArrival(ctx).mayPrecedeChange(record.ChangeTime) {
+		if expected == 0 && s.mayPrecedeChange(ctx, getLatestChange(record)) {
 			return newRefusal(connect.CodeUnavailable, client.RefusalDelayed,
 				"VM %s may have been changed after the request was sent, so it was not executed; repeat it, or set revision", record.Spec.Name)
 		}
@@ -160,12 +160,12 @@ func requireRevision(ctx context.Context, expected uint64) provision.Preconditio
 
 // requireUnchangedSpec is requireRevision for an update. One without a revision that follows a GetVM
 // on its connection is the write of a read-modify-write, and needs the spec that was read.
-func requireUnchangedSpec(ctx context.Context, vm ids.VMID, expectedRevision uint64) provision.Precondition {
+func (s *Server) requireUnchangedSpec(ctx context.Context, vm ids.VMID, expectedRevision uint64) provision.Precondition {
 	readSpec, wasRead := getArrival(ctx).connection.takeSpecRead(vm)
 	return func(record vmrecord.Record) error {
 		if expectedRevision == 0 && wasRead && !record.GetDesiredSpec().Equal(readSpec) {
 			return newRefusal(connect.CodeAborted, client.RefusalOutdated, "VM %s was updated after this client read it; the request was not executed", record.Spec.Name)
 		}
-		return requireRevision(ctx, expectedRevision)(record)
+		return s.requireRevision(ctx, expectedRevision)(record)
 	}
 }

@@ -71,6 +71,7 @@ type Config struct {
 type Server struct {
 	Config
 	isolation      isolationCache
+	observations   observationTable
 	refusalLimiter *rate.Limiter
 	changeEvents   *workqueue.Queue[*catalog.Event]
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -65,6 +66,7 @@ func (s *Server) ListSnapshots(ctx context.Context, request *evacv1.ListSnapshot
 	snapshots, err := s.Backups.ListSnapshots(ctx, entry.Record.ID)
 	response := &evacv1.ListSnapshotsResponse{VmId: entry.Record.ID.String()}
 	for _, snapshot := range snapshots {
+		s.observations.observeChange(getSnapshotCreation(entry.Record.ID, snapshot))
 		response.Snapshots = append(response.Snapshots, convertSnapshot(snapshot))
 	}
 	return response, err
@@ -77,8 +79,9 @@ type snapshotRequest interface {
 	GetVersion() uint64
 }
 
-// findTargetSnapshot resolves the request of a call that destroys data.
-func (s *Server) findTargetSnapshot(ctx context.Context, request snapshotRequest) (entry catalog.Entry, snapshot backup.Snapshot, err error) {
+// findTargetSnapshot resolves the request of a call that destroys data. A version identifies only the content: a later
+// snapshot of an unchanged disk has the same. If isStrict, such a snapshot is refused too.
+func (s *Server) findTargetSnapshot(ctx context.Context, request snapshotRequest, isStrict bool) (entry catalog.Entry, snapshot backup.Snapshot, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if entry, err = s.findVMToErase(ctx, request.GetName(), request.GetVmId()); err == nil {
@@ -87,14 +90,18 @@ func (s *Server) findTargetSnapshot(ctx context.Context, request snapshotRequest
 	if err == nil && request.GetVersion() == 0 {
 		err = getArrival(ctx).validateDelay()
 	}
+	if err == nil && (isStrict || request.GetVersion() == 0) && s.mayPrecedeChange(ctx, getSnapshotCreation(entry.Record.ID, snapshot)) {
+		s.observations.observeChange(getLatestChange(entry.Record)) // The repetition of a restore needs both.
+		err = newRefusal(connect.CodeUnavailable, client.RefusalDelayed, "snapshot %s may have been taken after the request was sent, so it was not executed; repeat it", snapshot.Name)
+	}
 	return entry, snapshot, err
 }
 
 // RestoreSnapshot implements the API call of the same name.
 func (s *Server) RestoreSnapshot(ctx context.Context, request *evacv1.RestoreSnapshotRequest) (*evacv1.RestoreSnapshotResponse, error) {
-	entry, snapshot, err := s.findTargetSnapshot(ctx, request)
+	entry, snapshot, err := s.findTargetSnapshot(ctx, request, false)
 	if err == nil {
-		entry.Record, err = s.Backups.RestoreSnapshot(ctx, entry, snapshot, requireRevision(ctx, request.Revision))
+		entry.Record, err = s.Backups.RestoreSnapshot(ctx, entry, snapshot, s.requireRevision(ctx, request.Revision))
 	}
 	if err != nil {
 		return nil, err
@@ -104,7 +111,7 @@ func (s *Server) RestoreSnapshot(ctx context.Context, request *evacv1.RestoreSna
 
 // DeleteSnapshot implements the API call of the same name.
 func (s *Server) DeleteSnapshot(ctx context.Context, request *evacv1.DeleteSnapshotRequest) (*evacv1.DeleteSnapshotResponse, error) {
-	entry, snapshot, err := s.findTargetSnapshot(ctx, request)
+	entry, snapshot, err := s.findTargetSnapshot(ctx, request, true)
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (s *Server) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest
 		return nil, err
 	}
 	observed := entry.Record
-	record, releaseRoom, err := s.Provisioner.BeginRestart(ctx, observed, timeout, requireRevision(ctx, request.Revision))
+	record, releaseRoom, err := s.Provisioner.BeginRestart(ctx, observed, timeout, s.requireRevision(ctx, request.Revision))
 	if err != nil {
 		return nil, err
 	}

@@ -148,7 +148,7 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 	if err != nil {
 		return nil, err
 	}
-	precondition := requireRevision(ctx, request.Revision)
+	precondition := s.requireRevision(ctx, request.Revision)
 	// The catalog's copy can only lag, so a later revision there needs no allocation to be refused.
 	if request.Revision != 0 && getRevision(entry.Record) > request.Revision {
 		return nil, precondition(entry.Record)
@@ -273,7 +273,7 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 	if current := entry.Record; spec.Address != "" && spec.Address != current.Spec.Address && spec.Address != current.Address.String() {
 		return nil, newError(connect.CodeFailedPrecondition, "VM %s has the address %s, which only a replacement can change", spec.Name, current.Address)
 	}
-	precondition := requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
+	precondition := s.requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
 	if entry.Record, err = s.Provisioner.UpdateSpec(ctx, entry, spec, precondition); err != nil {
 		return nil, err
 	}
@@ -291,7 +291,7 @@ func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, i
 	if err != nil {
 		return entry, err
 	}
-	entry.Record, err = s.Provisioner.SetIntentIf(ctx, entry.Record, intent, shutdownTimeout, requireRevision(ctx, request.GetRevision()))
+	entry.Record, err = s.Provisioner.SetIntentIf(ctx, entry.Record, intent, shutdownTimeout, s.requireRevision(ctx, request.GetRevision()))
 	if err != nil && !errors.Is(err, vmrecord.ErrConflict) {
 		err = fmt.Errorf("VM %s: %w", request.GetName(), err)
 	}
@@ -337,9 +337,9 @@ func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) 
 	if err != nil {
 		return nil, err
 	} else if entry.IsPendingReplacement() {
-		return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteReplacement(ctx, entry, requireRevision(ctx, request.Revision))
+		return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteReplacement(ctx, entry, s.requireRevision(ctx, request.Revision))
 	}
-	return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteVM(ctx, entry.Record, requireRevision(ctx, request.Revision))
+	return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteVM(ctx, entry.Record, s.requireRevision(ctx, request.Revision))
 }
 
 // readOwnedVM is readTargetVM for a VM that has an owner under expectedEpoch, or under any if that is zero.

@@ -61,28 +61,23 @@ func delayStopPastStart(c *Cluster) (evacv1connect.EvacServiceClient, error) {
 }
 
 func TestDelayedStopWithoutRevisionDoesNotUndoAStartAtVersion2(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, func(t *testing.T, c *Cluster) {
-		_, err := delayStopPastStart(c)
-		knownbug.ExpectFailure(t, "delayed-change-at-version-2", func(t testing.TB) {
-			if err == nil {
-				t.Error("the delayed StopVM has stopped the VM, expected a refusal")
-			}
-		})
-	})
+	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, checkDelayedStop)
 }
 
 func TestDelayedStopWithoutRevisionDoesNotUndoAStart(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
-		api, err := delayStopPastStart(c)
-		requireErrorCode(c, connect.CodeUnavailable, err)
-		c.WaitUntilConverged()
-		// Neither a repetition nor a change that follows one of its own connection is refused.
-		time.Sleep(2 * time.Second)
-		c.RequireNoError(getError(api.StopVM(t.Context(), &evacv1.StopVMRequest{Name: subjectVM})))
-		time.Sleep(2 * time.Second)
-		c.AllowRestart(subjectVM)
-		c.RequireNoError(getError(api.StartVM(t.Context(), &evacv1.StartVMRequest{Name: subjectVM})))
-	})
+	runParallelCluster(t, Options{GroupSize: 5}, checkDelayedStop)
+}
+
+func checkDelayedStop(t *testing.T, c *Cluster) {
+	api, err := delayStopPastStart(c)
+	requireErrorCode(c, connect.CodeUnavailable, err)
+	c.WaitUntilConverged()
+	// Neither a repetition nor a change that follows one of its own connection is refused.
+	time.Sleep(2 * time.Second)
+	c.RequireNoError(getError(api.StopVM(t.Context(), &evacv1.StopVMRequest{Name: subjectVM})))
+	time.Sleep(2 * time.Second)
+	c.AllowRestart(subjectVM)
+	c.RequireNoError(getError(api.StartVM(t.Context(), &evacv1.StartVMRequest{Name: subjectVM})))
 }
 
 func TestMigrationThatAStopOrDeletionEndsHasADefiniteError(t *testing.T) {

@@ -5,37 +5,78 @@ import (
 	"testing"
 	"time"
 
+	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/testing/knownbug"
+	"evac/internal/format/version"
 )
 
-// The disk is idle, so the time of the later snapshot precedes the request and cannot reveal its delay.
-func TestDelayedDeletionWithoutVersionKeepsALaterSnapshot(t *testing.T) {
+// The disk is idle, so the time of the later snapshot's content precedes the request and cannot reveal its delay.
+func TestDelayedRequestDoesNotApplyToALaterSnapshot(t *testing.T) {
+	for name, test := range map[string]struct{ hasVersion, isRestore bool }{
+		"deletion without version": {}, "deletion with an equal version": {hasVersion: true}, "restore without version": {isRestore: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachVersion(t, func(t *testing.T, number version.Number) {
+				runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+					b.checkDelayedSnapshotRequest(test.hasVersion, test.isRestore)
+				})
+			})
+		})
+	}
+}
+
+func (b *backupCluster) checkDelayedSnapshotRequest(hasVersion, isRestore bool) {
+	b.createFilledVM(1)
+	snapshotVersion := createSnapshot(b.Cluster, subjectVM, "daily").Version
+	if !hasVersion {
+		snapshotVersion = 0
+		b.fillDisk(2)
+	}
+	gate := &sendGate{}
+	api := startAPINetwork(b.Cluster).newPlainClient(gate, b.ListHosts()[0])
+	sendRequest := func() error {
+		if isRestore {
+			return getError(api.RestoreSnapshot(b.t.Context(), &evacv1.RestoreSnapshotRequest{Name: subjectVM, Snapshot: "daily", Version: snapshotVersion}))
+		}
+		return getError(api.DeleteSnapshot(b.t.Context(), &evacv1.DeleteSnapshotRequest{Name: subjectVM, Snapshot: "daily", Version: snapshotVersion}))
+	}
+	readSubjectVM(b.Cluster, api)
+	b.RequireNoError(getError(api.ListSnapshots(b.t.Context(), &evacv1.ListSnapshotsRequest{Name: subjectVM})))
+	release, result := gate.holdWrites(), make(chan error, 1)
+	go func() { result <- sendRequest() }()
+	time.Sleep(2 * time.Second)
+	b.RequireNoError(b.deleteSnapshot("daily"))
+	createSnapshot(b.Cluster, subjectVM, "daily")
+	release()
+	if err, snapshots := <-result, listSnapshots(b.Cluster, subjectVM); client.GetRefusal(err) != client.RefusalDelayed || len(snapshots) != 1 {
+		b.t.Fatalf("the delayed request returned %v and left the snapshots %v, expected a refusal and the later snapshot", err, snapshots)
+	}
+	time.Sleep(2 * time.Second)
+	b.RequireNoError(sendRequest())
+}
+
+func TestDelayedDeletionWithoutIDKeepsALaterImage(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, nil, func(b *backupCluster) {
-		b.createFilledVM(1)
-		createSnapshot(b.Cluster, subjectVM, "daily")
-		b.fillDisk(2)
+		b.importBaseImage(1, 4096)
 		gate := &sendGate{}
 		api := startAPINetwork(b.Cluster).newPlainClient(gate, b.ListHosts()[0])
-		readSubjectVM(b.Cluster, api)
+		deleteImage := func() error {
+			return getError(api.DeleteImage(b.t.Context(), &evacv1.DeleteImageRequest{Name: "base"}))
+		}
+		b.RequireNoError(getError(api.ListImages(b.t.Context(), &evacv1.ListImagesRequest{})))
 		release, result := gate.holdWrites(), make(chan error, 1)
-		go func() {
-			result <- getError(api.DeleteSnapshot(b.t.Context(), &evacv1.DeleteSnapshotRequest{Name: subjectVM, Snapshot: "daily"}))
-		}()
+		go func() { result <- deleteImage() }()
 		time.Sleep(2 * time.Second)
-		b.RequireNoError(b.deleteSnapshot("daily"))
-		later := createSnapshot(b.Cluster, subjectVM, "daily")
+		b.RequireNoError(getError(b.api.DeleteImage(b.t.Context(), &evacv1.DeleteImageRequest{Name: "base"})))
+		b.importBaseImage(2, 4096)
+		time.Sleep(time.Second)
 		release()
-		err := <-result
-		snapshots := listSnapshots(b.Cluster, subjectVM)
-		knownbug.ExpectFailure(t, "delayed-snapshot-deletion", func(t testing.TB) {
-			if len(snapshots) == 0 {
-				t.Errorf("the delayed DeleteSnapshot returned %v and has deleted the later snapshot, whose time is %v old; expected a refusal", err, time.Since(later.Time.AsTime()))
-			}
-		})
+		requireErrorCode(b.Cluster, connect.CodeUnavailable, <-result)
+		time.Sleep(2 * time.Second)
+		b.RequireNoError(deleteImage())
 	})
 }
 

@@ -60,6 +60,8 @@ type Pin struct {
 	// ExpiryTime is set by HoldCheckpoint, and ReservedEpoch by ReservePin.
 	ExpiryTime    time.Time `cbor:"3,keyasint,omitzero" since:"3"`
 	ReservedEpoch ids.Epoch `cbor:"4,keyasint,omitempty" since:"3"`
+	// CreateTime is the Command.PinTime of the AddPin that has added the pin.
+	CreateTime time.Time `cbor:"410,keyasint,omitzero" since:"3"`
 }
 
 // Checkpoints is the part of a Record that describes the object store. Its changes leave SetVersion alone.
@@ -172,7 +174,7 @@ func (r *Record) applyCheckpointCommand(command Command) error {
 	case operationCommitCheckpoint:
 		return r.commitCheckpoint(command)
 	case operationAddPin:
-		return c.addPin(command.PinID, checkpoint.Version, MaxPinCount)
+		return c.addPin(command.PinID, checkpoint.Version, MaxPinCount, command.PinTime)
 	case operationRemovePin:
 		return c.removePin(command.PinID, checkpoint.Version, command.Epoch)
 	case operationHoldCheckpoint:
@@ -208,9 +210,9 @@ func (r *Record) commitCheckpoint(command Command) error {
 	// A replica that lacks the batch has been rolled back, and the checkpoint could not supply its absent blocks.
 	r.raiseAcknowledged(checkpoint.Stamp)
 	if checkpoint.IsImporting {
-		_ = c.addPin(intactPinID, 0, MaxPinCount+1) // No snapshot is added before the pin is removed again.
+		_ = c.addPin(intactPinID, 0, MaxPinCount+1, time.Time{}) // No snapshot is added before the pin is removed again.
 	} else if checkpoint.HasCorruptBlocks {
-		_ = c.addPin(intactPinID, 0, MaxPinCount) // It fails only if there is no such checkpoint, or many snapshots stand for it.
+		_ = c.addPin(intactPinID, 0, MaxPinCount, time.Time{}) // It fails only if there is no such checkpoint, or many snapshots stand for it.
 	} else {
 		c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return pin.ID == intactPinID })
 	}
@@ -218,7 +220,7 @@ func (r *Record) commitCheckpoint(command Command) error {
 	return nil
 }
 
-func (c *Checkpoints) addPin(id string, minVersion uint64, maxPinCount int) error {
+func (c *Checkpoints) addPin(id string, minVersion uint64, maxPinCount int, createTime time.Time) error {
 	switch _, exists := c.GetPin(id); {
 	case exists:
 		return nil
@@ -233,6 +235,6 @@ func (c *Checkpoints) addPin(id string, minVersion uint64, maxPinCount int) erro
 	case len(c.Pins)-c.countHolds() >= maxPinCount:
 		return fmt.Errorf("the limit is %d: %w", maxPinCount, ErrTooManyPins)
 	}
-	c.Pins = append(slices.Clip(c.Pins), Pin{ID: id, Checkpoint: c.Latest})
+	c.Pins = append(slices.Clip(c.Pins), Pin{ID: id, Checkpoint: c.Latest, CreateTime: createTime})
 	return nil
 }

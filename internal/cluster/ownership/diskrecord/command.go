@@ -3,6 +3,7 @@ package diskrecord
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
@@ -104,6 +105,8 @@ type Command struct {
 	IsRewritten  bool         `cbor:"11,keyasint,omitempty"`
 	PinID        string       `cbor:"12,keyasint,omitempty"`
 	SizeBytes    int64        `cbor:"200,keyasint,omitempty"`
+	// PinTime is the time of an AddPin on the proposer's clock.
+	PinTime time.Time `cbor:"410,keyasint,omitzero" since:"3"`
 }
 
 // Attach records the owner of epoch and registers the device attachID as the only writer. It is
