@@ -19,6 +19,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -66,6 +67,7 @@ type Service struct {
 	publishQueue, scheduleQueue, scrubQueue *workqueue.Queue[ids.VMID]
 	// scrubSlot is held by the scrub of one checkpoint.
 	scrubSlot chan struct{}
+	latestVMs atomic.Pointer[latestVMSet]
 
 	// mu guards leaderStates, which has the VMs whose groups this host leads.
 	mu           sync.Mutex

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
@@ -18,14 +16,6 @@ import (
 // This file recognizes a VM that its cluster has lost and then restored. No tombstone ever removes it from the bucket.
 
 const copiedPrefix = "copied/"
-
-// getSourceVM returns the value of Document.SourceVM.
-func getSourceVM(record vmrecord.Record) ids.VMID {
-	if source, err := ids.Parse[ids.VMID](path.Dir(record.ImportSource)); err == nil && source != record.ID {
-		return source
-	}
-	return 0
-}
 
 // markSourceAsCopied follows a finished copy, and does nothing unless the source is in this cluster's bucket. It waits
 // for the document of the copy, so that a restore always reports one of the two. The marker outlasts the copy.
@@ -49,25 +39,32 @@ func (r *restoration) markSourceAsCopied(ctx context.Context) error {
 	}
 }
 
-// lacksWholeDisk reports a copy whose checkpoints all precede the end of its import. Its source stands for it.
-func (s *Service) lacksWholeDisk(ctx context.Context, source Source, vm ids.VMID) bool {
-	stored, err := s.loadStoredVM(ctx, source, vm)
-	if err != nil {
-		return false
-	}
-	disk, err := stored.findNextDisk(ctx)
-	return err == nil && disk.name == "" && errors.Is(stored.defect, errImportUnfinished)
+// dropUnusableCopies deletes from markers the source of each copy that has no whole checkpoint. It returns documents
+// without those copies, except one with a checkpoint of cluster version 2, which may be whole and have later writes.
+func (s *Service) dropUnusableCopies(ctx context.Context, source Source, documents []Document, markers map[ids.VMID]objectstore.ObjectInfo) []Document {
+	return slices.DeleteFunc(slices.Clone(documents), func(document Document) bool {
+		if !document.IsImporting {
+			return false
+		}
+		sourceIndex := slices.IndexFunc(documents, func(other Document) bool {
+			return other.ID == document.SourceVM || document.ImportID.IsCopyOf(other.ID) && markers[other.ID].Name != ""
+		})
+		if sourceIndex < 0 {
+			return false
+		}
+		stored, err := s.loadStoredVM(ctx, source, document.ID)
+		if err != nil {
+			return false
+		} else if disk, err := stored.findNextDisk(ctx); err != nil || disk.name != "" || !errors.Is(stored.defect, errImportUnfinished) {
+			return false
+		}
+		delete(markers, documents[sourceIndex].ID)
+		return document.SourceVM != 0 || stored.latestName == ""
+	})
 }
 
 // findCopiedVMs returns the marked VMs that have no later checkpoint than the copied one.
-func findCopiedVMs(ctx context.Context, store *objectstore.Store, documents, unusableCopies []Document) (map[ids.VMID]bool, error) {
-	markers, err := checkpoint.ListMarkers(ctx, store, copiedPrefix)
-	if err != nil {
-		return nil, err
-	}
-	for _, unusable := range unusableCopies {
-		delete(markers, unusable.SourceVM)
-	}
+func findCopiedVMs(ctx context.Context, store *objectstore.Store, documents []Document, markers map[ids.VMID]objectstore.ObjectInfo) (map[ids.VMID]bool, error) {
 	isCopied := map[ids.VMID]bool{}
 	for _, document := range documents {
 		if markers[document.ID].Name == "" {

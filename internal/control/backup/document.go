@@ -107,7 +107,7 @@ func (s *Service) buildImportDocument(ctx context.Context, record vmrecord.Recor
 		document.IsEmpty = record.BootID == 0 || hasDisk && s.Provisioner.Disks.IsBlank(ctx, record.ID, disk)
 	}
 	if s.isVersion3Enabled() {
-		document.MinVersion, document.SourceVM = computeMinVersion(record, isImporting, disk.Checkpoints), getSourceVM(record)
+		document.MinVersion, document.SourceVM = computeMinVersion(record, isImporting, disk.Checkpoints), vmrecord.ParseSourceVM(record.ID, record.ImportSource)
 	}
 	return document
 }

@@ -92,6 +92,7 @@ type restoration struct {
 	stored  *storedVM
 	// copiedName is the storedDisk.name of the latest import into the VM, or empty if that had another source.
 	copiedName string
+	isRenamed  bool
 }
 
 // RestoreVM creates a VM of source with its latest whole checkpoint, and starts it if it was running and no later
@@ -100,7 +101,8 @@ type restoration struct {
 // With a newName, the VM also requests no address.
 func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, newName string, staysStopped bool) (RestoredVM, error) {
 	stored, err := s.loadStoredVM(ctx, source, vm)
-	if err == nil && newName != "" && newName != stored.document.Spec.Name {
+	isRenamed := err == nil && newName != "" && newName != stored.document.Spec.Name
+	if isRenamed {
 		stored.document.Spec.Name, stored.document.Spec.Address = newName, ""
 		err = stored.document.Spec.Validate()
 	}
@@ -114,7 +116,7 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, new
 	} else if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return RestoredVM{}, err
 	}
-	r := &restoration{service: s, source: source, stored: stored}
+	r := &restoration{service: s, source: source, stored: stored, isRenamed: isRenamed}
 	disk, err := stored.findNextDisk(ctx)
 	if err == nil && disk.name == "" && errors.Is(stored.defect, errImportUnfinished) {
 		err = fmt.Errorf("VM %s is skipped: %w: %w", stored.document.Spec.Name, stored.defect, vmrecord.ErrConflict)
@@ -186,10 +188,27 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 	}
 	if !existing.Equal(spec) {
 		return fmt.Errorf("VM %s: %w", spec.Name, provision.ErrExists)
-	} else if record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportIncomplete || getSourceVM(record) != 0 {
-		return fmt.Errorf("another VM has the name %s, and its disk is not from the bucket; delete that VM if its disk and snapshots are not needed: %w", spec.Name, vmrecord.ErrConflict)
 	}
-	return nil
+	isOther, err := r.isOtherVM(ctx, record)
+	if err == nil && isOther {
+		err = fmt.Errorf("another VM has the name %s, and its disk is not from VM %v of the bucket; delete it if its disk and snapshots are not needed: %w", spec.Name, r.stored.document.ID, vmrecord.ErrConflict)
+	}
+	return err
+}
+
+// isOtherVM takes a VM with the name and spec of the stored one, whose ImportSource is none of its checkpoints.
+func (r *restoration) isOtherVM(ctx context.Context, record vmrecord.Record) (bool, error) {
+	switch {
+	case record.ImportState == vmrecord.ImportNone, record.ImportState == vmrecord.ImportIncomplete, vmrecord.ParseSourceVM(record.ID, record.ImportSource) != 0:
+		return true, nil
+	case record.ImportID.IsCopy():
+		return !record.ImportID.IsCopyOf(r.stored.document.ID), nil
+	case record.ImportState == vmrecord.ImportAwaited, r.isRenamed:
+		return false, nil
+	}
+	// The previous release records no source, and restores only the latest VM of a name.
+	isLatest, err := r.service.isLatestOfItsName(ctx, r.source, r.stored.document.ID)
+	return !isLatest, err
 }
 
 func wasNeverStarted(record vmrecord.Record) bool {

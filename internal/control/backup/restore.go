@@ -219,14 +219,11 @@ func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, sou
 
 // importDisk calls overwriteDisk between the beginning and the end of an import of name.
 func (s *Service) importDisk(ctx context.Context, vm ids.VMID, name string, precondition provision.Precondition, overwriteDisk func(copyRequest) error) (vmrecord.Record, error) {
-	request, recordedName := copyRequest{VM: vm}, ""
+	request := copyRequest{VM: vm}
 	if checkpoint.IsManifestName(name) {
 		request.Manifest = name
 	}
-	if s.isVersion3Enabled() {
-		recordedName = name
-	}
-	record, err := s.Provisioner.BeginImport(ctx, vm, recordedName, precondition)
+	record, err := s.Provisioner.BeginImport(ctx, vm, name, precondition)
 	if err != nil {
 		return record, err
 	}

@@ -84,14 +84,12 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 	slices.SortFunc(documents, func(a, b Document) int {
 		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
 	})
-	unusableCopies := slices.DeleteFunc(slices.Clone(documents), func(document Document) bool {
-		hasSource := document.IsImporting && slices.ContainsFunc(documents, func(other Document) bool { return other.ID == document.SourceVM })
-		return !hasSource || !s.lacksWholeDisk(ctx, source, document.ID)
-	})
-	documents = slices.DeleteFunc(documents, func(document Document) bool {
-		return slices.ContainsFunc(unusableCopies, func(other Document) bool { return other.ID == document.ID })
-	})
-	isCopied, err := findCopiedVMs(ctx, store, documents, unusableCopies)
+	copyMarkers, err := checkpoint.ListMarkers(ctx, store, copiedPrefix)
+	if err != nil {
+		return listing, err
+	}
+	documents = s.dropUnusableCopies(ctx, source, documents, copyMarkers)
+	isCopied, err := findCopiedVMs(ctx, store, documents, copyMarkers)
 	for _, document := range documents {
 		if isCopied[document.ID] {
 			listing.CopiedDocuments = append(listing.CopiedDocuments, document)
@@ -102,6 +100,29 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 		}
 	}
 	return listing, err
+}
+
+// latestVMSet has the IDs of Listing.Documents as of listTime.
+type latestVMSet struct {
+	isLatest map[ids.VMID]bool
+	listTime time.Time
+}
+
+// isLatestOfItsName reports whether Listing.Documents has vm. The calls for the VMs of one source share a listing.
+func (s *Service) isLatestOfItsName(ctx context.Context, source Source, vm ids.VMID) (bool, error) {
+	if cached := s.latestVMs.Load(); cached != nil && cached.isLatest[vm] && time.Since(cached.listTime) < readBackInterval {
+		return true, nil
+	}
+	listing, err := s.ListBackups(ctx, source)
+	if err != nil {
+		return false, err
+	}
+	isLatest := map[ids.VMID]bool{}
+	for _, document := range listing.Documents {
+		isLatest[document.ID] = true
+	}
+	s.latestVMs.Store(&latestVMSet{isLatest, time.Now()})
+	return isLatest[vm], nil
 }
 
 // addLostDocuments adds to documents one for each other disk that has a checkpoint. Loading it reports the loss.

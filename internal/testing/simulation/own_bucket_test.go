@@ -13,7 +13,6 @@ import (
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
-	"evac/internal/testing/knownbug"
 )
 
 func TestRestoreFromTheOwnBucketWarnsAgainstADeletion(t *testing.T) {
@@ -62,17 +61,32 @@ func buildBucketWithReusedName(t *testing.T) *objectstoretest.Bucket {
 	})
 }
 
+func (b *backupCluster) restoreByID(vm *evacv1.VM) error {
+	return getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vm.Id}))
+}
+
 func TestRestoreByIDRefusesTheCopyOfAnotherVMAtVersion2(t *testing.T) {
 	t.Parallel()
 	runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, buildBucketWithReusedName(t), func(b *backupCluster) {
+		listing := b.listBackups()
+		vms := slices.Concat(listing.EarlierVms, listing.Vms)
+		for index, vm := range vms {
+			b.RequireNoError(b.restoreByID(vm))
+			requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, b.restoreByID(vms[1-index]))
+			b.RequireNoError(b.restoreByID(vm))
+			b.requireDisk(byte(index + 1))
+			b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		}
+	})
+}
+
+// A client's import leaves the same record as a restore by the previous release.
+func TestRestoreOfAnEarlierVMRefusesADiskWithoutASource(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, buildBucketWithReusedName(t), func(b *backupCluster) {
+		b.createFilledVM(2)
 		b.RequireNoError(getError(b.restoreBackup()))
-		_, err := b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: b.listBackups().EarlierVms[0].Id})
-		b.requireDisk(2)
-		knownbug.ExpectFailure(t, "restore-by-id-at-version-2", func(t testing.TB) {
-			if err == nil {
-				t.Error("the restore of the earlier VM succeeded beside the disk of the later one, expected a conflict")
-			}
-		})
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, b.restoreByID(b.listBackups().EarlierVms[0]))
 	})
 }
 
@@ -123,13 +137,26 @@ func TestRestoreTakesTheSourceOfACopyWithoutACheckpoint(t *testing.T) {
 
 func TestRestoreTakesTheSourceOfACopyWithoutACheckpointAtVersion2(t *testing.T) {
 	t.Parallel()
-	runBackupCluster(t, buildBucketWithUnfinishedCopy(t, Options{ClusterVersion: version.V2}), func(b *backupCluster) {
-		_, err := b.restoreBackup()
-		knownbug.ExpectFailure(t, "skipped-source-at-version-2", func(t testing.TB) {
-			if err != nil {
-				t.Fatalf("the restore returned %v, expected the disk of the source", err)
-			}
-		})
+	requireRestoredDisk(t, buildBucketWithUnfinishedCopy(t, Options{ClusterVersion: version.V2}), 1)
+}
+
+// The copy's spec still reports its import, so its snapshot cannot be told from a part of that import.
+func TestCopyWithAnUnprovenCheckpointIsListedBesideItsSourceAtVersion2(t *testing.T) {
+	t.Parallel()
+	options := Options{ClusterVersion: version.V2}
+	lost := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	source := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) {
+		b.addLostVM(lost)
+		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
+		b.RequireNoError(getError(b.restoreBackup()))
+		b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
+		createSnapshot(b.Cluster, subjectVM, "later")
+	})
+	runBackupCluster(t, source, func(b *backupCluster) {
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
+		if listing := b.listBackups(); len(listing.EarlierVms) != 1 {
+			b.t.Errorf("the listing is %v, expected the source as an earlier VM", listing)
+		}
 	})
 }
 

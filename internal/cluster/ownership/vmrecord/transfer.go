@@ -3,11 +3,53 @@ package vmrecord
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"time"
+
+	"evac/internal/base/ids"
 )
 
-// ImportID identifies one import of a disk image. It is random.
+// ImportID identifies one import of a disk image. It is random, except that of NewCopyImportID.
 type ImportID uint64
+
+// Cluster version 2 has no Record.ImportSource, so the ImportID of a copy of another VM's disk has this layout:
+//
+//	copyImportTag (16 bits) | the last 24 bits of that VM's ID | 24 random bits
+const (
+	copyImportTag  = 0xc0b1
+	copyFieldBits  = 24
+	copyFieldLimit = 1 << copyFieldBits
+)
+
+// NewImportID returns an ID for which IsCopy is false.
+func NewImportID() ImportID {
+	for {
+		if id := ids.New[ImportID](); !id.IsCopy() {
+			return id
+		}
+	}
+}
+
+// NewCopyImportID returns an ID for which IsCopyOf(source) is true.
+func NewCopyImportID(source ids.VMID) ImportID {
+	return copyImportTag<<(2*copyFieldBits) | ImportID(source%copyFieldLimit)<<copyFieldBits | ids.New[ImportID]()%copyFieldLimit
+}
+
+// IsCopy reports a result of NewCopyImportID. One random ID of the previous release in 65,536 passes for one.
+func (id ImportID) IsCopy() bool { return id>>(2*copyFieldBits) == copyImportTag }
+
+// IsCopyOf is IsCopy for the given source.
+func (id ImportID) IsCopyOf(source ids.VMID) bool {
+	return id.IsCopy() && ids.VMID(id>>copyFieldBits)%copyFieldLimit == source%copyFieldLimit
+}
+
+// ParseSourceVM returns the VM that has the checkpoint importSource, or zero unless that is another one than vm.
+func ParseSourceVM(vm ids.VMID, importSource string) ids.VMID {
+	if source, err := ids.Parse[ids.VMID](path.Dir(importSource)); err == nil && source != vm {
+		return source
+	}
+	return 0
+}
 
 // ImportState says whether the disk holds a whole image.
 type ImportState uint8
