@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/agent"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/format/version"
@@ -81,6 +85,27 @@ func TestDelayedDeletionWithoutIDKeepsALaterImage(t *testing.T) {
 }
 
 func TestStoreSettingWhoseReplyIsLostDoesNotUndoALaterChange(t *testing.T) {
+	runLostSettingReply(t, func(ctx context.Context, node *agent.Node, rate int64) error {
+		return node.Objects.SetFetchRate(ctx, rate)
+	}, func(ctx context.Context, node *agent.Node) (int64, error) {
+		setting, err := node.Objects.ReadSetting(ctx)
+		return setting.FetchRate, err
+	})
+}
+
+func TestSetValueWhoseReplyIsLostSucceedsAndDoesNotUndoALaterChange(t *testing.T) {
+	setting := catalog.Setting[int64]{Name: "rate"}
+	runLostSettingReply(t, func(ctx context.Context, node *agent.Node, rate int64) error {
+		err := setting.SetValue(ctx, node.API.Catalog, rate)
+		if err != nil {
+			t.Errorf("SetValue(%d) returned %v, expected success", rate, err)
+		}
+		return err
+	}, func(ctx context.Context, node *agent.Node) (int64, error) { return setting.Read(ctx, node.API.Catalog) })
+}
+
+// runLostSettingReply changes a setting through a second host while the first waits for the reply to its committed change.
+func runLostSettingReply(t *testing.T, setRate func(context.Context, *agent.Node, int64) error, getRate func(context.Context, *agent.Node) (int64, error)) {
 	const initialRate, firstRate, laterRate = 1 << 20, 2 << 20, 3 << 20
 	runParallelCluster(t, Options{HasObjectStore: true, HostCount: 7, GroupSize: 3}, func(t *testing.T, c *Cluster) {
 		time.Sleep(time.Minute)
@@ -90,26 +115,26 @@ func TestStoreSettingWhoseReplyIsLostDoesNotUndoALaterChange(t *testing.T) {
 				hosts = append(hosts, host) // It has no replica of the settings.
 			}
 		}
-		first, second := hosts[0].GetNode().Objects, hosts[1].GetNode().Objects
+		first, second := hosts[0].GetNode(), hosts[1].GetNode()
 		readRate := func() int64 {
-			setting, err := second.ReadSetting(t.Context())
+			rate, err := getRate(t.Context(), second)
 			c.RequireNoError(err)
-			return setting.FetchRate
+			return rate
 		}
 		// The loop ends at the first delay that lies between the proposal and its reply.
 		for delay := time.Millisecond / 4; delay < 50*time.Millisecond; delay += delay / 10 {
-			c.RequireNoError(first.SetFetchRate(t.Context(), initialRate))
+			c.RequireNoError(setRate(t.Context(), first, initialRate))
 			result := make(chan error, 1)
 			time.AfterFunc(delay, hosts[0].BlockInput)
-			go func() { result <- first.SetFetchRate(t.Context(), firstRate) }()
+			go func() { result <- setRate(t.Context(), first, firstRate) }()
 			time.Sleep(time.Second)
 			wasCommitted := readRate() == firstRate
-			c.RequireNoError(second.SetFetchRate(t.Context(), laterRate))
+			c.RequireNoError(setRate(t.Context(), second, laterRate))
 			time.Sleep(6 * time.Second) // The call to the leader times out.
 			c.Heal()
 			if err := <-result; wasCommitted {
 				if rate := readRate(); rate != laterRate {
-					t.Errorf("SetFetchRate returned %v, and the rate is %d, expected the later %d", err, rate, laterRate)
+					t.Errorf("the change returned %v, and the rate is %d, expected the later %d", err, rate, laterRate)
 				}
 				return
 			}

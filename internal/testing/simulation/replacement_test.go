@@ -11,6 +11,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
@@ -181,6 +182,35 @@ func TestOnlyOneOfConcurrentDeletionAndReplacementSucceedsAtVersion2(t *testing.
 		if haveBothSucceeded {
 			t.Error("ReplaceVM and DeleteVM have succeeded for one revision, expected one failure")
 		}
+	})
+}
+
+// deleteAsPreviousRelease takes the steps of its DeleteVM: it sets the intent, and waits until the name has left vm.
+func deleteAsPreviousRelease(c *Cluster, host *Host, vm *evacv1.VM) error {
+	ctx, provisioner := c.t.Context(), host.GetNode().API.Provisioner
+	if _, err := provisioner.SetIntent(ctx, parseVMID(vm), vmrecord.IntentDeleted); err != nil && !errors.Is(err, multiraft.ErrGroupNotFound) {
+		return err
+	}
+	c.WaitUntil(time.Minute, func() error {
+		if entry, _ := provisioner.Catalog.GetEntry(ctx, vm.Spec.Name); entry.Record.ID == parseVMID(vm) {
+			return fmt.Errorf("VM %s still has its name", vm.Id)
+		}
+		return nil
+	})
+	return nil
+}
+
+func TestOnlyOneOfAReplacementAndADeletionByThePreviousReleaseSucceeds(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, func(t *testing.T, c *Cluster) {
+		var deletionErr error
+		vm := createVMToReplace(c)
+		_, result := interruptReplacement(c, vm, func(host *Host) { deletionErr = deleteAsPreviousRelease(c, host, vm) })
+		err := errors.Join(deletionErr, <-result)
+		knownbug.ExpectFailure(t, "replacement-beside-previous-release", func(t testing.TB) {
+			if err == nil {
+				t.Error("ReplaceVM and DeleteVM have succeeded for one VM, expected one failure")
+			}
+		})
 	})
 }
 
