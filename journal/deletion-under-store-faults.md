@@ -11,11 +11,20 @@
 
 The marker had been kept from version 2 because the previous release never deletes it. That release also never reads it, so the price is one empty object per VM after a downgrade.
 
-**Not built:** a deletion that waits for the store without limit. A store cannot be removed from a cluster, so lost credentials would block every deletion and replacement.
-A deletion during an outage is lost with the cluster, as the writes of that time are.
-
 **Cost.** A deletion takes one put longer, and 2 s beside a silent store. A restore by the previous release ignores the marker, and a host that runs it stores none.
 A put that is delayed beyond the marker's collection, at least 30 s, lists the VM without its disk until the next collection.
 
 **Test.** `TestClusterRestoreOmitsAVMThatWasDeletedUnderStoreFaults`. Five of its six cases failed before; the late put passed at version 3.
-`TestClusterRestoreOmitsAVMThatWasDeletedDuringAnUnfinishedOutage` shows the open `deletion-during-store-outage`.
+
+## An outage that outlasts the cluster
+
+`deletion-during-store-outage` stays open. The bucket then has the same bytes with and without the deletion, so no restore can tell them apart. Only the acknowledgment can change.
+
+**A failed attempt** kept the name, and so the response, until the marker was stored. One simulation at each version replaced a VM during an outage.
+The call timed out, and the VM stayed `deleting` until the store returned. A restore from the bucket of that time still brought it back.
+At version 2 the name then had no VM at all. A store cannot be removed from a cluster, so lost credentials would do that to every deletion and replacement.
+
+Storing the marker before the deletion commits is worse: after a failed call, or a late put, it hides a VM that exists from a restore.
+The open bug loses no data. It loses a deletion with the cluster, as it does the writes of that time.
+
+**Test.** `TestClusterRestoreOmitsAVMThatWasDeletedDuringAnUnfinishedOutage`.

@@ -26,3 +26,12 @@ a `DeleteVM` lists the staged entries after its own commit, and fails if one of 
 The test above runs at both versions, as does `TestOnlyOneOfTwoEqualReplacementsSucceeds`.
 
 That costs a deletion one more read, and about 16 s beside the staged entry of a crashed agent. Both can still succeed through an agent of the previous release, or if a host of the staged VM fails in the same moment.
+
+## Beside the previous release
+
+`replacement-beside-previous-release` cannot be fixed by this release, and ends with the last agent's upgrade.
+
+- That release's `DeleteVM` succeeds for a VM that is being deleted, and leaves no trace of it. A replacement sees the same state with and without that call, so it would have to fail in both.
+- Its `ReplaceVM` continues after another request's deletion, and falls back to a plain creation if its staged entry is refused. No other node can tell that from a `CreateVM`.
+
+`TestOnlyOneOfAReplacementAndADeletionByThePreviousReleaseSucceeds` takes the steps of that `DeleteVM` with the current code.
