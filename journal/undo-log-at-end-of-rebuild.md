@@ -1,17 +1,33 @@
-# The end of a rebuild drops the undo log
+# The end of a rebuild dropped the undo log
 
-**Found by** a model, as a limit of the [undo log](undo-log.md). It is open, and was shown only on one replica in a unit test.
+**Found by** a model, as a limit of the [undo log](undo-log.md). It was shown only in the packages' tests.
 
-**Symptom.** A rebuild has copied a block, a write in flight replaces it, and the rebuild ends. A takeover that does not reach this replica discards the write. The replica can then supply
-no earlier value. If every other copy is lost, the block's acknowledged value is lost too. Its reads fail; no wrong value is served.
+**Symptom.** A rebuild ends while a write is in flight. A takeover that does not reach this replica discards the write. The replica could then supply
+no earlier value. If every other copy was lost, reads of the block failed.
 
-**Cause.** `MarkGapFilled`, `CloseGap` and `FinishRebuild` drop the whole log. A value that a batch replaced before the copy of its extent may be outdated, and the log does not record
-which came first.
+**Cause.** `MarkGapFilled`, `CloseGap` and `FinishRebuild` dropped the whole log. A copy skips a block that a later batch has written, so the value which that batch replaced may be outdated.
+`AdoptGap` kept such values, which nothing read before a [takeover could restore them](tail-holder-with-discarded-write.md).
 
-| Option, not built | Why |
+**Fix.** One rule covers all four (`replicastore/undo_copy.go`): a change that narrows the gap keeps the batches whose replaced values are as current as the other blocks.
+That holds if the extent was copied before the batch arrived. For the other extents, the rebuild ends with one request for the values as of the end of its gap, and journals them into the log.
+
+Which extents were copied is known only in memory, as for the rebuild itself, so a restart requests all values again. The record that narrows the gap names the first batch to keep, so a replay keeps the same ones.
+
+The entry page in the log also describes the blocks that its batch has not changed. After a gap, a copy may have replaced those, so they are no longer read from it.
+
+| Rejected, not built | Why |
 |---|---|
 | Keep the log | It would serve outdated values, which `TestRebuiltReplicaSuppliesNoValueFromItsGap` forbids. |
 | End the rebuild only after the batches in flight are acknowledged | A merge without a writer would never end. |
-| Record for each extent of a batch whether it had been copied | It is the likely fix for this test. It changes the journal and manifest formats, and there was no time to test that. A block that was replaced before its copy also needs the earlier value from the source. |
+| Only record which extents had been copied | It omits the likelier order, in which the writer has failed and the copy comes last. |
 
-**Test.** `TestRebuiltReplicaSuppliesValueBeforeBatchInFlight` is marked as expected to fail.
+**Cost.** Three stored fields and at most one request of up to 12 MiB per pass of a rebuild, from cluster version 3.
+
+## What remains
+
+The batches are dropped as before if the source fails before that request, or if discards in flight make it exceed 3,072 blocks. A value that the source leaves to a checkpoint stays there.
+
+## Tests
+
+`TestRebuiltReplicaSuppliesValueBeforeBatchInFlight` was marked as expected to fail. `TestRebuiltReplicaSuppliesEveryPossibleHead` interleaves batches, copies and power losses.
+`TestRebuildCopiesValueThatWriteInFlightHasReplaced` runs the request in a cluster.

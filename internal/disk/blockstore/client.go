@@ -45,13 +45,17 @@ func fetchBlocks[Header any](ctx context.Context, s *Store, method transport.Raw
 	return replicastore.DecodeMessage[Header](response)
 }
 
-// fetchChanges allows for a writer whose link, and therefore window, is larger than the local one.
-func (s *Store) fetchChanges(ctx context.Context, host ids.HostID, request changesRequest) (replicastore.Batch, replicastore.Status, error) {
+// fetchWindow is fetchBlocks for the blocks in flight. It allows for a writer whose link, and therefore window, is larger than the local one.
+func fetchWindow[Header any](ctx context.Context, s *Store, method transport.RawMethod, host ids.HostID, request any) (Header, []replicastore.Block, error) {
 	ctx, cancelCall := s.cancelOnSuspicion(ctx, host)
 	defer cancelCall()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+s.estimateLinkTime(maxWindowBlockCount*blockSize))
 	defer cancel()
-	response, blocks, err := fetchBlocks[changesResponse](ctx, s, changesMethod, host, request)
+	return fetchBlocks[Header](ctx, s, method, host, request)
+}
+
+func (s *Store) fetchChanges(ctx context.Context, host ids.HostID, request changesRequest) (replicastore.Batch, replicastore.Status, error) {
+	response, blocks, err := fetchWindow[changesResponse](ctx, s, changesMethod, host, request)
 	response.Batch.Blocks = blocks
 	return response.Batch, response.Status, err
 }

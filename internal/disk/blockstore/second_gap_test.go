@@ -4,8 +4,6 @@ import (
 	"context"
 	"testing"
 	"time"
-
-	"evac/internal/testing/knownbug"
 )
 
 // reconnectTailHolderAfterTakeover returns the device of epoch 3. Host 4 has the tail, with value 2 in block 0, and
@@ -43,18 +41,15 @@ func TestReturningTailHolderMergesAfterTakeover(t *testing.T) {
 	})
 }
 
-// The bug shows in nine of ten clusters, so every one of clusterCount must recover.
+// The takeover's batch reaches the holder in nine of ten clusters, so every one of clusterCount must recover.
 func TestReturningTailHolderWithDiscardedWriteMergesAfterTakeover(t *testing.T) {
 	const clusterCount = 8
-	var err error
-	for index := 0; index < clusterCount && err == nil; index++ {
+	for range clusterCount {
 		runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 			device := reconnectTailHolderAfterTakeover(c, true)
-			if err = device.WaitUntilReady(c.newContext(time.Minute)); err == nil {
-				c.requireBlock(device, 0, 2)
-				c.checkBlock(t, device, 1, 1, 3)
-			}
+			requireNoError(t, device.WaitUntilReady(c.newContext(time.Minute)))
+			c.requireBlock(device, 0, 2)
+			c.checkBlock(t, device, 1, 1, 3)
 		})
 	}
-	knownbug.ExpectFailure(t, "tail-holder-with-discarded-write", func(t testing.TB) { requireNoError(t, err) })
 }

@@ -97,6 +97,7 @@ func (s *Store) registerHandlers() {
 	writeMethod.Handle(t, s.handleWrite)
 	readMethod.Handle(t, s.handleRead)
 	changesMethod.Handle(t, s.handleChanges)
+	earlierBlocksMethod.Handle(t, s.handleEarlierBlocks)
 	offerRepairMethod.Handle(t, s.handleOfferRepair)
 	tailMethod.Handle(t, s.handleTail)
 	inspectMethod.Handle(t, s.handleInspect)

@@ -112,6 +112,7 @@ func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID, tail
 	if err := copier.copyExtents(ctx, pending); err != nil {
 		return err
 	}
+	a.copyUndoValues(ctx, copySource{host, tail.Generation}, local.Generation, tail.First)
 	return a.replica.AdoptGap(ctx, local.Generation, tail.State)
 }
 

@@ -3,8 +3,6 @@ package replicastore
 import (
 	"iter"
 	"slices"
-
-	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu.
@@ -23,13 +21,14 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 		undo = r.captureUndoLocked(c)
 		r.undo = append(slices.Clip(r.undo), undo)
 	}
-	// What a batch has replaced during a rebuild may be a block of the gap.
-	if !r.state.First.IsZero() && (c.State.First.IsZero() || r.state.GapStart.Stamp.IsBefore(c.State.GapStart.Stamp)) {
-		r.releaseUndoLocked(func(diskrecord.Stamp) bool { return true })
-	}
+	r.releaseUncopiedUndoLocked(c)
 	r.state, r.recordNumber = c.State, c.Number
 	defer r.releaseAcknowledgedUndoLocked()
 	r.needsSalvage.Store(c.State.NeedsSalvage())
+	if c.AmendsUndo {
+		r.amendUndoLocked(c)
+		return nil, nil
+	}
 	for _, change := range c.Ranges {
 		if err := r.applyRangeLocked(change, undo); err != nil {
 			return nil, err

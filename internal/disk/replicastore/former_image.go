@@ -99,7 +99,13 @@ func (r *Replica) readBlocksAsOf(extent int64, progress diskrecord.Stamp, isSele
 	if err != nil {
 		return nil, err
 	}
-	blocks = r.revertBlocks(view, blocks, buffer, selectAllBlocks, func(int64) (_, _ diskrecord.Stamp) { return progress, progress })
+	selectEarlier := func(earlier Block) blockSelection {
+		if earlier.IsIntact() {
+			return selectValue
+		}
+		return selectStamp
+	}
+	blocks = r.revertBlocks(view, blocks, buffer, selectEarlier, func(int64) (_, _ diskrecord.Stamp) { return progress, progress })
 	for position, block := range blocks {
 		if progress.IsBefore(block.Stamp) || block.Unavailable && hasDamage {
 			blocks[position] = Block{Index: block.Index, Stamp: progress, Corrupt: true}

@@ -1,6 +1,7 @@
 package replicastore
 
 import (
+	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -85,6 +86,19 @@ func (h *extentHealth) countRebuiltOrEqual(generation uint64) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return int64(h.getRebuiltLocked(generation).UnionCardinality(&h.equal))
+}
+
+// selectRebuiltOrEqual returns those of extents that countRebuiltOrEqual counts.
+func (h *extentHealth) selectRebuiltOrEqual(generation uint64, extents iter.Seq[int64]) map[int64]bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	selected := make(map[int64]bool)
+	for extent := range extents {
+		if generation == h.rebuiltGeneration && (h.rebuilt.Test(uint(extent)) || h.equal.Test(uint(extent))) {
+			selected[extent] = true
+		}
+	}
+	return selected
 }
 
 // GetDamagedExtentCount returns Status.DamagedExtentCount without waiting for a change.

@@ -184,6 +184,25 @@ func TestCopiedTailAndOlderCopyYieldTheDisk(t *testing.T) {
 	t.Run("without undo log", func(t *testing.T) { checkTailCopy(t, false) })
 }
 
+// copyTailExtents returns the blocks that holder has not supplied.
+func copyTailExtents(t *testing.T, target, holder *Replica) (missing []Block) {
+	tail := getStatus(t, holder)
+	for extent := range target.GetExtentCount() {
+		inventory, err := target.InspectExtent(extent, diskrecord.Stamp{})
+		requireNoError(t, err)
+		inventory.Checkpoint = tail.Base
+		inventory.RestrictToBatchesFrom(tail.First)
+		staged := make([]StagedExtent, 1)
+		requireNoError(t, holder.ReadDifference(inventory, func(difference Difference) (err error) {
+			staged[0], err = target.StageExtent(inventory, difference.Blocks, tail.Progress, AcceptNoLoss)
+			return err
+		}))
+		requireNoError(t, target.CommitExtents(t.Context(), staged))
+		missing = append(missing, staged[0].Missing...)
+	}
+	return missing
+}
+
 func checkTailCopy(t *testing.T, hasUndoLog bool) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		var batches []Batch
@@ -210,22 +229,11 @@ func checkTailCopy(t *testing.T, hasUndoLog bool) {
 		holder, _ := join(4)
 		target, hasDiscardedBatch := join(10)
 		tail, generation := getStatus(t, holder), getStatus(t, target).Generation
-		for extent := range target.GetExtentCount() {
-			inventory, err := target.InspectExtent(extent, diskrecord.Stamp{})
-			requireNoError(t, err)
-			inventory.Checkpoint = tail.Base
-			inventory.RestrictToBatchesFrom(tail.First)
-			staged := make([]StagedExtent, 1)
-			requireNoError(t, holder.ReadDifference(inventory, func(difference Difference) (err error) {
-				staged[0], err = target.StageExtent(inventory, difference.Blocks, tail.Progress, AcceptNoLoss)
-				return err
-			}))
-			if requireNoError(t, target.CommitExtents(t.Context(), staged)); len(staged[0].Missing) > 0 {
-				if hasUndoLog || !hasDiscardedBatch {
-					t.Fatalf("blocks %v are missing", staged[0].Missing)
-				}
-				return
+		if missing := copyTailExtents(t, target, holder); len(missing) > 0 {
+			if hasUndoLog || !hasDiscardedBatch {
+				t.Fatalf("blocks %v are missing", missing)
 			}
+			return
 		}
 		requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
 		requireNoError(t, target.AdoptGap(t.Context(), generation, tail.State))

@@ -31,6 +31,10 @@ type record struct {
 	// KeepsUndo adds what the record replaces to the undo log. UndoIndexes are those of its undoBatch.
 	KeepsUndo   bool    `cbor:"11,keyasint,omitempty" since:"3"`
 	UndoIndexes []int64 `cbor:"12,keyasint,omitempty" since:"3"`
+	// AmendsUndo makes Blocks replace values of the undo log instead of the current ones; see CopyUndoValues.
+	AmendsUndo bool `cbor:"13,keyasint,omitempty" since:"3"`
+	// CopiedUndoStart is set by narrowGap. The undo log has no outdated value for the batches from that stamp on.
+	CopiedUndoStart OptionalStamp `cbor:"14,keyasint,omitzero" since:"3"`
 
 	// data is the body of the record: the ciphertext of those Blocks that have data, and then of UndoIndexes.
 	data []byte

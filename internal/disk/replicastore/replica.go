@@ -72,6 +72,7 @@ type Replica struct {
 	retiredSlots []retiredSlot
 	pin          *Pin
 	undo         undoLog
+	undoCopy     undoCopy
 	tail         tailMeter
 }
 

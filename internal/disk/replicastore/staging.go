@@ -34,6 +34,11 @@ func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error 
 			c.addBlock(block, diskrecord.Stamp{})
 		}
 	}
+	return r.stageRecord(ctx, c, images)
+}
+
+// stageRecord completes the record of a batch, whose rows are those of images.
+func (r *Replica) stageRecord(ctx context.Context, c *record, images []slotImage) error {
 	err := r.cachePages(c)
 	if err == nil && r.engine.isVersionEnabled(version.V3) {
 		r.stageUndoData(c)

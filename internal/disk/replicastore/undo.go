@@ -2,6 +2,7 @@ package replicastore
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"evac/internal/cluster/ownership/diskrecord"
@@ -31,6 +32,18 @@ type undoBatch struct {
 	Indexes []int64 `cbor:"5,keyasint,omitempty"`
 	Data    []byte  `cbor:"6,keyasint,omitempty"`
 	Nonce   []byte  `cbor:"7,keyasint,omitempty"`
+	// HasGap reports that the replica had a gap. A copy may then have replaced the blocks that the batch has not changed.
+	HasGap bool `cbor:"8,keyasint,omitempty" since:"3"`
+
+	// rebuiltExtents has those of Extents that a rebuild is known to have copied or found equal before the batch.
+	rebuiltExtents map[int64]bool
+}
+
+// addData does nothing if data is empty.
+func (b *undoBatch) addData(index int64, data []byte) {
+	if len(data) > 0 {
+		b.Indexes, b.Data = append(b.Indexes, index), append(b.Data, data...)
+	}
 }
 
 // undoExtent is an extent as of undoBatch.Previous.
@@ -105,7 +118,7 @@ func (r *Replica) locateOverwrittenBlocks(changes []blockChange) (runs []blockRu
 func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	batch := &undoBatch{
 		Previous: r.state.Progress, Stamp: c.State.Progress, Extents: make(map[int64]undoExtent), IsTruncated: c.State.Base != r.state.Base,
-		Indexes: c.UndoIndexes, Data: slices.Clone(c.data[len(c.data)-len(c.UndoIndexes)*BlockSize:]),
+		Indexes: c.UndoIndexes, Data: slices.Clone(c.data[len(c.data)-len(c.UndoIndexes)*BlockSize:]), HasGap: !c.State.First.IsZero(),
 	}
 	addBlocks := func(first, end int64, isReplaced bool) {
 		extent := first / ExtentBlockCount
@@ -133,7 +146,27 @@ func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	for _, change := range c.Blocks {
 		addBlocks(change.Index, change.Index+1, false)
 	}
+	if batch.HasGap {
+		batch.rebuiltExtents = r.health.selectRebuiltOrEqual(r.generation, maps.Keys(batch.Extents))
+		r.captureUnstagedDataLocked(batch, c.Blocks)
+	}
 	return batch
+}
+
+// captureUnstagedDataLocked adds the content that a copy or a batch in flight has written to the blocks of changes since stageUndoData.
+func (r *Replica) captureUnstagedDataLocked(batch *undoBatch, changes []blockChange) {
+	data := make([]byte, BlockSize)
+	for _, change := range changes {
+		captured := batch.Extents[change.Index/ExtentBlockCount]
+		if len(captured.Page) != BlockSize {
+			continue
+		}
+		stored := (*page)(captured.Page).getEntry(change.Index)
+		block := Block{Index: change.Index, Stamp: stored.Stamp, Data: data}
+		if stored.hasData() && !batch.findData(block, stored.Checksum) && r.readUndoData(nil, captured.Row.Slot, block, stored.Checksum) {
+			batch.addData(change.Index, data)
+		}
+	}
 }
 
 // captureExtentLocked reads no file for an extent that is about to be replaced as a whole.
@@ -254,7 +287,8 @@ func (r *Replica) revertBlocks(view extentView, blocks []Block, buffer *slotBuff
 		for _, block := range blocks {
 			stored := content.getEntry(block.Index)
 			bound, requiredProgress := getBounds(block.Index)
-			if bound.IsBefore(block.Stamp) && !bound.IsBefore(stored.Stamp) && !batch.Previous.IsBefore(requiredProgress) {
+			isCaptured := !batch.HasGap || captured.Changed.hasBlock(block.Index)
+			if isCaptured && bound.IsBefore(block.Stamp) && !bound.IsBefore(stored.Stamp) && !batch.Previous.IsBefore(requiredProgress) {
 				switch earlier := stored.describeBlock(block.Index); selector(earlier) {
 				case selectNothing:
 					continue
@@ -290,13 +324,21 @@ func (r *Replica) loadUndoPage(extent int64, captured undoExtent) (*page, error)
 // readUndoData fills block.Data with the content that has checksum, from batches or from slot. It reports whether there is one.
 func (r *Replica) readUndoData(batches undoLog, slot slotID, block Block, checksum uint64) bool {
 	for _, batch := range batches {
-		for position, index := range batch.Indexes {
-			if data := batch.Data[position*BlockSize:][:BlockSize]; index == block.Index && computeChecksum(index, block.Stamp, data) == checksum {
-				copy(block.Data, data)
-				return true
-			}
+		if batch.findData(block, checksum) {
+			return true
 		}
 	}
 	file, offset := r.files.locateSlot(slot)
 	return file.readRange(block.Data, offset+getOffsetInSlot(block.Index)) == nil && computeChecksum(block.Index, block.Stamp, block.Data) == checksum
+}
+
+// findData is readUndoData for b.Data alone.
+func (b *undoBatch) findData(block Block, checksum uint64) bool {
+	for position, index := range b.Indexes {
+		if data := b.Data[position*BlockSize:][:BlockSize]; index == block.Index && computeChecksum(index, block.Stamp, data) == checksum {
+			copy(block.Data, data)
+			return true
+		}
+	}
+	return false
 }

@@ -12,7 +12,6 @@ import (
 
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/format/version"
-	"evac/internal/testing/knownbug"
 )
 
 func newVersion3Config(fileSystem vfs.FS) Config {
@@ -155,11 +154,9 @@ func TestRebuiltReplicaSuppliesValueBeforeBatchInFlight(t *testing.T) {
 			writeBatches(t, rebuilt, makeBatch(3, 0))
 			requireNoError(t, endGap(rebuilt, t.Context(), getStatus(t, rebuilt).Generation))
 			missing := checkDiskAsOf(t, rebuilt, makeStamp(2), modelDisk{}.applyBatch(makeBatch(1, 0)))
-			knownbug.ExpectFailure(t, "discarded-write-at-end-of-rebuild", func(t testing.TB) {
-				if len(missing) > 0 {
-					t.Errorf("blocks %v are missing", missing)
-				}
-			})
+			if len(missing) > 0 {
+				t.Errorf("blocks %v are missing", missing)
+			}
 		})
 	}
 }
