@@ -104,6 +104,32 @@ func TestEveryTruncationOfCompressedImageIsRefused(t *testing.T) {
 	}
 }
 
+func TestTruncatedQCOW2IsRefusedOrWhole(t *testing.T) {
+	const imageBytes = 2 * sampleBytes
+	for _, script := range []string{
+		"qemu-img convert -O qcow2 disk.raw image", "qemu-img convert -O qcow2 -o compat=0.10 disk.raw image",
+		"qemu-img convert -O qcow2 -o extended_l2=on disk.raw image",
+		"qemu-img convert -O qcow2 -o cluster_size=512 disk.raw image; qemu-img resize image 6M",
+		"seq 50000 | head -c 128K >text; qemu-img convert -c -O qcow2 text image",
+		"seq 50000 | head -c 128K >text; qemu-img convert -c -O qcow2 -o compression_type=zstd text image",
+	} {
+		source := createImage(t, script)
+		expected, err := readImage(t, source, imageBytes)
+		requireNoError(t, err)
+		info, err := os.Stat(source.Path)
+		requireNoError(t, err)
+		// With the default cluster size, the last two lengths end inside the L2 table and before the L1 table.
+		for _, length := range []int64{info.Size() - 1, info.Size() - 128, info.Size() - 256, info.Size() - 511, info.Size() - 1500, 256<<10 + 8, 192 << 10} {
+			if current, _ := os.Stat(source.Path); length < current.Size() {
+				requireNoError(t, os.Truncate(source.Path, length))
+			}
+			if content, err := readImage(t, source, imageBytes); err == nil && !bytes.Equal(content, expected) {
+				t.Errorf("%s: %d of %d bytes are accepted with other content", script, length, info.Size())
+			}
+		}
+	}
+}
+
 func TestRawImageWithForeignSignatureIsNotDecoded(t *testing.T) {
 	source := createImage(t, "gzip <disk.raw >image.raw")
 	source.Path += ".raw"
