@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -40,7 +41,7 @@ func newApplyCommand() *cobra.Command {
 		Use: "apply -f FILE", Short: "Make the VMs match a YAML manifest", Args: cobra.NoArgs,
 		Long: `Create, update and start VMs until they match a manifest. Stopping, replacing and deleting each need a
 flag. If the manifest needs one that is missing, nothing is changed and the exit status is 4. Neither is anything
-changed if the cluster would refuse a spec. The command fails if a VM that it creates or starts does not run.
+changed if the cluster would refuse a spec. The command fails, and prunes nothing, if a VM that should run does not.
 
   vms:
     - name: lobby                  # required
@@ -118,7 +119,7 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 	}
 	reports, outcome := s.validateChanges(ctx, changes, existing.Vms, options)
 	if outcome == nil && !options.isDryRun {
-		outcome = s.applyChanges(ctx, changes, reports)
+		outcome = s.applyChanges(ctx, changes, reports, listStartedVMs(desired, existing.Vms, changes))
 	}
 	if err := s.printResult(map[string]any{"changes": reports, "unchanged_count": unchangedCount}, func(table io.Writer) {
 		if len(reports) > 0 {
@@ -170,9 +171,9 @@ func (s *session) validateSpec(ctx context.Context, change manifest.Change) erro
 	return err
 }
 
-// applyChanges prunes only after every other change has succeeded, so that a failed rename keeps the
-// old VM. It relies on the order of ListChanges.
-func (s *session) applyChanges(ctx context.Context, changes []manifest.Change, reports []changeReport) error {
+// applyChanges prunes only after every other change has succeeded and startedVMs run, so that a failed rename keeps
+// the old VM, also when it is repeated. It relies on the order of ListChanges.
+func (s *session) applyChanges(ctx context.Context, changes []manifest.Change, reports []changeReport, startedVMs []*evacv1.VM) error {
 	start := 0
 	for _, end := range []int{countKeptChanges(changes), len(changes)} {
 		var firstErr error
@@ -189,9 +190,27 @@ func (s *session) applyChanges(ctx context.Context, changes []manifest.Change, r
 		if firstErr != nil {
 			return fmt.Errorf("%d of %d changes failed, and repeating the command retries them; %w", failureCount, len(changes), firstErr)
 		}
-		start = end
+		deadline := time.Now().Add(bootTimeout)
+		if err := cmp.Or(mapConcurrently(startedVMs, maxConcurrentChanges, func(vm *evacv1.VM) error { return s.waitUntilRunning(ctx, vm, deadline) })...); err != nil {
+			return err
+		}
+		start, startedVMs = end, nil
 	}
 	return nil
+}
+
+// listStartedVMs returns the existing VMs that should run, and whose boot no change awaits. One that restarts counts as running.
+func listStartedVMs(desired []manifest.VM, existing []*evacv1.VM, changes []manifest.Change) []*evacv1.VM {
+	isStarted := map[string]bool{}
+	for _, vm := range desired {
+		isStarted[vm.Spec.Name] = !vm.IsStopped
+	}
+	for _, change := range changes {
+		if change.Action != manifest.ActionUpdate {
+			delete(isStarted, change.Spec.Name)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(existing), func(vm *evacv1.VM) bool { return !isStarted[vm.Spec.Name] || vm.Restarting })
 }
 
 func countKeptChanges(changes []manifest.Change) int {

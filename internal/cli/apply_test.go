@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/placement"
 )
 
 // fleetService lists vms, answers a start or a stop with resultState, and refuses specs of the driver "missing".
@@ -116,4 +117,17 @@ func TestCommandsFailIfTheVMDoesNotReachTheRequestedState(t *testing.T) {
 	service.resultState = evacv1.VMState_VM_STATE_RUNNING
 	runCommand(t, exitConflict, "vm", "stop", "db")
 	runCommand(t, exitConflict, "vm", "stop", "-l", "app=db")
+}
+
+func TestRepeatedCommandsFailWhileTheVMDoesNotRun(t *testing.T) {
+	service := startFleetService(t, evacv1.VMState_VM_STATE_PENDING, "old")
+	service.vm.StateReason = placement.ErrNoCapacity.Error()
+	runCommand(t, exitNoCapacity, "apply", "--prune", "app=db", "-f", writeManifest(t, ""))
+	service.requireChanges(t)
+	runCommand(t, exitNoCapacity, "apply", "-f", writeManifest(t, "priority: 5"))
+	runCommand(t, exitNoCapacity, "vm", "create", "db")
+	service.vm.State = evacv1.VMState_VM_STATE_DISK_LOST
+	runCommand(t, exitFailed, "apply", "-f", writeManifest(t, ""))
+	service.vm.State = evacv1.VMState_VM_STATE_STOPPED
+	runCommand(t, 0, "vm", "create", "db")
 }

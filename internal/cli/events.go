@@ -29,6 +29,8 @@ type eventOptions struct {
 	since       time.Duration
 	limit       int
 	isFollowing bool
+	// startTime is the time from which since counts.
+	startTime time.Time
 }
 
 func newEventsCommand() *cobra.Command {
@@ -41,7 +43,7 @@ func newEventsCommand() *cobra.Command {
 	flags.StringVar(&options.vm, "vm", "", "only the events of this `VM`")
 	flags.StringVar(&options.host, "host", "", "only the events that involve this `host`")
 	flags.StringSliceVar(&options.types, "type", nil, "only events of this `type`, such as migrated or restarted; repeatable")
-	addDurationFlag(command, &options.since, "since", 0, "only events that are at most this old")
+	addDurationFlag(command, &options.since, "since", 0, "only events that are at most this old when the command starts")
 	flags.IntVarP(&options.limit, "limit", "n", 100, "number of most recent events to list; 0 lists all")
 	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep printing new events")
 	registerCompletion(command, "type", cobra.FixedCompletions(listEventTypes(), cobra.ShellCompDirectiveNoFileComp))
@@ -60,11 +62,12 @@ func listEventTypes() (names []string) {
 func (o eventOptions) filterEvents(events []*evacv1.Event) []*evacv1.Event {
 	return slices.DeleteFunc(events, func(event *evacv1.Event) bool {
 		return !matchesFilter(o.host, event.Host, event.PreviousHost) || len(o.types) > 0 && !slices.Contains(o.types, event.Type) ||
-			o.since > 0 && time.Since(event.Time.AsTime()) > o.since
+			o.since > 0 && o.startTime.Sub(event.Time.AsTime()) > o.since
 	})
 }
 
 func (s *session) printEvents(ctx context.Context, options eventOptions) error {
+	options.startTime = time.Now()
 	// A misspelled type would match nothing, which reads as "no such event has happened".
 	for index, text := range options.types {
 		if err := (choiceFlag{&options.types[index], listEventTypes()}).Set(text); err != nil {

@@ -186,10 +186,7 @@ func (s *session) verifyRestoredStart(ctx context.Context, report *restoreReport
 	if report.vm == nil || isStopped(report.vm) {
 		return nil
 	}
-	vm, err := s.waitForStart(ctx, report.vm, deadline, func(vm *evacv1.VM) bool {
-		return vm != report.vm && lacksCapacity(vm) || vm.State != evacv1.VMState_VM_STATE_PENDING && vm.State != evacv1.VMState_VM_STATE_STARTING && !vm.Restarting
-	})
-	if report.err = cmp.Or(err, checkRunning(vm)); report.err != nil {
+	if report.err = s.waitUntilRunning(ctx, report.vm, deadline); report.err != nil {
 		report.Error = formatError(report.err)
 	}
 	return report.err

@@ -75,11 +75,14 @@ func newVMCreateCommand() *cobra.Command {
 		if !response.Created {
 			printLine(s.messages, "VM %s already exists with these settings.", spec.Name)
 		}
+		deadline := time.Now().Add(bootTimeout)
 		if response.Vm, err = s.waitWhileStarting(ctx, response.Vm); err != nil {
 			return err
 		}
-		if err := s.printVMs(response, response.Vm); err != nil || !response.Created || request.Stopped {
+		if err := s.printVMs(response, response.Vm); err != nil || request.Stopped || !response.Created && isStopped(response.Vm) {
 			return err
+		} else if !response.Created {
+			return s.waitUntilRunning(ctx, response.Vm, deadline)
 		}
 		return checkRunning(response.Vm)
 	})
@@ -101,6 +104,14 @@ func newVMCreateCommand() *cobra.Command {
 // waitWhileStarting returns the latest state of a new VM, after at most bootTimeout.
 func (s *session) waitWhileStarting(ctx context.Context, vm *evacv1.VM) (*evacv1.VM, error) {
 	return s.waitForStart(ctx, vm, time.Now().Add(bootTimeout), func(vm *evacv1.VM) bool { return vm.State != evacv1.VMState_VM_STATE_STARTING })
+}
+
+// waitUntilRunning fails unless listed, which may be waiting for a host or a restart, runs by deadline.
+func (s *session) waitUntilRunning(ctx context.Context, listed *evacv1.VM, deadline time.Time) error {
+	vm, err := s.waitForStart(ctx, listed, deadline, func(vm *evacv1.VM) bool {
+		return vm != listed && lacksCapacity(vm) || vm.State != evacv1.VMState_VM_STATE_PENDING && vm.State != evacv1.VMState_VM_STATE_STARTING && !vm.Restarting
+	})
+	return cmp.Or(err, checkRunning(vm))
 }
 
 // waitForStart returns the first state of vm that hasStartEnded accepts, or the latest one at deadline.
