@@ -279,7 +279,7 @@ func newHTTPServer(node *Node, authority *pki.Authority, logger *slog.Logger) *h
 	node.API.AddDiscoveryHandlers(mux)
 	return &http.Server{
 		Handler: mux, TLSConfig: authority.GetAPIServerTLSConfig(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), HTTP2: apiserver.NewHTTP2Config(),
 	}
 }
 

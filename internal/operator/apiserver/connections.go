@@ -42,6 +42,13 @@ type specRead struct {
 	time time.Time
 }
 
+// NewHTTP2Config returns that of the API's server. A client's ping waits behind its upload, so only the window updates
+// show it that the server runs. Each follows a whole frame, and the default size takes seconds on a slow link.
+func NewHTTP2Config() *http.HTTP2Config {
+	const minFrameBytes = 16 << 10
+	return &http.HTTP2Config{MaxReadFrameSize: minFrameBytes}
+}
+
 // TrackConnections lets the API's handler on server recognize delayed requests, until stop is called.
 func TrackConnections(server *http.Server) (stop func()) {
 	stalls := &stallDetector{sampleTime: time.Now()}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"connectrpc.com/connect"
@@ -67,6 +68,7 @@ func startAPINetwork(c *Cluster) *apiNetwork {
 			apiHandler.ServeHTTP(writer, request)
 		})
 		server := &http.Server{Handler: handler, TLSConfig: authority.GetAPIServerTLSConfig(), ErrorLog: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug)}
+		server.HTTP2 = apiserver.NewHTTP2Config()
 		stopTracking := apiserver.TrackConnections(server)
 		c.tasks.Go(func() { _ = server.ServeTLS(listener, "", "") })
 		c.tasks.Go(func() {
@@ -79,7 +81,11 @@ func startAPINetwork(c *Cluster) *apiNetwork {
 }
 
 // sendGate can delay what clients send.
-type sendGate struct{ released atomic.Pointer[chan struct{}] }
+type sendGate struct {
+	released atomic.Pointer[chan struct{}]
+	// byteDelay is the time that the link takes for one byte.
+	byteDelay time.Duration
+}
 
 func (g *sendGate) holdWrites() (release func()) {
 	released := make(chan struct{})
@@ -114,6 +120,7 @@ func (n *apiNetwork) dialHost(name string, gate *sendGate) net.Conn {
 					case <-c.closed:
 					}
 				}
+				time.Sleep(time.Duration(len(data)) * gate.byteDelay)
 				_, _ = clientEnd.Write(data) // The client's next read fails too.
 			case <-c.closed:
 				return
@@ -164,4 +171,13 @@ func requireErrorCode(c *Cluster, expected connect.Code, err error) {
 	if connect.CodeOf(err) != expected {
 		c.RequireNoError(fmt.Errorf("the call returned %w, expected the code %s", err, expected))
 	}
+}
+
+func TestImportSucceedsOverASlowLink(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.api = startAPINetwork(b.Cluster).newClient(&sendGate{byteDelay: time.Second / 50_000}, getAPIHost(b.Cluster))
+		b.createFilledVM(1)
+		b.requireDisk(1)
+	})
 }
