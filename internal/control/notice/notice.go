@@ -201,15 +201,15 @@ func (c *metadataClient) fetchMetadata(ctx context.Context, request metadataRequ
 		return nil, err
 	}
 	httpRequest.Header.Set(request.headerName, request.headerValue)
+	sendTime := time.Now()
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", request.method, request.path, err)
 	}
 	defer response.Body.Close()
 	c.clockOffset = 0
-	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && time.Until(date).Abs() > maxClockOffset {
-		// The header is truncated to seconds. Rounding it up errs toward an earlier deadline.
-		c.clockOffset = time.Until(date) + time.Second
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		c.clockOffset = estimateClockOffset(time.Until(date), time.Since(sendTime))
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err == nil && response.StatusCode != http.StatusOK {
@@ -219,6 +219,19 @@ func (c *metadataClient) fetchMetadata(ctx context.Context, request metadataRequ
 		return nil, fmt.Errorf("%s %s: %w", request.method, request.path, err)
 	}
 	return body, nil
+}
+
+// estimateClockOffset takes the Date header minus the time of its arrival. It returns what the response's delay cannot explain.
+func estimateClockOffset(difference, roundTrip time.Duration) time.Duration {
+	if difference < 0 {
+		// A longer round trip, such as Azure's first, passes before the service sets the header.
+		difference = min(difference+min(roundTrip, requestTimeout), 0)
+	}
+	if difference.Abs() <= maxClockOffset {
+		return 0
+	}
+	// The header is truncated to seconds. Rounding it up errs toward an earlier deadline.
+	return difference + time.Second
 }
 
 // GetExpectedNotice returns the notice that the source gives a spot instance.

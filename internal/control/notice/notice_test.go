@@ -125,6 +125,19 @@ func TestDeadlineFollowsReschedulingAndIgnoresClockOffset(t *testing.T) {
 	}
 }
 
+func TestSlowResponseIsNoClockOffset(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		date := time.Now().Truncate(time.Second)
+		writer.Header().Set("Date", date.UTC().Format(http.TimeFormat))
+		time.Sleep(time.Until(date.Add(maxClockOffset + time.Millisecond)))
+	}))
+	defer server.Close()
+	client := &metadataClient{endpoint: server.URL, transport: &http.Transport{}}
+	if _, err := client.fetchMetadata(t.Context(), metadataRequest{method: http.MethodGet, path: "/", timeout: testTimeout}); err != nil || client.clockOffset != 0 {
+		t.Fatalf("clockOffset is %v with error %v, expected 0", client.clockOffset, err)
+	}
+}
+
 func TestRebalanceRecommendationFollowsAction(t *testing.T) {
 	for action, expected := range map[Action]Notice{ActionIgnore: {}, ActionCordon: {Cordon: true}, ActionDrain: {Drain: true}} {
 		f := startFixture(t, SourceAWS, action)

@@ -1,0 +1,13 @@
+# A slow response that postponed a deadline
+
+**Found by** an independent test of the clients and connectors (a model). A mock of Azure answered 1.7 s late, and the agent stored a deadline up to 1.7 s after the cloud's.
+The host would have ended before it stopped its VMs.
+
+**Cause.** The `Date` header was compared with the time of its arrival. The delay and the header's truncation together passed for a local clock that is ahead.
+
+**Fix.** Only the part of the difference that the round trip cannot explain is an offset. Counting the whole round trip would hide a real offset behind Azure's first response,
+which can take two minutes, so it counts up to the timeout of the other requests.
+
+**Cost.** With a clock that really is ahead, a slow response makes the deadline up to 2 s earlier.
+
+**Test.** `TestSlowResponseIsNoClockOffset`.
