@@ -133,7 +133,7 @@ func TestSlowResponseIsNoClockOffset(t *testing.T) {
 	}))
 	defer server.Close()
 	client := &metadataClient{endpoint: server.URL, transport: &http.Transport{}}
-	if _, err := client.fetchMetadata(t.Context(), metadataRequest{method: http.MethodGet, path: "/", timeout: testTimeout}); err != nil || client.clockOffset != 0 {
+	if _, err := client.fetchMetadata(t.Context(), metadataRequest{method: http.MethodGet, path: "/", headerName: "Metadata", timeout: testTimeout}); err != nil || client.clockOffset != 0 {
 		t.Fatalf("clockOffset is %v with error %v, expected 0", client.clockOffset, err)
 	}
 }
