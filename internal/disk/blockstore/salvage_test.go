@@ -10,10 +10,48 @@ import (
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
 )
 
 func (c *testCluster) setManifestAside(host hostNumber) {
 	requireNoError(c.t, durable.RenameFile(c.hosts[host].diskFS, "/disks/manifest", "/disks/manifest.damaged"))
+}
+
+func (c *testCluster) readLastJournalSegment(host hostNumber) (path string, content []byte) {
+	path, content = c.readFile(host, "journal-0")
+	if laterPath, later := c.readFile(host, "journal-1"); len(later) > 0 && binary.LittleEndian.Uint64(later) == binary.LittleEndian.Uint64(content)+1 {
+		return laterPath, later
+	}
+	return path, content
+}
+
+// The last frame of the disk on host 1 loses its header, and a frame of another disk follows it.
+func TestReplicaThatMayLackItsLastRecordNeedsConfirmation(t *testing.T) {
+	for _, hostCount := range []int{1, 2} {
+		runCluster(t, clusterOptions{hostCount: hostCount, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+			device := c.attachDisk(1, 1)
+			c.writeBlock(device, 0, 1)
+			c.writeBlock(device, 0, 2)
+			path, content := c.readLastJournalSegment(1)
+			_, err := c.hosts[1].store.engine.CreateReplica(t.Context(), testDisk+1, blockSize, replicastore.State{})
+			requireNoError(t, err)
+			c.crashHost(1)
+			c.overwriteFile(1, path, make([]byte, 32), int64(bytes.LastIndex(content, content[:8])))
+			c.startHost(1)
+			c.crashHost(1) // The second start has an undamaged journal.
+			c.startHost(1)
+			if hostCount > 1 {
+				c.requireBlock(c.attachDisk(1, 2), 0, 2)
+				return
+			}
+			c.requireUnavailableDisk(1)
+			requireNoError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk))
+			c.writeBlock(c.attachDisk(1, 3), 0, 3)
+			c.crashHost(1)
+			c.startHost(1)
+			c.requireBlock(c.attachDisk(1, 4), 0, 3)
+		})
+	}
 }
 
 func TestOperatorSalvagesQuarantinedLastCopy(t *testing.T) {
@@ -38,10 +76,7 @@ func TestOperatorSalvagesQuarantinedLastCopy(t *testing.T) {
 					c.setManifestAside(1)
 					holder = 4
 				case "journal record":
-					path, content := c.readFile(1, "journal-0")
-					if laterPath, later := c.readFile(1, "journal-1"); binary.LittleEndian.Uint64(later) == binary.LittleEndian.Uint64(content)+1 {
-						path, content = laterPath, later
-					}
+					path, content := c.readLastJournalSegment(1)
 					secondFrameOffset := 8 + bytes.Index(content[8:], content[:8])
 					content[secondFrameOffset+blockSize] ^= 1
 					requireNoError(t, durable.ReplaceFile(c.hosts[1].diskFS, path, content))

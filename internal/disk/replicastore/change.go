@@ -110,6 +110,7 @@ func (r *Replica) validateOpenLocked() error {
 
 // enqueueChangeLocked requires r.submitMu. status is the result of c.
 func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
+	status.MayLackRecords = status.MayLackRecords && !r.isVerified.Load()
 	c.record.Number, c.record.State, c.generation = r.submittedNumber+1, status.State, status.Generation
 	c.record.GrownBytes = r.GetGrownBytes()
 	err := r.journal.enqueue(journalEntry{

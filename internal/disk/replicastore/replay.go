@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 )
 
 // journalLog is the content of the journal from the start that the manifest names.
@@ -17,6 +18,12 @@ type journalLog struct {
 	hasLostFrames bool
 	// hasInvalidFrame has the replicas that a frame with a wrong checksum appears to name.
 	hasInvalidFrame map[fileID]bool
+	// missingFrameCount counts the frame numbers before the last valid frame that have no valid frame.
+	missingFrameCount int
+	// hasFrameAfterLoss has the replicas with a valid frame after the last of those numbers.
+	hasFrameAfterLoss map[fileID]bool
+	// endsWithInvalidFrame has the replicas whose last frame is invalid and precedes a valid one.
+	endsWithInvalidFrame map[fileID]bool
 	// files has the content of the two segments.
 	files [2][]byte
 }
@@ -35,6 +42,7 @@ func (r *recovery) readJournal(start journalPosition) (*journalLog, error) {
 		frames = append(frames, splitFrames(log.files[index], start.Salt+start.Segment+index)...)
 	}
 	log.hasLostFrames = hasLostFrames(frames, start.FrameCount)
+	log.locateMissingFrames(frames)
 	for _, f := range frames {
 		if f.isInvalid {
 			log.hasInvalidFrame[f.fileID] = true
@@ -54,8 +62,44 @@ func (r *recovery) readJournal(start journalPosition) (*journalLog, error) {
 	return log, nil
 }
 
+func (l *journalLog) locateMissingFrames(frames []frame) {
+	l.hasFrameAfterLoss, l.endsWithInvalidFrame = map[fileID]bool{}, map[fileID]bool{}
+	for len(frames) > 0 && frames[len(frames)-1].isInvalid {
+		frames = frames[:len(frames)-1]
+	}
+	nextNumber := l.start.FrameCount
+	for _, f := range frames {
+		if l.endsWithInvalidFrame[f.fileID] = f.isInvalid; f.isInvalid || f.number < nextNumber {
+			continue
+		}
+		if f.number > nextNumber {
+			l.missingFrameCount += int(f.number - nextNumber)
+			clear(l.hasFrameAfterLoss)
+		}
+		l.hasFrameAfterLoss[f.fileID], nextNumber = true, f.number+1
+	}
+}
+
+// hasUnattributedLoss reports whether a lost frame is neither named by its header nor missing between two records of one of
+// replicas, which have not been replayed. It may then be the last record of any replica.
+func (l *journalLog) hasUnattributedLoss(replicas map[fileID]*Replica) bool {
+	attributedCount := 0
+	for id, replica := range replicas {
+		if l.endsWithInvalidFrame[id] {
+			attributedCount++
+		}
+		number := replica.recordNumber
+		for _, next := range l.records[id] {
+			if next.Number > number {
+				attributedCount, number = attributedCount+int(next.Number-number-1), next.Number
+			}
+		}
+	}
+	return l.hasLostFrames && attributedCount != l.missingFrameCount
+}
+
 // replayJournal applies the records of each replica up to the first missing one, so a damaged frame
-// affects only the replica that it belongs to.
+// affects only the replica that it belongs to, if that is known.
 func (r *recovery) replayJournal(log *journalLog) error {
 	for index := 0; index < len(log.files) && log.hasLostFrames; index++ {
 		segment := log.start.Segment + uint64(index)
@@ -77,12 +121,17 @@ func (r *recovery) replayJournal(log *journalLog) error {
 			return err
 		}
 	}
+	hasUnattributedLoss := log.hasUnattributedLoss(r.replicas)
 	for id, replica := range r.replicas {
 		hasGap, err := replica.replayRecords(log.records[id])
 		if err != nil {
 			return fmt.Errorf("replay journal of disk %s: %w", replica.GetDisk(), err)
 		}
-		if log.hasLostFrames && (hasGap || log.hasInvalidFrame[id]) {
+		hasLostRecords, mayLackRecords := log.hasLostFrames && (hasGap || log.hasInvalidFrame[id]), hasUnattributedLoss && !log.hasFrameAfterLoss[id]
+		if mayLackRecords && !hasLostRecords && r.isVersionEnabled(version.V3) {
+			r.config.Logger.Error("replica may have lost its last journal records", "disk", replica.GetDisk(), "progress", replica.state.Progress)
+			replica.state.MayLackRecords = true
+		} else if hasLostRecords || mayLackRecords {
 			// The replica may lack acknowledged writes, so it must not serve before a resync.
 			r.config.Logger.Error("replica has lost journal records", "disk", replica.GetDisk(), "progress", replica.state.Progress)
 			replica.state.Rebuilding, replica.state.HasLostRecords = true, replica.state.HasLostRecords || !replica.state.Rebuilding
