@@ -85,19 +85,26 @@ func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID, tail
 		return err
 	}
 	// A local block of that period which the source lacks is from a discarded batch.
-	byteCounts := make(map[int64]int64)
+	byteCounts, isCopied := make(map[int64]int64), make(map[int64]bool)
 	for summarized, generation := range map[ids.HostID]uint64{host: tail.Generation, s.host: local.Generation} {
 		for summary, err := range s.fetchSummaries(ctx, summarized, disk, 0, a.replica.GetExtentCount(), diskrecord.Stamp{}) {
 			if err := errors.Join(err, summary.Status.ValidateGeneration(generation)); err != nil {
 				return err
 			}
-			for _, listed := range summary.Extents {
-				if !listed.Stamp.IsBefore(tail.First) {
-					byteCounts[listed.Extent] = max(byteCounts[listed.Extent], int64(listed.DataBlockCount)*blockSize, blockSize)
+			changed := slices.DeleteFunc(summary.Extents, func(listed replicastore.ExtentSummary) bool { return listed.Stamp.IsBefore(tail.First) })
+			for _, listed := range changed {
+				byteCounts[listed.Extent] = max(byteCounts[listed.Extent], int64(listed.DataBlockCount)*blockSize, blockSize)
+			}
+			if summarized == host {
+				discarded, err := a.replica.CopyTailDiscards(ctx, local.Generation, changed)
+				if err != nil {
+					return err
 				}
+				maps.Copy(isCopied, discarded)
 			}
 		}
 	}
+	maps.DeleteFunc(byteCounts, func(extent, _ int64) bool { return isCopied[extent] })
 	var pending []replicastore.PendingExtent
 	for _, extent := range slices.Sorted(maps.Keys(byteCounts)) {
 		pending = append(pending, replicastore.PendingExtent{Extent: extent, ByteCount: byteCounts[extent]})

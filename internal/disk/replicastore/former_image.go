@@ -21,7 +21,7 @@ import (
 // before it replaces them, so that an operator can return to that image, and a repair can use them. Both are last resorts, so they are not synced, and
 // no change fails for them. See journal/unfinished-tail-copy.md. Their file has frames at multiples of formerFrameAlignment:
 //
-//	State.GapStart (16) | message length (4) | checksum (8) | result of EncodeMessage for blocks of one extent
+//	State.GapStart (16) | message length (4) | checksum (8) | result of EncodeMessage for a formerHeader and blocks of one extent
 const (
 	formerFrameHeaderSize = stampSize + 12
 	formerFrameAlignment  = 512
@@ -30,7 +30,14 @@ const (
 	maxFormerDiscardCount = MaxBlockCount / ExtentBlockCount
 	// The file grows only while the volume has more than its size divided by minFreeSpaceDivisor free.
 	minFreeSpaceDivisor = 10
+	// maxFormerRangeCount keeps a message within slotBytes.
+	maxFormerRangeCount = 4096
 )
+
+type formerHeader struct {
+	// ZeroRanges are whole extents that were discarded or never written.
+	ZeroRanges []BlockRange `cbor:"1,keyasint,omitempty" since:"3"`
+}
 
 // HasUnfilledGap reports whether the replica may lack a write from before the end of its gap.
 func (s State) HasUnfilledGap() bool { return s.GetWholeProgress().IsBefore(s.Base) }
@@ -40,20 +47,51 @@ func (r *Replica) saveFormerBlocks(c *record, progress diskrecord.Stamp) {
 	if progress.IsZero() {
 		return
 	}
-	changed := c.listReplacedBlocks()
+	if err := r.appendFormerFrames(c.listReplacedBlocks(), progress); err != nil {
+		r.engine.config.Logger.Debug("cannot save the blocks that a resync replaces", "disk", r.GetDisk(), "error", err)
+	}
+}
+
+// appendFormerFrames stops without an error once the file has reached its limit.
+func (r *Replica) appendFormerFrames(changed map[int64]blockMask, progress diskrecord.Stamp) error {
+	if len(changed) == 0 {
+		return nil
+	}
+	spareBytes := r.computeFormerImageSpace()
+	appendFrame := func(header formerHeader, blocks []Block) error {
+		if spareBytes <= 0 || len(header.ZeroRanges)+len(blocks) == 0 {
+			return nil
+		}
+		message := EncodeMessage(header, blocks)
+		spareBytes -= alignFormerFrame(int64(formerFrameHeaderSize + len(message)))
+		return r.appendFormerFrame(progress, message)
+	}
+	var zeroed Batch
 	for _, extent := range slices.Sorted(maps.Keys(changed)) {
-		if !r.hasFormerImageSpace() {
-			return
+		r.mu.RLock()
+		value := r.table.getRow(extent)
+		r.mu.RUnlock()
+		switch first, end := r.getExtentBounds(extent); {
+		case spareBytes <= 0:
+			return nil
+		case value.isZero() && !progress.IsBefore(value.Stamp):
+			zeroed.addRange(BlockRange{First: first, Count: end - first, Stamp: value.Stamp})
+			continue
 		}
 		blocks, err := r.readBlocksAsOf(extent, progress, func(block Block) bool { return changed[extent].hasBlock(block.Index) })
-		if blocks = slices.DeleteFunc(blocks, func(block Block) bool { return block.Corrupt }); err == nil && len(blocks) > 0 {
-			err = r.appendFormerFrame(progress, blocks)
+		if err == nil {
+			err = appendFrame(formerHeader{}, slices.DeleteFunc(blocks, func(block Block) bool { return block.Corrupt }))
 		}
 		if err != nil {
-			r.engine.config.Logger.Debug("cannot save the blocks that a resync replaces", "disk", r.GetDisk(), "error", err)
-			return
+			return err
 		}
 	}
+	for ranges := range slices.Chunk(zeroed.Ranges, maxFormerRangeCount) {
+		if err := appendFrame(formerHeader{ZeroRanges: ranges}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listReplacedBlocks omits the extents that become absent. A checkpoint supplies them, or proves the former image outdated.
@@ -132,17 +170,23 @@ func (r *Replica) ReleaseFormerImage() {
 	}
 }
 
-func (r *Replica) hasFormerImageSpace() bool {
-	d := r.engine.directory
-	if info, err := d.fs.Stat(d.getFormerImagePath(r.identity.FileID)); err == nil && info.Size() >= maxFormerImageBytes {
-		return false
+// computeFormerImageSpace returns the bytes by which the file may grow.
+func (r *Replica) computeFormerImageSpace() int64 {
+	if r.journal.isReadOnly {
+		return 0
 	}
-	usage, err := d.fs.GetDiskUsage(d.path)
-	return !r.journal.isReadOnly && (err != nil || usage.AvailBytes > usage.TotalBytes/minFreeSpaceDivisor)
+	d, spareBytes := r.engine.directory, int64(maxFormerImageBytes)
+	if info, err := d.fs.Stat(d.getFormerImagePath(r.identity.FileID)); err == nil {
+		spareBytes -= info.Size()
+	}
+	if usage, err := d.fs.GetDiskUsage(d.path); err == nil {
+		spareBytes = min(spareBytes, int64(usage.AvailBytes)-int64(usage.TotalBytes/minFreeSpaceDivisor))
+	}
+	return spareBytes
 }
 
-func (r *Replica) appendFormerFrame(progress diskrecord.Stamp, blocks []Block) error {
-	d, message := r.engine.directory, EncodeMessage(struct{}{}, blocks)
+func (r *Replica) appendFormerFrame(progress diskrecord.Stamp, message []byte) error {
+	d := r.engine.directory
 	frame := binary.LittleEndian.AppendUint32(appendStamp(nil, progress), uint32(len(message)))
 	frame = append(binary.LittleEndian.AppendUint64(frame, hashFormerFrame(frame, message)), message...)
 	r.formerImageLock <- struct{}{}
@@ -189,11 +233,28 @@ func (r *Replica) visitFormerFrames(visit func(progress diskrecord.Stamp, blocks
 		if err = readPadded(file, message, offset+formerFrameHeaderSize); err != nil || hashFormerFrame(header[:], message) != binary.LittleEndian.Uint64(header[stampSize+4:]) {
 			continue
 		}
-		var blocks []Block
-		if _, blocks, err = DecodeMessage[struct{}](message); err == nil && len(blocks) > 0 {
-			err = visit(decodeStamp(header[:]), blocks)
-		}
+		err = visitFormerMessage(message, func(blocks []Block) error { return visit(decodeStamp(header[:]), blocks) })
 		offset += int64(len(message))
+	}
+	return err
+}
+
+// visitFormerMessage passes the blocks of one extent at a time, in a slice that it reuses.
+func visitFormerMessage(message []byte, visit func([]Block) error) error {
+	header, blocks, err := DecodeMessage[formerHeader](message)
+	if err == nil && len(blocks) > 0 {
+		err = visit(blocks)
+	}
+	for _, zeroed := range header.ZeroRanges {
+		for first, end := range splitRange(zeroed.First, zeroed.Count) {
+			if blocks = blocks[:0]; err != nil {
+				return err
+			}
+			for index := first; index < end; index++ {
+				blocks = append(blocks, Block{Index: index, Stamp: zeroed.Stamp})
+			}
+			err = visit(blocks)
+		}
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package replicastore
 import (
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -39,7 +40,8 @@ func TestUnfinishedResyncReturnsToFormerImage(t *testing.T) {
 			replica = openVersion3Replica(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 99, RNG: random}), State{})
 		}
 		requireNoError(t, replica.RestoreFormerImage(t.Context(), getStatus(t, replica).Generation))
-		if !hasLostPower {
+		// The file stays only for the repair of corrupt blocks.
+		if !slices.ContainsFunc(readAllBlocks(t, replica), func(block Block) bool { return block.Corrupt }) {
 			requireNoFormerImage(t, replica)
 		}
 		replica = reopenReplica(t, replica)
@@ -51,6 +53,13 @@ func TestUnfinishedResyncReturnsToFormerImage(t *testing.T) {
 				t.Fatalf("block %d has stamp %s (intact: %t), expected the value of %s", block.Index, block.Stamp, block.IsIntact(), expected[block.Index].stamp)
 			}
 		}
+		writeBatches(t, replica, makeBatch(5, listIndexes(0, testBlockCount)...))
+		for _, extent := range replica.ListDamagedExtents() {
+			_, err := replica.InspectExtent(extent, diskrecord.Stamp{})
+			requireNoError(t, err)
+		}
+		replica.ReleaseFormerImage()
+		requireNoFormerImage(t, replica)
 	})
 }
 

@@ -24,7 +24,8 @@ type Replica struct {
 	files    *replicaFiles
 	slots    slotAllocator
 	health   extentHealth
-	// formerImageLock is held while a frame is appended.
+	// formerImageLock is held while a frame is appended to the former image. It is a channel because a wait for a
+	// sync.Mutex during file I/O would stop the clock of package synctest.
 	formerImageLock chan struct{}
 
 	// sizeBytes changes under mu, after table.

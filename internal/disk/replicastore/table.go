@@ -33,6 +33,9 @@ func newUniformRow(value entry) row {
 	return newFilledPage(value, ExtentBlockCount).summarizePage(row{})
 }
 
+// isZero reports whether every block is zero and has the stamp of the row.
+func (r row) isZero() bool { return r.Slot == noSlot && r.State == statePresent }
+
 // chunk is the unit in which the table is stored.
 type chunk struct {
 	rows [chunkRowCount]row
