@@ -1,13 +1,18 @@
-# A disk that is recovered from a backed replica ignores its full copies (open)
+# A disk that was recovered from a backed replica ignored its full copies
 
-**Found by** seed 14002547 of the random simulation at a1fa090. It has not been tried on real processes.
+**Found by** seed 14002547 of the random simulation at a1fa090.
 
-The bucket loses a disk's manifest, a new replica becomes complete without its blocks, and the three full holders crash. `evac recover` builds a record from the new replica and
-reports success. The full holders return. Their copies are quarantined and kept, but the disk stays unreadable.
+The bucket loses a disk's manifest, a new replica becomes complete without its blocks, and the three full holders crash before it begins to copy from them, 5 s later.
+`evac recover` builds a record from the new replica and reports success. The full holders return. Their copies were quarantined and kept, but the disk stayed unreadable.
 
-**Cause.** `surveyFormerHosts` asks only `Record.FormerHosts`, which is empty in that record.
-Why the new replica relied on the checkpoint 2 s after another host had missed its manifest is not traced.
+**Cause.** A fill asked only the members and `Record.FormerHosts`, which is empty in a reconstructed record.
 
-**No fix has been attempted.** The survey could ask every agent, as the search for a merge source does, if the stamps still prove each block current after a recovery.
+**Fix.** If those and the bucket fail, the fill asks every agent (`blockstore/unrecorded_copy.go`). It does so from a recovery until the next checkpoint, and for a lost object of a disk that
+was never recovered. The stamps prove each block current, as for a former host. That proof assumes one chain, so a copy that
+[another recovery may have continued](checkpoint-of-another-recovery.md) is not used.
 
-**Tests.** `TestUnrecordedFullCopiesSupplyLostObjects` is expected to fail. It clears `FormerHosts` instead of running a recovery. `TestFormerFullCopiesSupplyLostObjects` keeps them, and passes.
+**Rejected.** The recovery could enter the catalog's holders as former hosts. That summary can be outdated, or lost with the catalog.
+
+**Cost.** One request to every agent for each failed fill in those states.
+
+**Tests.** `TestFullCopySuppliesLostObjectsAfterRecoveryFromBackedReplica` and `TestUnrecordedFullCopiesSupplyLostObjects`. The seed passes with the fix, but its schedule then differs and misses the case.

@@ -22,7 +22,7 @@ import (
 const (
 	// recoveryEpochGap exceeds the epochs that a group can have allocated in the entries that its
 	// survivor lacks, beyond those that the catalog and the disk and address groups know.
-	recoveryEpochGap = 1024
+	recoveryEpochGap = blockstore.RecoveryEpochGap
 	// lostGenerationEpochGap exceeds the epochs that a generation without any survivor can have allocated.
 	lostGenerationEpochGap = 1 << 16
 	// blockedStartTimeout exceeds the time for which a start waits for a disk replica that does not answer.

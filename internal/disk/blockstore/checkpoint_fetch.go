@@ -71,7 +71,7 @@ func (w *replicaWorker) openCheckpoint(ctx context.Context, checkpoints diskreco
 	case store == nil:
 		return nil, fmt.Errorf("%w: %w", objectstore.ErrUnavailable, ErrNoObjectStore)
 	case checkpoints.IsSuspended():
-		reader, err = checkpoint.OpenLatestStored(ctx, store, w.disk, priority)
+		reader, err = w.openCheckpointAfterRecovery(ctx, store, checkpoints, priority)
 	case checkpoints.Latest.Version == 0:
 		return nil, diskrecord.ErrNoCheckpoint
 	default:
@@ -226,7 +226,7 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 			w.backing.opened.Store(nil) // A failed read may have made OpenLatestStored go back to a pin.
 		}
 		if err != nil && w.mayFillFromPeers() {
-			err = errors.Join(err, w.fillFromPeers(ctx, replica, record))
+			err = errors.Join(err, w.fillFromPeers(ctx, replica, record), w.fillFromUnrecordedCopies(ctx, replica, record))
 		}
 	}
 	if isFull, promotionErr := w.promoteFullReplica(ctx, replica); isFull || err == nil {
@@ -282,11 +282,18 @@ func (w *replicaWorker) fillFromPeers(ctx context.Context, replica *replicastore
 			}
 		}
 	}
-	extents, err := replica.ListAbsentExtents()
+	copier := &extentCopy{worker: w, replica: replica, progressLimits: computeProgressLimits(statuses, result.statuses[s.host])}
+	return w.copyAbsentExtents(ctx, copier, record, statuses)
+}
+
+// copyAbsentExtents runs copier, whose rank it sets, with the replicas of statuses as sources.
+func (w *replicaWorker) copyAbsentExtents(ctx context.Context, copier *extentCopy, record diskrecord.Record, statuses map[ids.HostID]replicastore.Status) error {
+	s := w.store
+	extents, err := copier.replica.ListAbsentExtents()
 	if err != nil {
 		return err
 	}
-	copier := &extentCopy{worker: w, replica: replica, rank: diskrecord.TargetReplicaCount, progressLimits: computeProgressLimits(statuses, result.statuses[s.host])}
+	copier.rank = diskrecord.TargetReplicaCount
 	for host, status := range statuses {
 		copier.sources = append(copier.sources, copySource{host, status.Generation})
 	}

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/testing/knownbug"
+	"evac/internal/disk/objectstore/objectstoretest"
 )
 
 // restartFullHoldersAfterLossOfObjects returns the device of epoch 2. Every recorded replica is backed. If clearsFormerHosts
@@ -36,6 +38,98 @@ func TestFormerFullCopiesSupplyLostObjects(t *testing.T) {
 func TestUnrecordedFullCopiesSupplyLostObjects(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
 		device := restartFullHoldersAfterLossOfObjects(c, true)
-		knownbug.ExpectFailure(t, "recovery-from-backed-replica", func(t testing.TB) { c.checkBlock(t, device, testBlockCount-1, 1) })
+		c.checkBlock(t, device, testBlockCount-1, 1)
+		c.checkBlock(t, device, 5, 3)
+	})
+}
+
+// crashAllHostsWhileBacked leaves full copies on hosts 1 to 3, and returns the host of a backed one. The bucket stays silent.
+func crashAllHostsWhileBacked(c *testCluster) hostNumber {
+	c.backNewReplicas()
+	backed := subtractHosts(c.readRecord().ListCompleteHosts(), 1, 2, 3)[0]
+	c.crashHosts(1, 2, 3, 4, 5, 6, 7)
+	c.crashHosts(controlHosts...)
+	return backed
+}
+
+// recoverWithoutGroup starts hosts, and recovers the disk from their copies.
+func recoverWithoutGroup(c *testCluster, hosts ...hostNumber) {
+	for _, host := range hosts {
+		c.startHost(host)
+	}
+	time.Sleep(10 * time.Second)
+	store := c.hosts[hosts[0]].store
+	record, err := store.ReconstructRecord(c.newContext(time.Minute), testDisk, testSizeBytes, 1)
+	requireNoError(c.t, err)
+	requireNoError(c.t, diskrecord.Type.Recreate(c.newContext(time.Minute), store.config.Groups, testDisk, c.getIDs(hosts...), record.ListHosts(), record))
+	requireNoError(c.t, store.ForceRecoverDisk(c.newContext(time.Minute), testDisk))
+}
+
+func TestFullCopySuppliesLostObjectsAfterRecoveryFromBackedReplica(t *testing.T) {
+	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
+		backed := crashAllHostsWhileBacked(c)
+		c.deleteBlockObjects()
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		recoverWithoutGroup(c, backed)
+		c.startHost(1)
+		time.Sleep(2 * time.Minute)
+		c.requireFilledDisk(c.attachDisk(backed, 1+RecoveryEpochGap))
+	})
+}
+
+// recoverTwiceIndependently returns the host of a backed replica, from which the second recovery continues. The first has
+// continued on host 1 from files that lack value 4 of block 9, and has uploaded a checkpoint if hasUpload is set.
+func recoverTwiceIndependently(c *testCluster, device *Device, losesObjects, hasUpload bool) hostNumber {
+	oldFiles := c.copyDiskFiles(1)
+	c.writeBlock(device, 9, 4)
+	for range 3 { // A rebuild copies the last batches, even if the checkpoint has them.
+		c.writeBlock(device, 5, 2)
+	}
+	c.pinCheckpoint("later")
+	backed := crashAllHostsWhileBacked(c)
+	if losesObjects {
+		c.deleteBlockObjects()
+	}
+	if hasUpload {
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+	}
+	spare := subtractHosts([]hostNumber{4, 5}, backed)[0]
+	c.hosts[1].diskFS, c.hosts[spare].diskFS = oldFiles, vfs.NewCrashableMem()
+	recoverWithoutGroup(c, 1, spare)
+	c.writeBlock(c.attachDisk(1, 1+RecoveryEpochGap), 0, 5)
+	if hasUpload {
+		_, err := c.hosts[1].store.PinCheckpoint(c.newContext(time.Minute), testDisk, "abandoned")
+		requireNoError(c.t, err)
+	}
+	c.crashHosts(1, spare)
+	c.hosts[1].groupFS = vfs.NewCrashableMem() // Otherwise either recovery can prevail.
+	c.options.bucket.SetFaults(objectstoretest.Faults{})
+	recoverWithoutGroup(c, backed)
+	return backed
+}
+
+func requireBlocksOfSecondRecovery(c *testCluster, host hostNumber) {
+	time.Sleep(2 * time.Minute)
+	device := c.attachDisk(host, 2*RecoveryEpochGap)
+	c.requireBlock(device, 9, 4)
+	c.requireBlock(device, 0, 1)
+}
+
+func TestCopyOfIndependentRecoverySuppliesNoOutdatedBlock(t *testing.T) {
+	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, device *Device) {
+		backed := recoverTwiceIndependently(c, device, true, false)
+		c.startHost(1)
+		time.Sleep(2 * time.Minute)
+		c.startHost(2)
+		requireBlocksOfSecondRecovery(c, backed)
+	})
+}
+
+func TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock(t *testing.T) {
+	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, device *Device) {
+		backed := recoverTwiceIndependently(c, device, false, true)
+		c.hosts[2].diskFS = vfs.NewCrashableMem()
+		c.startHost(2)
+		requireBlocksOfSecondRecovery(c, backed)
 	})
 }

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -113,6 +114,11 @@ func ListManifests(names []string) (manifestNames []string) {
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
+	return OpenLatestStoredUpTo(ctx, store, disk, math.MaxUint64, priority)
+}
+
+// OpenLatestStoredUpTo is OpenLatestStored among the checkpoints whose stamps have at most maxEpoch.
+func OpenLatestStoredUpTo(ctx context.Context, store *objectstore.Store, disk ids.VMID, maxEpoch ids.Epoch, priority objectstore.Priority) (*Reader, error) {
 	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
 	if err != nil {
 		return nil, err
@@ -120,6 +126,9 @@ func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VM
 	for _, name := range ListManifests(names) {
 		reader, err := Open(ctx, store, name, priority)
 		if err == nil {
+			if reader.Manifest.Stamp.Epoch > maxEpoch {
+				continue
+			}
 			err = reader.Verify(ctx)
 		}
 		// An outage is no reason to go back to an older state.
