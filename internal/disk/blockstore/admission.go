@@ -94,6 +94,7 @@ func (s *Store) registerReplicaSetHandlers() {
 	deleteMethod.Handle(t, s.handleDelete)
 	leaderVersionMethod.Handle(t, s.handleLeaderVersion)
 	unreachableMethod.Handle(t, s.handleUnreachable)
+	relayUnreachableMethod.Handle(t, s.handleRelayUnreachable)
 	advanceMethod.Handle(t, s.handleAdvance)
 	initializeMethod.Handle(t, s.handleInitialize)
 	mergeMethod.Handle(t, s.handleMerge)

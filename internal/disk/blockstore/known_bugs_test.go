@@ -210,10 +210,8 @@ func TestLeaderThatIsCutFromWriterAddsNoUnreachableReplica(t *testing.T) {
 		}
 		c.requireBlock(device, 0, 2)
 		hasRemoval := c.readRecord().RemovalVersion != removalVersion
-		knownbug.ExpectFailure(t, "leader-cut-from-writer", func(t testing.TB) {
-			if hasRemoval || maxDuration > time.Second {
-				t.Errorf("the slowest write took %s with hasRemoval=%t, expected at most 1 s and no further removal", maxDuration, hasRemoval)
-			}
-		})
+		if hasRemoval || maxDuration > time.Second {
+			t.Errorf("the slowest write took %s with hasRemoval=%t, expected at most 1 s and no further removal", maxDuration, hasRemoval)
+		}
 	})
 }

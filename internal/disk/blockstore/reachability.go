@@ -19,6 +19,14 @@ var errWriterCannotReach = errors.New("the disk's writer cannot reach the host")
 // unreachableMethod reports whether the called host has attached Disk and gets no answer from Host.
 var unreachableMethod = transport.Method[unreachableRequest, bool]{Name: "disk.v3.unreachable", Class: linksched.ClassControl}
 
+// relayUnreachableMethod returns the result of unreachableMethod on Writer, or false without an answer.
+var relayUnreachableMethod = transport.Method[relayUnreachableRequest, bool]{Name: "disk.v3.relay_unreachable", Class: linksched.ClassControl}
+
+type relayUnreachableRequest struct {
+	Writer  ids.HostID         `cbor:"1,keyasint"`
+	Request unreachableRequest `cbor:"2,keyasint"`
+}
+
 type unreachableRequest struct {
 	Disk ids.VMID   `cbor:"1,keyasint"`
 	Host ids.HostID `cbor:"2,keyasint"`
@@ -38,6 +46,20 @@ func (s *Store) handleUnreachable(ctx context.Context, _ ids.HostID, request unr
 	return isAttached && len(s.listResponsiveHosts(ctx, []ids.HostID{request.Host})) == 0, nil
 }
 
+func (s *Store) handleRelayUnreachable(ctx context.Context, _ ids.HostID, relayed relayUnreachableRequest) (bool, error) {
+	return s.queryWriter(ctx, relayed.Writer, relayed.Request), nil
+}
+
+// queryWriter returns false without an answer, and does not wait for a suspect writer.
+func (s *Store) queryWriter(ctx context.Context, writer ids.HostID, request unreachableRequest) bool {
+	ctx, cancelCall := s.cancelOnSuspicion(ctx, writer)
+	defer cancelCall()
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	isUnreachable, err := callHost(ctx, s, unreachableMethod, writer, request)
+	return err == nil && isUnreachable
+}
+
 // listDisputedHosts returns the staying hosts that have failed in the local view, but not in that of the voters of the
 // disk's group. They may be the only ones that the writer reaches, and the writer removes them otherwise.
 func (s *Store) listDisputedHosts(ctx context.Context, disk ids.VMID, hosts []ids.HostID) []ids.HostID {
@@ -47,14 +69,20 @@ func (s *Store) listDisputedHosts(ctx context.Context, disk ids.VMID, hosts []id
 }
 
 // isCutFromWriter reports whether a replica on host would only stall the writer until that removes it. A disk
-// without a lasting copy takes any host.
+// without a lasting copy takes any host. The other voters relay the request to a writer that the local host suspects.
 func (s *Store) isCutFromWriter(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) bool {
-	if _, isMember := s.config.Members.GetMember(record.Owner); !isMember || s.isSuspect(record.Owner) ||
+	if _, isMember := s.config.Members.GetMember(record.Owner); !isMember ||
 		!s.config.Transport.GetVersions().IsEnabled(version.V3) || !slices.ContainsFunc(record.ListCompleteHosts(), s.isStable) {
 		return false
 	}
+	request := unreachableRequest{Disk: disk, Host: host}
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	isUnreachable, err := callHost(ctx, s, unreachableMethod, record.Owner, unreachableRequest{Disk: disk, Host: host})
-	return err == nil && isUnreachable
+	if isUnreachable := s.queryWriter(ctx, record.Owner, request); isUnreachable || !s.isSuspect(record.Owner) {
+		return isUnreachable
+	}
+	_, info, _ := diskrecord.Type.GetLocal(s.config.Groups, disk)
+	relays := filterHosts(subtractHosts(info.Voters, s.host), s.isAlive)
+	answers := fetchResponses(ctx, s, relayUnreachableMethod, relays, relayUnreachableRequest{Writer: record.Owner, Request: request})
+	return slices.Contains(slices.Collect(maps.Values(answers)), true)
 }
