@@ -93,6 +93,32 @@ func (c *Client) RebuildShard(ctx context.Context, shard Shard) (isRebuilt bool,
 	return err == nil, err
 }
 
+// RemoveDestroyedVMs repeats the probe of RebuildShard for the entries that no VM has confirmed since, if this host leads
+// shard. The hosts that have the tombstones of their groups may have been down during the rebuild.
+func (c *Client) RemoveDestroyedVMs(ctx context.Context, shard Shard) (err error) {
+	unconfirmed := newInventory()
+	c.Groups.ViewLocal(shard.GetGroup(), func(info multiraft.GroupInfo, state *multiraft.State) {
+		if !info.IsLeader || state.GetGeneration() == 0 || (shardState{State: state}).needsRebuild() {
+			return
+		}
+		state.Scan(entryPrefix, func(_ string, data []byte) bool {
+			var entry Entry
+			if entry, err = wire.Decode[Entry](data); err == nil && entry.IsUnconfirmed {
+				unconfirmed.addItem(inventoryItem{Summary: entry.Summary})
+			}
+			return err == nil
+		})
+	})
+	for vm, item := range unconfirmed.VMs {
+		c.Groups.AddHints(vm.GetGroup(ids.KindVM), item.Voters)
+	}
+	_, deleted := c.probeVMs(ctx, unconfirmed)
+	for _, item := range deleted {
+		err = errors.Join(err, c.Remove(ctx, item.Record.Spec.Name, item.Record.ID, nil))
+	}
+	return err
+}
+
 // probeVMs returns the VMs whose groups were destroyed as deleted. It omits a creation that none of its
 // chosen voters has heard of. Every other VM may exist, even if its creation seems unfinished.
 func (c *Client) probeVMs(ctx context.Context, found inventory) (existing, deleted []inventoryItem) {

@@ -40,6 +40,19 @@ func (r *Reconciler) rebuildShard(ctx context.Context, shard catalog.Shard) erro
 	return nil
 }
 
+// removeDestroyedVMs repeats, in the background, the removals that the forced recovery of a shard has discarded.
+func (r *Reconciler) removeDestroyedVMs(ctx context.Context) {
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		r.group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, catalog.RebuildTimeout)
+			defer cancel()
+			if err := r.Catalog.RemoveDestroyedVMs(ctx, shard); err != nil {
+				r.Logger.Debug("the entry of a deleted VM stays until the next pass", "shard", shard, "error", err)
+			}
+		})
+	}
+}
+
 func (r *Reconciler) handleRepublish(_ context.Context, _ ids.HostID, shard catalog.Shard) (struct{}, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -169,6 +169,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 		case <-resync.C:
 			r.requestAudits()
 			r.resolveOrphans(ctx)
+			r.removeDestroyedVMs(ctx)
 		case <-r.Groups.GetFenceSignal():
 			_ = workqueue.Sleep(ctx, fleetChangeDelay)
 			r.requestAudits() // A recovered catalog may not know the VMs of a host that was cut off.

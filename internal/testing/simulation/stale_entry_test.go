@@ -6,7 +6,6 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
 // The catalog is recovered from a replica that has missed the deletion. The VM's voters then return with their tombstones.
@@ -29,13 +28,8 @@ func TestRecoveredCatalogDropsVMWhoseVotersHaveDeletedIt(t *testing.T) {
 		time.Sleep(ConvergenceTimeout)
 		listing, err := CallAPI(survivor, (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})
 		c.RequireNoError(err)
-		knownbug.ExpectFailure(t, "entry-outlasts-its-groups", func(t testing.TB) {
-			if len(listing.Vms) > 0 {
-				t.Errorf("the VMs are %v, expected none", listing.Vms)
-			}
-		})
 		if len(listing.Vms) > 0 {
-			c.RequireNoError(survivor.DeleteVM(subjectVM))
+			t.Fatalf("the VMs are %v, expected none", listing.Vms)
 		}
 		c.WaitUntilConverged()
 	})
