@@ -40,11 +40,8 @@ That is 3,934 seeds of a goal of 10,000, on four to eight shared cores. At 85209
 | Code | First seed | Seeds | Failed |
 |---|---|---|---|
 | ce79133 | 14000000 | 2,111 | [14000222](tail-holder-with-discarded-write.md) |
-| a1fa090 | 14002111 | 900 | [14002539](entry-outlasts-its-groups.md), [14002547](recovery-from-backed-replica.md), 14002860 |
+| a1fa090 | 14002111 | 900 | [14002539](entry-outlasts-its-groups.md), [14002547](recovery-from-backed-replica.md), [14002860](restart-check-at-lost-disk.md) |
 | c37cfa1 | 14003011 | 404 | |
-
-In 14002860 the narrowed check of restarts at a recovery is wrong, and still is. Both complete replicas were down for 30 s while the VM's groups kept their majorities.
-The disk was reported lost, as documented, and the guest ended.
 
 The tests that `make test` skips ran once each and passed: etcd in 116 s and the long consensus searches in 668 s at a1fa090, and the Debian fleet in 470 s at c37cfa1.
 

@@ -13,6 +13,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/memory"
 	"evac/internal/vm/driver"
 )
@@ -60,7 +61,7 @@ func (d guestDriver) Start(_ context.Context, config driver.Config) (driver.Inst
 		return nil, errGuestEnded
 	}
 	if o.vms[id] == nil {
-		o.vms[id] = &vmModel{name: config.Name, guests: map[*guest]struct{}{}}
+		o.vms[id] = &vmModel{id: id, name: config.Name, guests: map[*guest]struct{}{}}
 	}
 	g.vm = o.vms[id]
 	g.vm.disk.blocks = append(g.vm.disk.blocks, make([]blockModel, max(g.getBlockCount()-len(g.vm.disk.blocks), 0))...)
@@ -237,7 +238,19 @@ func (g *guest) Close() error {
 	g.oracle.mu.Lock()
 	defer g.oracle.mu.Unlock()
 	g.terminateLocked()
+	g.vm.mayRestart = g.vm.mayRestart || g.vm.mayLoseDisk && g.oracle.cluster.isDiskReportedLost(g.vm.id)
 	return nil
+}
+
+func (c *Cluster) isDiskReportedLost(disk ids.VMID) bool {
+	for _, host := range c.ListHosts() {
+		if p := host.process.Load(); p != nil {
+			if record, _, _ := diskrecord.Type.GetLocal(p.node.Groups, disk); record.Lost {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (g *guest) SetThrottle(fraction float64) {

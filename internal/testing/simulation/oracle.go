@@ -43,12 +43,15 @@ type oracle struct {
 
 // vmModel is the expected state of one VM. It exists from the start of the VM's first guest.
 type vmModel struct {
+	id     ids.VMID
 	name   string
 	guests map[*guest]struct{}
 	boots  []*bootModel
 	disk   diskModel
 	// mayRestart is true if a fault or a request since the last convergence justifies a new boot.
 	mayRestart bool
+	// mayLoseDisk is true if a fault since the last convergence has stopped the hosts of all complete replicas.
+	mayLoseDisk bool
 	// hasLostWriter is true if a fault since the last convergence may have ended a device with a batch in flight.
 	hasLostWriter bool
 	// isDiskDeleted is true once a host has removed a disk replica because the VM's deletion was committed.
@@ -193,7 +196,7 @@ func (o *oracle) recordConvergence(records []vmrecord.Record) {
 		}
 	}
 	for _, vm := range o.vms {
-		vm.mayRestart, vm.hasLostWriter = len(vm.guests) == 0, false
+		vm.mayRestart, vm.mayLoseDisk, vm.hasLostWriter = len(vm.guests) == 0, false, false
 	}
 }
 

@@ -56,6 +56,7 @@ func (c *Cluster) setExpectation(name string, allowed expectation) {
 func (e *episode) recoverCluster() {
 	e.AllowWritesLostWithStoppedHosts()
 	e.allowRecoveryOfVMs(e.takeSnapshot().lacksMajority)
+	e.allowLossOfDisksWithoutHolder()
 	// The survivors may lack the changes of intent of this episode.
 	for name := range e.busyNames {
 		e.setExpectation(name, expectAbsent|expectRunning|expectStopped)
@@ -65,6 +66,18 @@ func (e *episode) recoverCluster() {
 	response, err := CallAPI(caller, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
 	e.Logf("the recovery returned %v and error %v", response, err)
 	e.RequireNoError(err)
+}
+
+// allowLossOfDisksWithoutHolder covers each VM whose complete replicas are all on stopped hosts, even if its groups have
+// their majorities. It may restart if its guest ends while the disk is reported lost.
+func (c *Cluster) allowLossOfDisksWithoutHolder() {
+	for id := range c.oracle.copyDisks(func(ids.VMID) bool { return true }) {
+		if !slices.ContainsFunc(c.getLatestDiskRecord(id).ListCompleteHosts(), func(host ids.HostID) bool { return c.findProcess(host) != nil }) {
+			c.oracle.mu.Lock()
+			c.oracle.vms[id].mayLoseDisk = true
+			c.oracle.mu.Unlock()
+		}
+	}
 }
 
 // lacksMajority reports whether a group of vm has no running replica, or one that has no running majority of voters.
