@@ -4,7 +4,12 @@
 
 **Cause.** It took the silence of the holders towards itself for their end.
 
-**A fix failed.** Requiring that gossip has given up on every holder passed the test. But a real loss then appeared too late for `TestLossOfAllHoldersIsReported` and for the alert's test,
-so it was withdrawn. Asking another agent whether it reaches the holders was not tried.
+**Fix.** Silence is evidence only with a witness, as for [the disk's leader](disk-lost-without-cpu-time.md). For a group with a silent host and no known leader, the agent has two agents of each zone repeat its survey.
+If one finds a leader, there is no outage, and `GetVM` reads the group or is `unavailable`. The disk is gone only if a witness has answered, and no holder has answered any.
 
-**Test.** `TestAgentThatIsCutFromTheHoldersReportsNoLostDisk`, marked as `lost-disk-from-a-cut-agent`.
+**A fix failed.** Requiring that gossip has given up on every holder made a real loss appear too late for `TestLossOfAllHoldersIsReported` and for the alert's test.
+
+**Cost.** A new method, and up to 1.5 s more for a call that reports such an outage. The method changes nothing, so it is used at every cluster version; an agent of the previous release is no witness.
+The last agent of a cluster reports `vm_unavailable`, and names the silent holders. Agents that are cut off together still confirm each other: nothing distinguishes that from the loss of all other hosts.
+
+**Tests.** `TestAgentThatIsCutFromTheHoldersReportsNoLostDisk`, `TestIsolatedAgentReportsNoLostDisk`.

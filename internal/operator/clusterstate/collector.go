@@ -45,6 +45,7 @@ func Start(config Config) *Collector {
 	c := &Collector{Config: config, hosts: hostCache{turn: make(chan struct{}, 1)}}
 	c.unsubscribe = c.elections.followGroups(c.Groups)
 	leadersMethod.Handle(c.Transport, c.describeLeaders)
+	witnessMethod.Handle(c.Transport, c.handleWitnessQueries)
 	return c
 }
 

@@ -22,7 +22,7 @@ type Outage struct {
 	Reason string
 	// LeaderlessGroups is empty if the VM's start waits for its disk instead.
 	LeaderlessGroups []ids.GroupKind
-	// IsDiskGone is set if no host with a complete copy of the disk answers.
+	// IsDiskGone is set if no host with a complete copy of the disk answers, neither to this agent nor to a witness.
 	IsDiskGone bool
 }
 
@@ -47,18 +47,19 @@ func (c *Collector) findOutages(ctx context.Context, entries []catalog.Entry, ot
 		}
 	}
 	survey := c.surveyLeaders(ctx, candidates, otherHosts)
+	witnesses := c.surveyWitnesses(ctx, survey)
 	calls.Wait()
 	for _, entry := range surveyed {
-		if outage := c.describeOutage(&entry.Summary, survey); outage.Reason != "" {
+		if outage := c.describeOutage(&entry.Summary, survey, witnesses); outage.Reason != "" {
 			outages[entry.Record.ID] = outage
 		}
 	}
 	return outages, survey
 }
 
-func (c *Collector) describeOutage(vm *catalog.Summary, survey *leaderSurvey) (outage Outage) {
+func (c *Collector) describeOutage(vm *catalog.Summary, survey *leaderSurvey, witnesses witnessSurvey) (outage Outage) {
 	for _, kind := range vmGroupKinds {
-		if !survey.getLeadership(vm.Record.ID.GetGroup(kind)).HasLeader {
+		if group := vm.Record.ID.GetGroup(kind); !survey.getLeadership(group).HasLeader && !witnesses.hasLeader[group] {
 			outage.LeaderlessGroups = append(outage.LeaderlessGroups, kind)
 		}
 	}
@@ -66,7 +67,8 @@ func (c *Collector) describeOutage(vm *catalog.Summary, survey *leaderSurvey) (o
 		return Outage{}
 	}
 	holders := vm.ListCompleteHosts()
-	if outage.IsDiskGone = len(holders) > 0 && len(survey.selectSilent(holders)) == len(holders); outage.IsDiskGone {
+	if len(holders) > 0 && len(survey.selectSilent(holders)) == len(holders) {
+		outage.IsDiskGone = witnesses.confirmsSilence(holders)
 		outage.Reason = "no host with a current disk copy answers (" + FormatHostNames(c.Members, holders) + ")"
 	} else {
 		outage.Reason = fmt.Sprintf("its %s group has no leader: %s", outage.LeaderlessGroups[0], DescribeMissingLeader(c.Members, vm.Voters, survey.selectSilent(vm.Voters)))

@@ -309,16 +309,37 @@ func TestAgentThatIsCutFromTheHoldersReportsNoLostDisk(t *testing.T) {
 		for _, voter := range vm.Groups[0].Voters {
 			c.BlockLink(observer, c.FindHost(voter))
 		}
-		for attempt := 0; attempt < 10 && vm.State != evacv1.VMState_VM_STATE_DISK_LOST; attempt++ {
+		for range 10 {
 			time.Sleep(3 * time.Second)
-			c.WaitUntil(time.Minute, func() error { vm, err = observer.GetVM(subjectVM); return err })
-		}
-		knownbug.ExpectFailure(t, "lost-disk-from-a-cut-agent", func(t testing.TB) {
-			if vm.State == evacv1.VMState_VM_STATE_DISK_LOST {
-				t.Errorf("the disk is reported lost because %s, although its holders run", vm.StateReason)
+			// The observer cannot read the VM's group, so GetVM may have no current answer.
+			if vm, err = observer.GetVM(subjectVM); err == nil && vm.State != evacv1.VMState_VM_STATE_RUNNING {
+				t.Fatalf("the VM is %v because %s, expected it to run", vm.State, vm.StateReason)
 			}
-		})
+			if counts := fetchVMCounts(c, observer); counts["disk_lost"]+counts["pending"] > 0 {
+				t.Fatalf("the VM counts are %v, although the VM runs", counts)
+			}
+		}
 	})
+}
+
+func TestIsolatedAgentReportsNoLostDisk(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 6, GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 6)
+		observer := getAPIHost(c, getVMHosts(c, subjectVM).replicas...)
+		observer.Isolate()
+		for range 10 {
+			time.Sleep(3 * time.Second)
+			if counts := fetchVMCounts(c, observer); counts["disk_lost"] > 0 {
+				t.Fatalf("the VM counts are %v, although every holder runs", counts)
+			}
+		}
+	})
+}
+
+func fetchVMCounts(c *Cluster, observer *Host) map[string]int32 {
+	status, err := CallAPI(observer, (*apiserver.Server).GetStatus, &evacv1.GetStatusRequest{})
+	c.RequireNoError(err)
+	return status.VmCounts
 }
 
 // listUninvolvedHosts returns the hosts that neither run vm nor vote in its group.
