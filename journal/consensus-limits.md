@@ -32,7 +32,7 @@ A model went through these leads and limits. "Not reproduced" means that the nam
 Two runs of `wave` collapsed under overload and left no logs. [Three causes](wave-overload.md) of such collapses have been fixed since, and a fourth is a [commit that outlasts its caller](slow-commits.md).
 Whether they explain those runs cannot be known. A third of that fleet (15 hosts, 205 VMs, scale 512) was then pinned to one and to two cores of a busy machine.
 184 and 63 creates timed out, and neither run finished seeding. Disks were reported lost beside live holders; whether all return with enough processors was not tested.
-The drill no longer hung: one run exited 2.7 s after SIGINT, and the other by itself after 138 s without progress. No fix for such a shortage was attempted (`disk-lost-without-cpu-time`).
+The drill no longer hung: one run exited 2.7 s after SIGINT, and the other by itself after 138 s without progress. Those reports have [their own entry](disk-lost-without-cpu-time.md).
 In a later run on one core, 3 of 36 reports were for creates that had failed and deleted their replicas. In the other 33, no complete replica had answered for 30 s, which the leader cannot tell from
 a crash. Four of those were withdrawn when a holder answered, before the run was ended.
 
