@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/format/version"
@@ -27,6 +28,8 @@ const (
 	comparisonTimeout = 3 * reachTimeout
 	// Of this many hosts, one at a time evacuates because it has lost some of the gateways.
 	hostsPerPartialCut = 100
+	// lastingCutTickCount ends that limit for one confirmed cut, because the hosts that have evacuated stay degraded.
+	lastingCutTickCount = int(time.Minute / workqueue.TickInterval)
 )
 
 type compareRequest struct {
@@ -66,6 +69,19 @@ func (m *Monitor) handleCompare(ctx context.Context, _ ids.HostID, request compa
 	}
 	probes.Wait()
 	return isReached.Load(), nil
+}
+
+// IsCutFromGateways reports whether member is degraded for lack of a gateway. That state outlasts the symptom, so
+// the result is false if member answers that the symptom has ended.
+func IsCutFromGateways(ctx context.Context, t *transport.Transport, member membership.Member) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	kinds := []Kind{KindGatewaysUnreachable, KindGatewayUnreachable}
+	return slices.ContainsFunc(kinds, func(kind Kind) bool { return member.Conditions&(1<<kind) != 0 }) &&
+		slices.ContainsFunc(kinds, func(kind Kind) bool {
+			lacksSymptom, err := compareMethod.Call(ctx, t, member.ID, compareRequest{Kind: kind})
+			return err != nil || !lacksSymptom
+		})
 }
 
 // isGatewayStable reports whether gateway keeps its paths to the agents. An overloaded one loses other hosts at each
@@ -118,7 +134,7 @@ func (m *Monitor) fetchVote(ctx context.Context, host ids.HostID, request compar
 }
 
 // isWidespread reports whether so many agents are degraded, counting the local one, that the cause of kind is
-// not in them. Overloaded gateways lose other hosts at each moment, so a sample of hosts does not show that.
+// not in them. Overloaded gateways lose other hosts at each moment, so a sample of hosts does not show that. It requires mu.
 func (m *Monitor) isWidespread(kind Kind) bool {
 	agentCount, degradedCount, sameKindCount := 0, 1, 1
 	for _, member := range m.Members.ListMembers() {
@@ -132,5 +148,6 @@ func (m *Monitor) isWidespread(kind Kind) bool {
 			}
 		}
 	}
-	return 2*degradedCount > agentCount || kind == KindGatewayUnreachable && sameKindCount > getPartialCutLimit(agentCount)
+	mayBeOverload := kind == KindGatewayUnreachable && m.trackers[kind].confirmedTickCount < lastingCutTickCount
+	return 2*degradedCount > agentCount || mayBeOverload && sameKindCount > getPartialCutLimit(agentCount)
 }

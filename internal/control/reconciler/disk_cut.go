@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/control/health"
 	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -103,11 +104,11 @@ func (r *Reconciler) evictOwnerWithoutDisk(ctx context.Context, record vmrecord.
 	return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, vmrecord.CauseHostFailure))
 }
 
-// isCutFromClients reports whether the owner is degraded, as without gateways, has lost most voters, and is not moving the VM, while another host is healthy.
+// isCutFromClients reports whether the owner lacks a gateway, has lost most voters, and is not moving the VM, while another host is healthy.
 func (r *Reconciler) isCutFromClients(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) bool {
 	owner, _ := r.Placer.Members.GetMember(record.Owner.Host)
 	isHealthy := func(member membership.Member) bool { return placement.IsUsable(member) && !member.IsDegraded() }
-	if !owner.IsDegraded() || record.Migration != nil || !slices.ContainsFunc(r.Placer.Members.ListMembers(), isHealthy) {
+	if record.Migration != nil || !slices.ContainsFunc(r.Placer.Members.ListMembers(), isHealthy) || !health.IsCutFromGateways(ctx, r.Transport, owner) {
 		return false
 	}
 	return 2*len(r.listWitnessVoters(ctx, info, owner.ID)) < len(info.Voters)

@@ -30,6 +30,17 @@ func TestOverloadedGatewayEvacuatesNoHost(t *testing.T) {
 	})
 }
 
+// Hosts that have evacuated stay degraded for as long as they are cut.
+func TestEveryHostEvacuatesAfterLastingCutFromGateway(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 9}, func(_ *testing.T, c *Cluster) {
+		host, names := createVMsOnOpenHost(c)
+		cutFromGateways(c, c.gateways[:1], c.ListHosts()[1:3]...)
+		time.Sleep(outageLimit)
+		cutFromGateways(c, c.gateways[:1], host)
+		waitUntilServed(c, names, time.Now().Add(time.Minute+outageLimit), c.ListHosts()[3:]...)
+	})
+}
+
 func TestHostStaysWhileItForwardsForAGateway(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 3, HostCount: 5}, func(t *testing.T, c *Cluster) {
 		host, _ := createVMsOnOpenHost(c)

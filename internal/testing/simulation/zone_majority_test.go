@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"evac/internal/cluster/placement"
+	"evac/internal/control/health"
 )
 
 func TestZoneMajorityAfterNoticeRestartsNoVMInPartition(t *testing.T) {
@@ -124,6 +126,22 @@ func TestWritesResumeIfOwnerThatOneVoterHearsCannotWrite(t *testing.T) {
 	}
 }
 
+// No voter relays its requests, so it can commit no removal of a replica and acknowledge no write.
+func TestWritesResumeIfVotingOwnerIsCutFromBothOtherVoters(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 9, GroupSize: 3}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		voters := getVMHosts(c, subjectVM).voters
+		moveVM(c, subjectVM, voters[0])
+		c.AllowRestart(subjectVM)
+		c.BlockLink(voters[0], voters[1])
+		c.BlockLink(voters[0], voters[2])
+		// The VM restarts, unless a host that hears the owner gets its vote first.
+		time.Sleep(2 * restartLimit)
+		requireAcknowledgedWrite(c, subjectVM)
+		restoreCluster(c)
+	})
+}
+
 // The volumes without a replica are full, so no repair can bring one within the owner's reach.
 func TestOwnerThatIsCutFromItsDiskIsEvictedUnderAnyLeader(t *testing.T) {
 	for _, cutCount := range []int{2, 3} {
@@ -181,6 +199,40 @@ func TestOwnerThatMostVotersHaveLostIsEvictedIfItAloneLacksGateways(t *testing.T
 					release()
 				}
 				restoreCluster(c)
+			})
+		})
+	}
+}
+
+func TestDegradedOwnerThatReachesGatewaysKeepsItsVM(t *testing.T) {
+	for name, degradeHost := range map[string]func(*Cluster, *Host){
+		"unreadable notices": func(_ *Cluster, owner *Host) {
+			for range 3 {
+				owner.GetNode().Health.RecordNoticePoll(errors.New("the metadata service does not answer"))
+			}
+			time.Sleep(detectionLimit)
+		},
+		// Each relapse doubles the time for which the host stays degraded.
+		"former cuts from the gateways": func(c *Cluster, owner *Host) {
+			for _, duration := range []time.Duration{15 * time.Second, 25 * time.Second, 2 * time.Second} {
+				cutFromGateways(c, c.gateways, owner)
+				waitUntilCondition(c, owner, owner, health.KindGatewaysUnreachable)
+				c.Heal()
+				time.Sleep(duration)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 5, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+				createVMs(c, 1)
+				holders := getVMHosts(c, subjectVM).replicas
+				moveVM(c, subjectVM, holders[0])
+				degradeHost(c, holders[0])
+				for _, host := range listOtherHosts(c, holders[:2]...) {
+					c.BlockLink(holders[0], host)
+				}
+				time.Sleep(30 * time.Second)
+				requireFirstBootWrites(c, subjectVM)
 			})
 		})
 	}
