@@ -20,7 +20,13 @@ With a probability of 2^-22, a VM that takes over an address is not heard by its
 
 **Tests.** `TestVMReceivesNoOldPacketAfterOneOfItsSuccessor` failed three of three runs without the tag. `TestPortOrdersOnlyTheEpochsOfOneSender`.
 
+## A receiver that moves
+
+The tags stay on the receiver's old host, which forwarded the late packet unchecked. That packet is sealed for the old host, so it always passes there, and the port now checks what it forwards.
+Sending the tags with the migration was therefore not needed. `TestMovedVMReceivesNoOldPacketAfterOneOfItsSuccessor` failed three of three runs before.
+
 ## What remains
 
-A receiver that has not heard the successor still gets the late packet (`stop-before-send-between-vms`). So does one that has moved since it heard it, because the tags stay behind.
-The source sent that packet as the owner. Excluding it in real time needs a check that is atomic with the guest's read, or a move that waits for every receiver.
+A receiver that has not heard the successor still gets the late packet (`stop-before-send-between-vms`). So does one whose port on that host was replaced in between, by an agent restart or a move away and back.
+The source sent that packet as the owner. No check can exclude it in real time: the gateway, the network, the receiving agent and the guest can each hold it after the last one.
+A move would have to wait for every possible receiver, and so for any host that is stopped. No fix for this part was built.

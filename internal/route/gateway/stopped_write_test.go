@@ -173,19 +173,16 @@ func readProcessWord(process int, address uint64) uint64 {
 }
 
 // moveVMWhileGatewayIsStoppedBeforeSend starts a cluster whose gateway is about to send marker 1 from VM 1 to VM 2, and
-// moves VM 1 to target. markers receives the input of VM 2.
-func moveVMWhileGatewayIsStoppedBeforeSend(t *testing.T) (c *testCluster, target *overlay.Port, markers chan byte, resume func()) {
+// moves VM 1 to target. markers gets the input of receiver, the port of VM 2.
+func moveVMWhileGatewayIsStoppedBeforeSend(t *testing.T) (c *testCluster, target, receiver *overlay.Port, markers chan byte, resume func()) {
 	const paddingSize = 1000
 	c = startCluster(t)
 	child := exec.Command(getExecutablePath())
 	c.runGatewayCommand(child)
 	_, source := c.startMarkerClient()
 	markers = make(chan byte, 1<<16)
-	c.agents[2].openPort(2, 1).Deliver(func(packets [][]byte) {
-		for _, packet := range packets {
-			markers <- packet[27]
-		}
-	})
+	receiver = c.agents[2].openPort(2, 1)
+	deliverMarkers(receiver, markers)
 	c.createAddress(2)
 	c.waitUntilStats("VM 2 has a route", 0, func(stats Stats) bool { return stats.RouteCount == 2 })
 	process, packet := child.Process.Pid, append(buildPacket(getVMAddress(1), getVMAddress(2), 1), make([]byte, paddingSize)...)
@@ -205,11 +202,27 @@ func moveVMWhileGatewayIsStoppedBeforeSend(t *testing.T) (c *testCluster, target
 	c.pauseSource(source, func() {})
 	target = c.agents[1].openPort(1, 2)
 	startEchoGuest(target)
-	return c, target, markers, resume
+	return c, target, receiver, markers, resume
+}
+
+func deliverMarkers(port *overlay.Port, markers chan<- byte) {
+	port.Deliver(func(packets [][]byte) {
+		for _, packet := range packets {
+			markers <- packet[27]
+		}
+	})
 }
 
 func TestVMReceivesNoOldPacketAfterOneOfItsSuccessor(t *testing.T) {
-	c, target, markers, resume := moveVMWhileGatewayIsStoppedBeforeSend(t)
+	requireOrderOfEpochs(t, false)
+}
+
+func TestMovedVMReceivesNoOldPacketAfterOneOfItsSuccessor(t *testing.T) {
+	requireOrderOfEpochs(t, true)
+}
+
+func requireOrderOfEpochs(t *testing.T, movesReceiver bool) {
+	c, target, receiver, markers, resume := moveVMWhileGatewayIsStoppedBeforeSend(t)
 	c.setOwner(1, c.agents[1], 2)
 	sendUntilReceived := func(expected byte) {
 		c.waitUntil(fmt.Sprint("VM 2 receives marker ", expected), func() bool {
@@ -227,12 +240,16 @@ func TestVMReceivesNoOldPacketAfterOneOfItsSuccessor(t *testing.T) {
 	stopSecondGateway := c.startGateway(1)
 	sendUntilReceived(2)
 	stopSecondGateway()
+	if movesReceiver {
+		deliverMarkers(c.agents[0].openPort(2, 2), markers)
+		c.requireSuccess(receiver.Forward(t.Context(), c.agents[0].id, 2))
+	}
 	resume()
 	sendUntilReceived(3) // It follows marker 1 through the first gateway.
 }
 
 func TestGatewayThatStopsBeforeItsSendPassesNoOldPacketToAnotherVM(t *testing.T) {
-	c, target, markers, resume := moveVMWhileGatewayIsStoppedBeforeSend(t)
+	c, target, _, markers, resume := moveVMWhileGatewayIsStoppedBeforeSend(t)
 	resume()
 	target.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 2)})
 	c.waitUntil("a packet arrives", func() bool { return len(markers) > 0 })

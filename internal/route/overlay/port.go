@@ -231,7 +231,8 @@ func (p *Port) receivePackets(packets [][]byte) bool {
 func (p *Port) forwardPacketsLocked(packets [][]byte) {
 	writer := p.endpoint.socket.AcquireWriter(p.vm)
 	defer writer.Release()
-	for _, packet := range packets {
+	// The guest's next port does not know which senders it has heard here.
+	for _, packet := range slices.DeleteFunc(packets, p.rejectPacketLocked) {
 		writer.Append(p.target, tunnel.Record{Kind: tunnel.KindToGuest, VM: p.vm, Epoch: p.targetEpoch, Payload: packet})
 	}
 }

@@ -41,12 +41,20 @@ func (t *senderTable) acceptTag(source [4]byte, tag tunnel.SenderTag, now time.T
 // deliverPacketsLocked removes the tags, and drops the packets of an instance whose successor the guest has heard. Such a
 // packet was delayed after its gateway's check. Unlike an expiry, this order holds wherever a process is stopped.
 func (p *Port) deliverPacketsLocked(packets [][]byte) {
-	packets = slices.DeleteFunc(packets, func(packet []byte) bool {
-		return tunnel.HasSenderTag(packet) && !p.senders.acceptTag([4]byte(packet[12:]), tunnel.RemoveSenderTag(packet, p.address), time.Now())
-	})
+	packets = slices.DeleteFunc(packets, p.rejectPacketLocked)
+	for _, packet := range packets {
+		if tunnel.HasSenderTag(packet) {
+			tunnel.RemoveSenderTag(packet, p.address)
+		}
+	}
 	if len(packets) > 0 {
 		p.deliver(packets)
 	}
+}
+
+// rejectPacketLocked reports whether a later epoch of the packet's sender has passed this port, and otherwise records its tag.
+func (p *Port) rejectPacketLocked(packet []byte) bool {
+	return tunnel.HasSenderTag(packet) && !p.senders.acceptTag([4]byte(packet[12:]), tunnel.GetSenderTag(packet), time.Now())
 }
 
 // recordFlow leaves the tag in the packet, which a port may hold or forward.

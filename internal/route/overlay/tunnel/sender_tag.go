@@ -34,9 +34,12 @@ func HasSenderTag(packet []byte) bool {
 	return len(packet) >= ipv4HeaderSize && packet[0]>>4 == taggedVersion
 }
 
+// GetSenderTag takes a result of AddSenderTag.
+func GetSenderTag(packet []byte) SenderTag { return SenderTag(binary.LittleEndian.Uint32(packet[16:])) }
+
 // RemoveSenderTag restores the packet to destination from a result of AddSenderTag.
 func RemoveSenderTag(packet []byte, destination netip.Addr) SenderTag {
-	tag, address := SenderTag(binary.LittleEndian.Uint32(packet[16:])), destination.As4()
+	tag, address := GetSenderTag(packet), destination.As4()
 	packet[0] = 4<<4 | packet[0]&0x0f
 	copy(packet[16:], address[:])
 	return tag
