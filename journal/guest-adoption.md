@@ -66,7 +66,7 @@ A throttled QEMU is stopped by SIGSTOP, and the kernel sends SIGHUP to a stopped
   compete with the syncs of the start.
 - A seed that is down costs the start another second, the timeout of the identity claim. That leaves about 2 s for the exit and the restart.
   A later measurement, on a machine with a load average of 100 on 32 cores, counted from the kill to the adoption with the unit's delay of 0.5 s: 0.8 and 0.9 s; 1.0 and 1.1 s with three of five
-  seeds silent; 1.6 s twice with 16 GiB of standby files as well. In a test with faults, at load averages of 100 to 235, agents needed up to 5.5 s, and their VMs restarted.
+  seeds silent; 1.6 s twice with 16 GiB of standby files as well. In a test with faults, at load averages of 100 to 235, agents [needed up to 5.5 s](slow-agent-start.md), and their VMs restarted.
 - Two of 6,647 random seeds (7007529, 7007597) restarted a VM after a short kill of all agents. The adopted instance ended with "the instance never
   became the owner", which suggested a race with a cutover. That was wrong: the VMs' migrations had ended 17 and 33 s earlier. Both records had an eviction
   with the cause `guest_exit` at the time of the kill, and the simulation had caused it. It ended the killed agent's guest objects first and copied the

@@ -12,9 +12,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/format/wire"
 	"evac/internal/network/dialer"
 )
@@ -244,6 +246,15 @@ func sendJoinRequest(ctx context.Context, addresses []string, exchange exchangeF
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, tried, failures := make(chan result), map[string]bool{}, []error{}
+	sendResult := func(address string, response joinResponse, err error) {
+		if response.address = address; err != nil {
+			err = fmt.Errorf("join through %s: %w", address, err)
+		}
+		select {
+		case results <- result{response, err}:
+		case <-ctx.Done():
+		}
+	}
 	for queue, runningCount := slices.Clone(addresses), 0; len(queue) > 0 || runningCount > 0; {
 		var stagger <-chan time.Time
 		if len(queue) > 0 {
@@ -254,12 +265,12 @@ func sendJoinRequest(ctx context.Context, addresses []string, exchange exchangeF
 			tried[address], runningCount, stagger = true, runningCount+1, time.After(joinStagger)
 			attempts.Go(func() {
 				response, err := exchange(ctx, address)
-				if response.address = address; err != nil {
-					err = fmt.Errorf("join through %s: %w", address, err)
-				}
-				select {
-				case results <- result{response, err}:
-				case <-ctx.Done():
+				sendResult(address, response, err)
+				// A node without a listener may be restarting, and be back long before a silent address times out.
+				for errors.Is(err, syscall.ECONNREFUSED) && workqueue.Sleep(ctx, joinStagger) == nil {
+					if response, err = exchange(ctx, address); err == nil || errors.Is(err, ErrRejected) {
+						sendResult(address, response, err)
+					}
 				}
 			})
 		}
