@@ -39,15 +39,16 @@ func (p *Provisioner) RecoverVM(ctx context.Context, summary catalog.Summary, al
 	if recovered, err = p.recoverVMGroups(ctx, summary, false); err != nil {
 		return recovered, "", err
 	}
-	if err = p.completeRecovery(ctx, summary, len(recovered) > 0); !allowsFormerCopy || !errors.Is(err, blockstore.ErrDiskLost) {
-		return recovered, "", err
+	if err = p.completeRecovery(ctx, summary, len(recovered) > 0); allowsFormerCopy && errors.Is(err, blockstore.ErrDiskLost) {
+		var adopted blockstore.FormerCopy
+		adopted, err = p.Disks.AdoptFormerCopy(ctx, summary.Record.ID)
+		formerCopyHost = membership.GetName(p.Placer.Members, adopted.Host)
 	}
-	adopted, err := p.Disks.AdoptFormerCopy(ctx, summary.Record.ID)
-	if adopted.Host != 0 {
-		formerCopyHost = membership.ListNames(p.Placer.Members, []ids.HostID{adopted.Host})[0]
-		if err != nil {
-			err = fmt.Errorf("adopted the former copy on host %s, which may lack acknowledged writes: %w", formerCopyHost, err)
-		}
+	if err == nil {
+		err = p.Disks.AcceptOutdatedRecord(ctx, summary.Record.ID)
+	}
+	if err != nil && formerCopyHost != "" {
+		err = fmt.Errorf("adopted the former copy on host %s, which may lack acknowledged writes: %w", formerCopyHost, err)
 	}
 	return recovered, formerCopyHost, err
 }

@@ -58,10 +58,7 @@ func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.Reco
 	if err != nil {
 		return nil, "", err
 	}
-	if groups, formerCopyHost, err = s.Provisioner.RecoverVM(ctx, summary, request.AllowFormerCopy); err == nil {
-		err = s.Provisioner.Disks.AcceptOutdatedRecord(ctx, summary.Record.ID)
-	}
-	return groups, formerCopyHost, err
+	return s.Provisioner.RecoverVM(ctx, summary, request.AllowFormerCopy)
 }
 
 // findVMToRecover takes request.Vm for an ID if no VM has that name. An ID also selects a VM that the catalog does not list.
