@@ -21,7 +21,6 @@ import (
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
 func TestDelayedCreationDoesNotFollowADeletion(t *testing.T) {
