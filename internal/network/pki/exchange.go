@@ -138,6 +138,10 @@ func (a *Authority) BuildRequest(local Node, cursor Cursor) Message {
 	defer a.mu.Unlock()
 	request := a.buildMessageLocked(local, cursor.sentSequence, cursor.peerKeys)
 	request.PeerInstance, request.PeerSequence, request.Host, request.Token = cursor.peerInstance, cursor.peerSequence, local.Host, local.Token
+	// Secrets accompany only entries, and the peer may have had an entry before its secret.
+	if slices.ContainsFunc(a.listTrustedKeysLocked(), func(key *clusterKey) bool { return key.secret == nil }) {
+		request.PeerSequence = 0
+	}
 	request.APIExpiryTime = a.getAPILocked().getExpiryTime(a.listTrustedKeysLocked())
 	for _, due := range a.listDueIdentitiesLocked(local) {
 		request.PublicKeys = append(request.PublicKeys, due.getPublicKey())

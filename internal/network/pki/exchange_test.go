@@ -218,6 +218,22 @@ func TestNodesConvergeAndStayCompatible(t *testing.T) {
 	})
 }
 
+// A spot host stores the entry of a key but not its secret, so after a restart it passes on only the entry.
+func TestNodeObtainsSecretOfKeyWhoseEntryArrivedAlone(t *testing.T) {
+	hub := newTestNode(createTestAuthority(t), true)
+	rotating, restarted, host := addNode(hub, true), addNode(hub, false), addNode(hub, false)
+	requireError(t, "rotation", rotating.RotateKeys("caller"), nil)
+	restarted.exchangeWith(rotating)
+	restarted.loadCopy().exchangeWith(hub)
+	host.exchangeWith(hub)
+	for range 2 {
+		rotating.exchangeWith(hub)
+	}
+	if host.exchangeWith(hub); !hub.IsCurrent(hub.Node) || !host.IsCurrent(host.Node) {
+		t.Errorf("IsCurrent is %t on the hub and %t on the host, expected true", hub.IsCurrent(hub.Node), host.IsCurrent(host.Node))
+	}
+}
+
 func TestRetiredKeyIsRefusedAfterGracePeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signer := newTestNode(createTestAuthority(t), true)
