@@ -307,7 +307,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 
 	n.Reconciler = reconciler.Start(reconciler.Config{
 		Transport: t, Groups: n.Groups, Liveness: monitor, Placer: placer, Catalog: catalogClient,
-		Provisioner: provisioner, ListUnconfirmedVMs: n.Supervisor.ListUnconfirmedVMs, Logger: logger,
+		Provisioner: provisioner, IsCutFromGateways: n.Health.IsCutFromGateways, ListUnconfirmedVMs: n.Supervisor.ListUnconfirmedVMs, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Reconciler.Close)
 	collector := clusterstate.Start(clusterstate.Config{

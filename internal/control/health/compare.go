@@ -73,13 +73,13 @@ func (m *Monitor) handleCompare(ctx context.Context, _ ids.HostID, request compa
 
 // IsCutFromGateways reports whether member is degraded for lack of a gateway. That state outlasts the symptom, so
 // the result is false if member answers that the symptom has ended.
-func IsCutFromGateways(ctx context.Context, t *transport.Transport, member membership.Member) bool {
+func (m *Monitor) IsCutFromGateways(ctx context.Context, member membership.Member) bool {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	kinds := []Kind{KindGatewaysUnreachable, KindGatewayUnreachable}
 	return slices.ContainsFunc(kinds, func(kind Kind) bool { return member.Conditions&(1<<kind) != 0 }) &&
 		slices.ContainsFunc(kinds, func(kind Kind) bool {
-			lacksSymptom, err := compareMethod.Call(ctx, t, member.ID, compareRequest{Kind: kind})
+			lacksSymptom, err := compareMethod.Call(ctx, m.Transport, member.ID, compareRequest{Kind: kind})
 			return err != nil || !lacksSymptom
 		})
 }

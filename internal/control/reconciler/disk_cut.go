@@ -13,7 +13,6 @@ import (
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/control/health"
 	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -108,7 +107,7 @@ func (r *Reconciler) evictOwnerWithoutDisk(ctx context.Context, record vmrecord.
 func (r *Reconciler) isCutFromClients(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) bool {
 	owner, _ := r.Placer.Members.GetMember(record.Owner.Host)
 	isHealthy := func(member membership.Member) bool { return placement.IsUsable(member) && !member.IsDegraded() }
-	if record.Migration != nil || !slices.ContainsFunc(r.Placer.Members.ListMembers(), isHealthy) || !health.IsCutFromGateways(ctx, r.Transport, owner) {
+	if record.Migration != nil || !slices.ContainsFunc(r.Placer.Members.ListMembers(), isHealthy) || !r.IsCutFromGateways(ctx, owner) {
 		return false
 	}
 	return 2*len(r.listWitnessVoters(ctx, info, owner.ID)) < len(info.Voters)

@@ -21,6 +21,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -47,7 +48,9 @@ type Config struct {
 	Provisioner *provision.Provisioner
 	// ListUnconfirmedVMs returns the VMs with a local guest whose groups do not answer.
 	ListUnconfirmedVMs func() []ids.VMID
-	Logger             *slog.Logger
+	// IsCutFromGateways reports whether a host currently lacks a gateway.
+	IsCutFromGateways func(context.Context, membership.Member) bool
+	Logger            *slog.Logger
 }
 
 // vmState is what a host remembers about a VM of whose VM or address group it has a replica.
