@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"evac/internal/base/units"
 )
@@ -39,6 +41,25 @@ func (f quantityFlag) String() string {
 		return "0"
 	}
 	return f.format(*f.value)
+}
+
+// nonZeroFlag refuses the zero value, which the API would take for an omitted one.
+type nonZeroFlag struct {
+	pflag.Value
+	zeroText string
+}
+
+// rejectZeroValue protects the flag name, for example from the expansion of an unset shell variable.
+func rejectZeroValue(command *cobra.Command, name, zeroText string) {
+	flag := command.Flags().Lookup(name)
+	flag.Value = nonZeroFlag{flag.Value, zeroText}
+}
+
+func (f nonZeroFlag) Set(text string) error {
+	if err := f.Value.Set(text); err != nil || f.String() != f.zeroText {
+		return err
+	}
+	return fmt.Errorf("the value must not be %s", cmp.Or(f.zeroText, "empty"))
 }
 
 // choiceFlag is a flag with a fixed set of values.

@@ -53,6 +53,7 @@ func newVMMigrateCommand() *cobra.Command {
 		})
 	})
 	command.Flags().StringVar(&target, "to", "", "target `host` (default: the best one)")
+	rejectZeroValue(command, "to", "")
 	command.Flags().BoolVar(&isCancellation, "cancel", false, "end the VM's running migration; the VM stays where it is")
 	command.MarkFlagsMutuallyExclusive("to", "cancel")
 	registerCompletion(command, "to", completeHosts)

@@ -30,6 +30,7 @@ func addScheduleFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) 
 	var interval time.Duration
 	addDurationFlag(command, &interval, "snapshot-interval", 0, "snapshot the running VM this often; 0 for never")
 	keepCount := command.Flags().Int32("snapshot-keep", vmrecord.DefaultSnapshotKeepCount, "number of scheduled snapshots to keep")
+	rejectZeroValue(command, "snapshot-keep", "0")
 	return func(spec *evacv1.VMSpec) {
 		schedule := apiserver.ParseSnapshotSchedule(spec.SnapshotSchedule)
 		if interval != 0 {

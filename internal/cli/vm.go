@@ -97,6 +97,8 @@ func newVMCreateCommand() *cobra.Command {
 	addPlacementFlags(command, spec)
 	flags.StringVar(&spec.Image, "from-image", "", "`name` of an image of evac image import, with which the disk starts at once")
 	command.MarkFlagsMutuallyExclusive("image", "from-image")
+	rejectZeroValue(command, "image", "")
+	rejectZeroValue(command, "from-image", "")
 	applyFailureFlags, applyScheduleFlags = addFailureFlags(command), addScheduleFlags(command)
 	return command
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -53,11 +54,24 @@ func (p *Parser) ParseDocument(data []byte, rootName string) Value {
 		case newValue(rootName, document.Content[0]).IsNull():
 		case root.IsNull():
 			root = newValue(rootName, document.Content[0])
+			p.rejectTags(root.Node)
 		default:
 			p.RecordError(document.Line, "a second YAML document starts here; %s must be one document", rootName)
 		}
 	}
 	return root
+}
+
+// literalTags are those whose text is their value.
+var literalTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!null", "!!timestamp", "!!map", "!!seq", "!!merge"}
+
+func (p *Parser) rejectTags(node *yaml.Node) {
+	if node.Style&yaml.TaggedStyle != 0 && !slices.Contains(literalTags, node.Tag) {
+		p.RecordError(node.Line, "the tag %q is not supported; write the value itself, and quote one that starts with !", node.Tag)
+	}
+	for _, child := range node.Content {
+		p.rejectTags(child)
+	}
 }
 
 var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)$`)

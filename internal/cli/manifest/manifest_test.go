@@ -59,6 +59,8 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{"name: lobby", "count: 10\n    name: " + strings.Repeat("a", 61), ":2: invalid VM spec: name"},
 		{"vms:\n", "vms:\n  - {name: a, count: 20000, memory: 1GiB, disk: 1GiB}\n", ":3: the manifest has more than 20000 VMs"},
 		{"1GB", "1GB\n    count: 2\n    address: 10.200.0.9", ":2: 2 VMs cannot share"},
+		{"1GB", "1GB\n    user_data: !!binary aGk=", `:5: the tag "!!binary" is not supported`},
+		{"1.10", "!include version.txt", `:5: the tag "!include" is not supported`},
 		{"dirty_rate", "rate", ":6: options:"},
 		{"vms:\n", "vms:\n  - {name: lobby, memory: 1GiB, disk: 1GiB}\n", `:3: VM "lobby" is repeated; it first appears on line 2`},
 		{sample, sample + "---\n" + sample, ":7: a second YAML document"},
