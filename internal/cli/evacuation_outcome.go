@@ -49,7 +49,11 @@ func (t *guestTracker) addGuests(response *evacv1.GetHostResponse) {
 		t.guests = map[string]observedGuest{}
 	}
 	for _, instance := range response.GetDetail().GetInstances() {
-		if _, isKnown := t.guests[instance.Vm]; instance.Running && !isKnown {
+		// The source of a switchover or a post-copy is paused.
+		isLeaving := slices.ContainsFunc(response.Host.GetMigrations(), func(migration *evacv1.Migration) bool {
+			return migration.Vm == instance.Vm && migration.Source == response.Host.Name
+		})
+		if _, isKnown := t.guests[instance.Vm]; (instance.Running || isLeaving) && !isKnown {
 			t.guests[instance.Vm] = observedGuest{vm: instance.Vm, host: response.Host.Name, epoch: instance.Epoch}
 		}
 	}

@@ -127,3 +127,22 @@ func TestRevokeWaitsForGuestThatMovedAfterAWarning(t *testing.T) {
 		runCommand(t, expectedStatus, "host", "revoke", "a")
 	}
 }
+
+// postcopyService has the paused source of lobby, and a guest that has not arrived.
+type postcopyService struct{ evacuationService }
+
+func (*postcopyService) GetHost(context.Context, *evacv1.GetHostRequest) (*evacv1.GetHostResponse, error) {
+	return &evacv1.GetHostResponse{
+		Host:   &evacv1.Host{Name: "a", Id: "1", Migrations: []*evacv1.Migration{{Vm: "lobby", Source: "a", Target: "b"}, {Vm: "arriving", Source: "b", Target: "a"}}},
+		Detail: &evacv1.HostDetail{Instances: []*evacv1.Instance{{Vm: "lobby", Epoch: 4}, {Vm: "arriving", Epoch: 2}}},
+	}, nil
+}
+
+func TestRevokeReportsAGuestThatWasInPostcopyAtItsStart(t *testing.T) {
+	startService(t, &postcopyService{evacuationService{events: []*evacv1.Event{
+		{VmId: "current", Type: "started", Host: "a", Epoch: 4}, {VmId: "current", Type: "evicted", PreviousHost: "b", Epoch: 6},
+	}}})
+	if _, message := runCommand(t, exitAtRisk, "host", "revoke", "a"); !strings.Contains(message, "lost their memory: 1 (lobby)") {
+		t.Errorf("the report lacks the loss of lobby: %s", message)
+	}
+}
