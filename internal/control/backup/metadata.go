@@ -42,7 +42,7 @@ func (p *publication) publishIfDue(content []byte, publish func() error) error {
 // readBack returns no data for an object that must be stored again.
 func readBack(ctx context.Context, store *objectstore.Store, name string) ([]byte, error) {
 	data, err := store.Get(ctx, name, metadataPriority)
-	if objectstore.IsObjectLost(err) {
+	if objectstore.MayObjectBeLost(err) {
 		return nil, nil
 	}
 	return data, err

@@ -21,6 +21,7 @@ import (
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -236,6 +237,12 @@ func (s *Service) importDisk(ctx context.Context, vm ids.VMID, name string, prec
 
 // handleCopy returns the error of a read only if every block has either its former value or that of the checkpoint.
 func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequest) (_ struct{}, err error) {
+	defer func() {
+		// Only the first class of an error reaches the caller, which needs this one for storedVM.isUnreadable.
+		if errors.Is(err, objectstore.ErrInterrupted) && request.Source != (Source{}) && s.isVersion3Enabled() {
+			err = &wire.Error{Code: wire.ConvertError(objectstore.ErrInterrupted).Code, Message: err.Error()}
+		}
+	}()
 	var reader *checkpoint.Reader
 	var ranges []blockstore.Range
 	if request.Manifest != "" {

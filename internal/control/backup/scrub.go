@@ -94,7 +94,7 @@ func (s *Service) scrubCheckpoint(ctx context.Context, state *scrubState, manife
 	for _, name := range reader.Manifest.ListObjectNames() {
 		if isIntact, wasRead := state.isIntact[name]; !isIntact && (wasRead || (int64(crc32.ChecksumIEEE([]byte(name)))-state.step)%scrubStepCount == 0) {
 			err := reader.VerifyObject(ctx, name)
-			if err == nil || objectstore.IsObjectLost(err) {
+			if err == nil || objectstore.MayObjectBeLost(err) {
 				state.isIntact[name] = err == nil
 			}
 			if err != nil {

@@ -44,7 +44,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, sn
 	}
 	// The deletion of a disk leaves its pinned objects, which collectGarbage finds through the document.
 	name := Document{ID: record.ID, ImageID: record.ImageID}.getName()
-	if _, err = store.Get(ctx, name, metadataPriority); objectstore.IsObjectLost(err) {
+	if _, err = store.Get(ctx, name, metadataPriority); objectstore.MayObjectBeLost(err) {
 		err = s.publishDocument(ctx, s.buildDocument(ctx, record))
 	}
 	if err != nil {

@@ -186,6 +186,8 @@ type storedVM struct {
 	isBlank bool
 	// hasDiverged reports that the disk has last run on a history that lacks latestName.
 	hasDiverged bool
+	// isCopyReplaceable reports that this cluster records the source of a copy.
+	isCopyReplaceable bool
 	// defect is the first reason to pass over a checkpoint.
 	defect error
 }
@@ -217,14 +219,17 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 	if len(listed) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("VM %v: %w", vm, ErrNotFound))
 	}
-	v := &storedVM{store: store, documentTime: listed[0].modifiedTime, unprovenNames: map[string]bool{}}
+	v := &storedVM{store: store, documentTime: listed[0].modifiedTime, unprovenNames: map[string]bool{}, isCopyReplaceable: s.isVersion3Enabled()}
 	if v.document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
 		return nil, err
 	}
 	minVersion, err := loadObject[uint64](ctx, store, getMinVersionName(vm))
 	if err != nil && !objectstore.IsObjectLost(err) {
-		return nil, err
-	} else if v.objects, err = store.List(ctx, checkpoint.GetDiskPrefix(vm)); err != nil {
+		if minVersion = math.MaxUint64; !v.recordDefect(err) {
+			return nil, err
+		}
+	}
+	if v.objects, err = store.List(ctx, checkpoint.GetDiskPrefix(vm)); err != nil {
 		return nil, err
 	}
 	// A marker precedes the removal of objects, so it is listed after them.
@@ -271,7 +276,7 @@ func (v *storedVM) sortManifests(ctx context.Context) error {
 			continue
 		}
 		manifest, err := checkpoint.LoadManifest(ctx, v.store, name, copyPriority)
-		if objectstore.IsObjectLost(err) {
+		if v.isUnreadable(err) {
 			manifest.Stamp.Epoch = math.MaxUint64
 		} else if err != nil {
 			return err
@@ -339,9 +344,15 @@ func (v *storedVM) validateCheckpoint(ctx context.Context, reader *checkpoint.Re
 	return reader.Verify(ctx)
 }
 
+// isUnreadable reports whether err justifies an earlier checkpoint. An object that may only be unavailable does so
+// if a repetition can replace that checkpoint.
+func (v *storedVM) isUnreadable(err error) bool {
+	return objectstore.IsObjectLost(err) || v.isCopyReplaceable && objectstore.MayObjectBeLost(err)
+}
+
 // recordDefect reports whether err is a property of a checkpoint. An outage is no reason to go back to an older state.
 func (v *storedVM) recordDefect(err error) bool {
-	isDefect := objectstore.IsObjectLost(err) || errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, errImportUnfinished)
+	isDefect := v.isUnreadable(err) || errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, errImportUnfinished)
 	if isDefect && v.defect == nil {
 		v.defect = err
 	}

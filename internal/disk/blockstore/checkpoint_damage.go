@@ -3,6 +3,7 @@ package blockstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 )
@@ -28,6 +30,8 @@ type objectScrub struct {
 	task objectTask
 	// step is the last one that has ended. The task and the scheduler use it in turn.
 	step int64
+	// interruptionTime is that of the first of consecutive attempts that have ended with objectstore.ErrInterrupted.
+	interruptionTime time.Time
 }
 
 // startObjectScrubs derives the step from the clock, so that the next uploader continues the pass.
@@ -40,12 +44,13 @@ func (s *Store) startObjectScrubs(members []localMember) {
 			local.member.IsBacked() || checkpoints.Latest.Version == 0 || checkpoints.NeedsRewrite || s.orderUploaders(w.disk, local.record)[0] != s.host {
 			continue
 		}
-		s.startObjectTask(&w.objectScrub.task, &s.checkpoints.scrubCount, func(ctx context.Context) error { return w.scrubObjects(ctx, step) })
+		s.startObjectTask(&w.objectScrub.task, &s.checkpoints.scrubCount, func(ctx context.Context) error { return w.scrubObjects(ctx, step, period/stepsPerScrubInterval) })
 	}
 }
 
-func (w *replicaWorker) scrubObjects(ctx context.Context, step int64) error {
-	isVerified := map[string]bool{}
+// scrubObjects also requests a rewrite once its reads have been interrupted for interruptionTimeout.
+func (w *replicaWorker) scrubObjects(ctx context.Context, step int64, interruptionTimeout time.Duration) error {
+	isVerified, version := map[string]bool{}, w.getRecord().Checkpoints.Latest.Version
 	err := w.readCheckpoint(ctx, func() (linksched.Class, int) { return linksched.ClassRepair, fetchOrder + 1 }, func(reader *checkpoint.Reader) error {
 		for _, name := range reader.Manifest.ListObjectNames() {
 			if !isVerified[name] && (int64(crc32.ChecksumIEEE([]byte(name)))-step)%objectScrubStepCount == 0 {
@@ -59,6 +64,14 @@ func (w *replicaWorker) scrubObjects(ctx context.Context, step int64) error {
 	})
 	if w.backing.opened.Store(nil); err == nil {
 		w.objectScrub.step = step
+	}
+	switch scrub := &w.objectScrub; {
+	case !errors.Is(err, objectstore.ErrInterrupted):
+		scrub.interruptionTime = time.Time{}
+	case scrub.interruptionTime.IsZero():
+		scrub.interruptionTime = time.Now()
+	case time.Since(scrub.interruptionTime) >= interruptionTimeout:
+		w.reportObjectFailure(ctx, version, errors.Join(objectstore.ErrDamaged, err))
 	}
 	return err
 }

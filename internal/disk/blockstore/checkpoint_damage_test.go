@@ -98,6 +98,20 @@ func TestDamageInTheStoreIsRepairedAlthoughNobodyReadsIt(t *testing.T) {
 	})
 }
 
+func TestDiskIsUploadedAgainForAnObjectWhoseReadsStayInterrupted(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, scrubInterval: time.Minute, bucket: objectstoretest.NewBucket()}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(1, 1), 1)
+		interrupted := c.pinCheckpoint("interrupted")
+		for _, object := range c.options.bucket.ListObjects() {
+			c.options.bucket.SetInterrupted(object.Name, strings.HasSuffix(object.Name, ".blocks"))
+		}
+		time.Sleep(10 * time.Minute) // That is more than two passes of the scrub.
+		if latest := c.readRecord().Checkpoints.Latest; latest.Version == interrupted.Version || !bytes.Equal(c.readCheckpoint(latest), bytes.Repeat(makeBlock(1), testBlockCount)) {
+			t.Fatalf("the latest checkpoint has version %d, expected a later one with the written content", latest.Version)
+		}
+	})
+}
+
 func TestDrainedHostThatWasRemovedKeepsTheLastFullCopy(t *testing.T) {
 	runPacedCheckpointCluster(t, 16<<10, func(t *testing.T, c *testCluster, _ *Device) {
 		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 2 * time.Second})

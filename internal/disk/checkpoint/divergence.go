@@ -27,7 +27,7 @@ func LoadDivergedVersion(ctx context.Context, store *objectstore.Store, disk ids
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
 		return 0, nil
-	case errors.Is(err, objectstore.ErrDamaged):
+	case objectstore.MayObjectBeLost(err):
 		return math.MaxUint64, nil
 	case err != nil:
 		return 0, err

@@ -214,8 +214,11 @@ func (m Manifest) Extend(plan Plan, objects []Object, stamp diskrecord.Stamp) Ma
 // LoadManifest returns objectstore.ErrDamaged for an object that is no valid manifest. It falls back on the copy.
 func LoadManifest(ctx context.Context, store *objectstore.Store, name string, priority objectstore.Priority) (Manifest, error) {
 	data, err := store.Get(ctx, name, priority)
-	if objectstore.IsObjectLost(err) {
-		data, err = store.Get(ctx, GetCopyName(name), priority)
+	if objectstore.MayObjectBeLost(err) {
+		// The manifest counts as lost only if both objects are.
+		if copied, copyErr := store.Get(ctx, GetCopyName(name), priority); copyErr == nil || objectstore.IsObjectLost(err) {
+			data, err = copied, copyErr
+		}
 	}
 	if err != nil {
 		return Manifest{}, err

@@ -264,9 +264,9 @@ func (r *Reader) RepairManifest(ctx context.Context) error {
 	data, err := r.store.Get(ctx, r.Name, r.priority)
 	copied, copyErr := r.store.Get(ctx, GetCopyName(r.Name), r.priority)
 	switch {
-	case objectstore.IsObjectLost(err) && copyErr == nil:
+	case objectstore.MayObjectBeLost(err) && copyErr == nil:
 		return r.store.PutVerified(ctx, r.Name, copied, r.priority)
-	case objectstore.IsObjectLost(copyErr) && err == nil:
+	case objectstore.MayObjectBeLost(copyErr) && err == nil:
 		return r.store.PutVerified(ctx, GetCopyName(r.Name), data, r.priority)
 	}
 	return cmp.Or(err, copyErr)

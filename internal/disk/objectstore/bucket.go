@@ -17,7 +17,13 @@ var (
 	ErrThrottled = wire.NewError("objectstore.throttled", "the object store is throttling requests")
 	// ErrUnavailable includes refused credentials and a missing bucket. A put or a deletion may have taken effect.
 	ErrUnavailable = wire.NewError("objectstore.unavailable", "the object store is unavailable")
+	// ErrInterrupted accompanies ErrUnavailable if the store has ended a response early. SeaweedFS does that for an
+	// object with a wrong checksum, but also while a volume server is down.
+	ErrInterrupted = wire.NewError("objectstore.interrupted", "the response has ended inside the object")
 )
+
+// MayObjectBeLost includes IsObjectLost. It justifies another source or a repair, but no step that cannot be undone.
+func MayObjectBeLost(err error) bool { return IsObjectLost(err) || errors.Is(err, ErrInterrupted) }
 
 // IsObjectLost reports whether the store has answered that an object is missing, or has returned it damaged.
 func IsObjectLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) }

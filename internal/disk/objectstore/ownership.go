@@ -47,7 +47,7 @@ func (s *Store) VerifyAccess(ctx context.Context, clusterID string) error {
 // RepairClaim repeats ClaimDirectory if the store has lost or damaged its object.
 func (f *Follower) RepairClaim(ctx context.Context) error {
 	_, err := f.store.GetOwner(ctx)
-	if IsObjectLost(err) {
+	if MayObjectBeLost(err) {
 		return f.store.PutVerified(ctx, ownerName, []byte(f.config.Authority.GetClusterID()), controlPriority)
 	}
 	return err

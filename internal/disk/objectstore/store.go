@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -206,7 +207,9 @@ func (r *request) download(offset, maxLength int64) ([]byte, error) {
 		return nil, fmt.Errorf("%w: the response declares %d bytes, expected 0 to %d", ErrUnavailable, length, maxLength)
 	}
 	stored := make([]byte, length)
-	if _, err := io.ReadFull(r.paceReader(linksched.Ingress, body, len(stored)), stored); err != nil {
+	if _, err := io.ReadFull(r.paceReader(linksched.Ingress, body, len(stored)), stored); errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, ErrInterrupted)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return stored, nil

@@ -37,8 +37,9 @@ type Faults struct {
 }
 
 type object struct {
-	data         []byte
-	modifiedTime time.Time
+	data          []byte
+	modifiedTime  time.Time
+	isInterrupted bool
 }
 
 // Bucket implements objectstore.Bucket.
@@ -90,10 +91,25 @@ func (b *Bucket) EditObject(name string, edit func(data []byte) []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if data := edit(bytes.Clone(b.objects[name].data)); data != nil {
-		b.objects[name] = object{data, time.Now()}
+		b.objects[name] = object{data: data, modifiedTime: time.Now()}
 	} else {
 		delete(b.objects, name)
 	}
+}
+
+// SetInterrupted makes the reads of an object's first byte end after their header, until the object is stored again.
+func (b *Bucket) SetInterrupted(name string, isInterrupted bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	stored := b.objects[name]
+	stored.isInterrupted = isInterrupted
+	b.objects[name] = stored
+}
+
+func (b *Bucket) isInterrupted(name string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.objects[name].isInterrupted
 }
 
 func (b *Bucket) drawFraction() float64 {
@@ -166,6 +182,8 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64
 		return nil, 0, err
 	} else if offset >= int64(len(data)) {
 		return nil, 0, objectstore.ErrDamaged
+	} else if offset == 0 && b.isInterrupted(name) {
+		return io.NopCloser(bytes.NewReader(nil)), min(length, int64(len(data))), nil
 	}
 	if data = data[offset:min(offset+length, int64(len(data)))]; b.drawFraction() < faults.DamageFraction {
 		data = bytes.Clone(data)

@@ -1,0 +1,17 @@
+# A damaged object that passed for an outage
+
+**Found by** an independent test of the operator's tools (a model). One flipped bit in a SeaweedFS volume blocked a restore beside an intact checkpoint or manifest copy.
+In a spec it was never repaired, and snapshots failed.
+
+**Cause.** SeaweedFS checks its checksum after it has sent the header, and then ends the response. It does the same while a volume server is down, so the reply proves no damage.
+
+**Fix.** A response that ends early in the last of three attempts is `ErrInterrupted`. It justifies the steps that do no harm in an outage: reading a manifest's copy, and storing a manifest, a spec,
+the list of images or the cluster's ID again. A restore takes the earlier checkpoint, reports the VM and leaves it stopped; a repetition replaces that disk once the object can be read.
+A cluster of version 2 cannot replace it, and so still fails. The scrub, which runs beside a full replica, has the disk uploaded again after 10 minutes of such responses.
+
+**Rejected:** counting it as damage everywhere. A replica would then give up blocks that only an unreachable object has, and a forced recovery would go back to an older state.
+
+**Cost.** A long outage of that kind makes the disks that are scrubbed in it upload again. A list of images that is stored again lacks those that only another history knows.
+
+**Tests.** `TestClusterRestoreTakesTheCopyOfAnInterruptedManifest`, `TestClusterRestorePassesOverAnInterruptedCheckpointUntilItCanBeRead`, `TestInterruptedMetadataIsStoredAgain`,
+`TestDiskIsUploadedAgainForAnObjectWhoseReadsStayInterrupted`.
