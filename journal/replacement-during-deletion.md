@@ -25,7 +25,11 @@ A replacement continues only if its precondition passed and its own proposal del
 a `DeleteVM` lists the staged entries after its own commit, and fails if one of them takes the name. A replacement succeeds only if it has created the VM itself.
 The test above runs at both versions, as does `TestOnlyOneOfTwoEqualReplacementsSucceeds`.
 
-That costs a deletion one more read, and about 16 s beside the staged entry of a crashed agent. Both can still succeed through an agent of the previous release, or if a host of the staged VM fails in the same moment.
+That costs a deletion one more read, and about 16 s beside the staged entry of a crashed agent.
+
+`replacement-retry-at-version-2` stays open. A replacement whose staged VM has failed creates another, and a `DeleteVM` in between finds no entry. The old VM's group is gone by then, and the catalog
+of version 2 has no field for either call. Omitting the second creation would end the bug, but turn each such failure into a name without a VM, also without any concurrent call. That was not built.
+`TestSecondAttemptOfAReplacementDoesNotFollowADeletionAtVersion2` shows it.
 
 ## Beside the previous release
 

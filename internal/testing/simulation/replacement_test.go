@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 	"evac/internal/testing/knownbug"
@@ -207,6 +208,35 @@ func TestOnlyOneOfAReplacementAndADeletionByThePreviousReleaseSucceeds(t *testin
 		_, result := interruptReplacement(c, vm, func(host *Host) { deletionErr = deleteAsPreviousRelease(c, host, vm) })
 		err := errors.Join(deletionErr, <-result)
 		knownbug.ExpectFailure(t, "replacement-beside-previous-release", func(t testing.TB) {
+			if err == nil {
+				t.Error("ReplaceVM and DeleteVM have succeeded for one VM, expected one failure")
+			}
+		})
+	})
+}
+
+// The leader of a catalog shard ends the staged creation of a slow agent in the same way.
+func TestSecondAttemptOfAReplacementDoesNotFollowADeletionAtVersion2(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
+		vm := createVMToReplace(c)
+		c.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second}) // The old VM keeps its name that long.
+		var deletionErr error
+		_, result := interruptReplacement(c, vm, func(host *Host) {
+			other := getAPIHost(c, host)
+			provisioner := other.GetNode().API.Provisioner
+			entries, err := provisioner.Catalog.ListClaimants(t.Context(), subjectVM)
+			c.RequireNoError(err)
+			for _, entry := range entries {
+				if entry.Record.ID != parseVMID(vm) {
+					c.RequireNoError(provisioner.ResolveCreation(t.Context(), entry))
+				}
+			}
+			host.Isolate()
+			deletionErr = getError(CallAPI(other, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: subjectVM, VmId: vm.Id}))
+			c.Heal()
+		})
+		err := errors.Join(deletionErr, <-result)
+		knownbug.ExpectFailure(t, "replacement-retry-at-version-2", func(t testing.TB) {
 			if err == nil {
 				t.Error("ReplaceVM and DeleteVM have succeeded for one VM, expected one failure")
 			}
