@@ -100,6 +100,8 @@ type testHost struct {
 	directory membership.Directory
 	// stop is nil while the host is down.
 	stop func()
+	// unreadableDataOffset, unless zero, fails the reads of a data file that begin there.
+	unreadableDataOffset atomic.Int64
 }
 
 // runCluster runs test in a bubble with a cluster that has testDisk on hosts 1, 2 and 3.
@@ -266,7 +268,8 @@ func (h *testHost) injectFault(operation errorfs.Op) error {
 	if operation.Kind == errorfs.OpFileWriteAt && h.isFull.Load() {
 		return syscall.ENOSPC
 	}
-	if operation.Kind == errorfs.OpFileReadAt && h.isUnreadable.Load() {
+	isBadSector := operation.Offset > 0 && operation.Offset == h.unreadableDataOffset.Load() && strings.Contains(operation.Path, "replica-")
+	if operation.Kind == errorfs.OpFileReadAt && (h.isUnreadable.Load() || isBadSector) {
 		return syscall.EIO
 	}
 	return nil

@@ -226,7 +226,11 @@ func (s *Store) handleChanges(_ context.Context, _ ids.HostID, payload []byte) (
 	if err != nil {
 		return nil, err
 	}
-	batch, status, err := replica.ReadChanges(request.After)
+	policy := replicastore.AcceptCorruptBlocks
+	if !s.hasNoDeadline(s.host) {
+		policy = replicastore.AcceptUnreadableBlocks // No other block can leave this host before the last batches.
+	}
+	batch, status, err := replica.ReadChangesWithPolicy(request.After, policy)
 	return replicastore.EncodeMessage(changesResponse{Batch: batch, Status: status}, batch.Blocks), err
 }
 

@@ -137,6 +137,11 @@ func appendBlockCopies(destination, blocks []Block) []Block {
 // batches are acknowledged or the stamp is not on the chain. The result is therefore never larger
 // than the batches that a writer has in flight. Corrupt blocks are returned as ranges.
 func (r *Replica) ReadChanges(after diskrecord.Stamp) (Batch, Status, error) {
+	return r.ReadChangesWithPolicy(after, AcceptCorruptBlocks)
+}
+
+// ReadChangesWithPolicy is ReadChanges, which fails for an unreadable block. With AcceptUnreadableBlocks it returns that block as corrupt.
+func (r *Replica) ReadChangesWithPolicy(after diskrecord.Stamp, policy LossPolicy) (Batch, Status, error) {
 	if err := r.acquireFiles(); err != nil {
 		return Batch{}, Status{}, err
 	}
@@ -173,12 +178,12 @@ func (r *Replica) ReadChanges(after diskrecord.Stamp) (Batch, Status, error) {
 			continue
 		}
 		blocks, hasDamage := r.readView(r.getViewLocked(extent), buffer, func(block Block) blockSelection {
-			return selectValueIf(isChanged(block.Stamp) && (!block.Corrupt || !isExact || written.hasBlock(block.Index)))
+			return selectValueIf(isChanged(block.Stamp) && (block.IsIntact() || !isExact || written.hasBlock(block.Index)))
 		})
 		if hasDamage {
 			r.reportDamage(extent)
 		}
-		if err := batch.addChangedBlocks(blocks); err != nil {
+		if err := batch.addChangedBlocks(blocks, policy); err != nil {
 			return Batch{}, Status{}, r.describeStorageFailure(err)
 		}
 	}
@@ -186,14 +191,14 @@ func (r *Replica) ReadChanges(after diskrecord.Stamp) (Batch, Status, error) {
 }
 
 // addChangedBlocks overwrites blocks.
-func (b *Batch) addChangedBlocks(blocks []Block) error {
+func (b *Batch) addChangedBlocks(blocks []Block, policy LossPolicy) error {
 	withData := blocks[:0]
 	for _, block := range blocks {
 		switch {
-		case block.Unavailable:
+		case block.Unavailable && policy < AcceptUnreadableBlocks:
 			return fmt.Errorf("block %d of batch %s is unreadable", block.Index, block.Stamp)
 		case len(block.Data) == 0:
-			b.addRange(BlockRange{First: block.Index, Count: 1, Stamp: block.Stamp, Corrupt: block.Corrupt})
+			b.addRange(BlockRange{First: block.Index, Count: 1, Stamp: block.Stamp, Corrupt: !block.IsIntact()})
 		default:
 			withData = append(withData, block)
 		}
