@@ -12,8 +12,24 @@ returning holders lacked it, and could not be proven current.
 
 **Test.** `TestFormerCopiesRepairBlocksAfterTakeoverFromDamagedReplica` and `TestDamagedReplicaSuppliesNoWrongValueAndOmitsNoChange`.
 
+## The blocks of the batch in flight
+
+Those still stayed unreadable. The takeover cannot tell whether the batch was acknowledged, so it keeps it, and the replica had lost its values.
+
+**Fix.** The log also keeps what each unacknowledged batch has written: its entries, and the data of its writes in place (`replicastore/redo.go`). A replica repairs itself from
+that, at the latest before it sends those batches. The loss of the index file or of the data files then costs no small write in flight, and the loss of the index no large one.
+
+**Cost.** Three stored fields, from cluster version 3. Each small write is copied once more in memory, and a manifest has up to 12 MiB more per replica with writes in flight. The speed was not measured.
+
+**Tests.** The first test above was marked as expected to fail for that block. `TestUndoLogRestoresWritesInFlightAfterLossOfTable` is new. The tests of a corrupt
+batch now also destroy the journal key and the slots, because the replica would otherwise repair itself.
+
 ## Open
 
-The blocks that the batch in flight did write stay unreadable until the guest overwrites them. The takeover cannot tell whether that batch was acknowledged, so
-it keeps it, and its value is lost. The earlier value is right only if the returning holders were not rolled back, were members when the batch was sent, and no
-device has read the new value. Nothing stores the last two facts. The first test marks this part as expected to fail.
+The value is still lost if the damage hits the data of a write of a whole extent, or both the data and the journal key. The block then stays unreadable until the guest overwrites it,
+although the returning holders have its earlier value. `TestFormerCopiesReplaceDestroyedWriteAfterTakeoverFromDamagedReplica` is marked as expected to fail.
+
+| Option, not built | Why |
+|---|---|
+| Keep whole extents in the log too | Every large write would be journaled, and so written twice. |
+| Write the earlier value back | It is right only if the returning holders were not rolled back, were members until the writer was fenced, and no device has read the new value. The leader can remove one of them before the fence, and a repair can make the new value readable for a time. Nothing stores either fact, and a mistake would turn a read error into old data. |

@@ -111,7 +111,7 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 	if record.Checkpoints.Latest.Version > 0 && !errors.Is(err, errSourceBusy) {
 		err = errors.Join(err, w.fillFromStore(ctx, replica, replica.ListDamagedExtents()))
 	}
-	err = errors.Join(err, replica.RepairFromFormerImage(ctx, nil))
+	err = errors.Join(err, replica.RepairFromUndoLog(ctx), replica.RepairFromFormerImage(ctx, nil))
 	remainingCount := replica.GetDamagedExtentCount()
 	if remainingCount == 0 {
 		replica.ReleaseFormerImage()

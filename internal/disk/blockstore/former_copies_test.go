@@ -11,15 +11,30 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
-// loseTable restarts host without its stored table. Every block is then corrupt, and its last batch is the
-// only bound on their stamps.
+// loseTable restarts host without its stored table, and without the journal key and the slots from which the undo log would
+// restore its last writes. Every block is then corrupt, and its last batch is the only bound on their stamps.
 func (c *testCluster) loseTable(host hostNumber) {
+	c.restartAfterDamage(host, c.zeroTable, c.zeroJournalKey, c.zeroSlots)
+}
+
+func (c *testCluster) restartAfterDamage(host hostNumber, faults ...func(hostNumber)) {
 	c.crashHost(host)
 	c.startHost(host) // The replay commits the table.
 	c.crashHost(host)
+	for _, damageFiles := range faults {
+		damageFiles(host)
+	}
+	c.startHost(host)
+}
+
+func (c *testCluster) zeroTable(host hostNumber) {
 	path, _ := c.readFile(host, "index-")
 	c.overwriteFile(host, path, make([]byte, 2*blockSize), blockSize)
-	c.startHost(host)
+}
+
+func (c *testCluster) zeroJournalKey(host hostNumber) {
+	path, _ := c.readFile(host, "index-")
+	c.overwriteFile(host, path, make([]byte, blockSize), 0)
 }
 
 // evictPages causes table commits, which leave no entry page of extent 0 in memory.
@@ -50,11 +65,15 @@ func (c *testCluster) requireIntactDisk() {
 
 // damageHost1AndIsolateOthers leaves a write to extent 0 in flight on host 1 alone, which then loses every block.
 func damageHost1AndIsolateOthers(c *testCluster) *Device {
+	return interruptWriteAndDamageHost1(c, c.zeroTable, c.zeroJournalKey, c.zeroSlots)
+}
+
+func interruptWriteAndDamageHost1(c *testCluster, faults ...func(hostNumber)) *Device {
 	device := c.attachDisk(controlHosts[1], 1)
 	c.fillDisk(device, 1)
 	c.isolateHosts(2, 3)
 	requireError(c.t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(1), 0), context.DeadlineExceeded)
-	c.loseTable(1)
+	c.restartAfterDamage(1, faults...)
 	// Damage to a running host leaves it verified.
 	status, err := c.getTestReplica(1).GetStatus()
 	requireNoError(c.t, err)
@@ -183,10 +202,7 @@ func TestReplicaBehindCorruptBatchIsKeptWhenDamagedHostRestarts(t *testing.T) {
 		c.fillDisk(device, 1)
 		c.crashHosts(2, 3)
 		requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(2), 0), context.DeadlineExceeded)
-		for range 2 { // The first replay commits the table.
-			c.crashHost(1)
-			c.startHost(1)
-		}
+		c.restartAfterDamage(1, c.zeroJournalKey) // The undo log would otherwise restore block 0.
 		c.corruptBlock(1, 0)
 		c.startHost(2)
 		time.Sleep((lagTimeout + lossTimeout) / 2)

@@ -22,19 +22,36 @@ func (c *testCluster) checkBlock(t testing.TB, device *Device, index int64, valu
 	}
 }
 
+// attachBesideDamagedReplica requires every block but the first, to which host 1 alone had a write in flight.
+func attachBesideDamagedReplica(c *testCluster, faults ...func(hostNumber)) *Device {
+	interruptWriteAndDamageHost1(c, faults...).Close()
+	c.crashHosts(2, 3)
+	c.network.Heal()
+	device := c.attachDisk(4, 2)
+	c.waitUntilReplicasAre(1, 4)
+	c.startHost(2)
+	c.startHost(3)
+	time.Sleep(time.Minute)
+	for index := int64(1); index < testBlockCount; index++ {
+		c.requireBlock(device, index, 1)
+	}
+	return device
+}
+
 func TestFormerCopiesRepairBlocksAfterTakeoverFromDamagedReplica(t *testing.T) {
+	for _, damage := range []string{"table", "table and key", "table and slots"} {
+		t.Run(damage, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+				faults := map[string][]func(hostNumber){"table and key": {c.zeroJournalKey}, "table and slots": {c.zeroSlots}}[damage]
+				c.requireBlock(attachBesideDamagedReplica(c, append(faults, c.zeroTable)...), 0, 1)
+			})
+		})
+	}
+}
+
+func TestFormerCopiesReplaceDestroyedWriteAfterTakeoverFromDamagedReplica(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-		damageHost1AndIsolateOthers(c).Close()
-		c.crashHosts(2, 3)
-		c.network.Heal()
-		device := c.attachDisk(4, 2)
-		c.waitUntilReplicasAre(1, 4)
-		c.startHost(2)
-		c.startHost(3)
-		time.Sleep(time.Minute)
-		for index := int64(1); index < testBlockCount; index++ {
-			c.requireBlock(device, index, 1)
-		}
+		device := attachBesideDamagedReplica(c, c.zeroTable, c.zeroJournalKey, c.zeroSlots)
 		knownbug.ExpectFailure(t, "takeover-from-damaged-replica", func(t testing.TB) { c.checkBlock(t, device, 0, 1) })
 	})
 }

@@ -217,7 +217,7 @@ func (s *Store) handleRead(ctx context.Context, from ids.HostID, payload []byte)
 	return replicastore.EncodeMessage(status, blocks), err
 }
 
-func (s *Store) handleChanges(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+func (s *Store) handleChanges(ctx context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
 	request, _, err := replicastore.DecodeMessage[changesRequest](payload)
 	if err != nil {
 		return nil, err
@@ -231,6 +231,9 @@ func (s *Store) handleChanges(_ context.Context, _ ids.HostID, payload []byte) (
 		policy = replicastore.AcceptUnreadableBlocks // No other block can leave this host before the last batches.
 	}
 	batch, status, err := replica.ReadChangesWithPolicy(request.After, policy)
+	if batch.SpreadsCorruption(batch.Previous) && replica.RepairFromUndoLog(ctx) == nil {
+		batch, status, err = replica.ReadChangesWithPolicy(request.After, policy)
+	}
 	return replicastore.EncodeMessage(changesResponse{Batch: batch, Status: status}, batch.Blocks), err
 }
 

@@ -46,12 +46,17 @@ func (r *Replica) RepairFromFormerImage(ctx context.Context, readTail TailReader
 				proven = append(proven, current)
 			}
 		}
-		staged, err := r.StageExtent(inventory, proven, inventory.state.Progress, AcceptNoLoss)
-		if err != nil {
-			return err
-		}
-		return r.CommitExtents(ctx, []StagedExtent{staged})
+		return r.commitProvenBlocks(ctx, inventory, proven)
 	})
+}
+
+// commitProvenBlocks takes values that were current at the time of inventory.
+func (r *Replica) commitProvenBlocks(ctx context.Context, inventory *Inventory, proven []Block) error {
+	staged, err := r.StageExtent(inventory, proven, inventory.state.Progress, AcceptNoLoss)
+	if err != nil {
+		return err
+	}
+	return r.CommitExtents(ctx, []StagedExtent{staged})
 }
 
 // formerEvidence has what is known of one extent from progress on, as of which its values were saved.

@@ -27,13 +27,17 @@ type undoBatch struct {
 	// Extents has every extent that has changed between them, unless IsTruncated is set, as after a gap.
 	Extents     map[int64]undoExtent `cbor:"3,keyasint,omitempty"`
 	IsTruncated bool                 `cbor:"4,keyasint,omitempty"`
-	// Data has the unverified content of the blocks at Indexes before they were overwritten in place. In the
+	// Data has the unverified content of the blocks at Indexes before and after they were overwritten in place. In the
 	// manifest it is encrypted under Nonce.
 	Indexes []int64 `cbor:"5,keyasint,omitempty"`
 	Data    []byte  `cbor:"6,keyasint,omitempty"`
 	Nonce   []byte  `cbor:"7,keyasint,omitempty"`
 	// HasGap reports that the replica had a gap. A copy may then have replaced the blocks that the batch has not changed.
 	HasGap bool `cbor:"8,keyasint,omitempty" since:"3"`
+	// The remaining stored fields are the changes of the batch's record; see redo.go.
+	WrittenRanges []rangeChange `cbor:"9,keyasint,omitempty" since:"3"`
+	WrittenRows   []rowChange   `cbor:"10,keyasint,omitempty" since:"3"`
+	WrittenBlocks []blockChange `cbor:"11,keyasint,omitempty" since:"3"`
 
 	// rebuiltExtents has those of Extents that a rebuild is known to have copied or found equal before the batch.
 	rebuiltExtents map[int64]bool
@@ -118,8 +122,14 @@ func (r *Replica) locateOverwrittenBlocks(changes []blockChange) (runs []blockRu
 func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	batch := &undoBatch{
 		Previous: r.state.Progress, Stamp: c.State.Progress, Extents: make(map[int64]undoExtent), IsTruncated: c.State.Base != r.state.Base,
-		Indexes: c.UndoIndexes, Data: slices.Clone(c.data[len(c.data)-len(c.UndoIndexes)*BlockSize:]), HasGap: !c.State.First.IsZero(),
+		Data: slices.Clone(c.data), HasGap: !c.State.First.IsZero(), WrittenRanges: c.Ranges, WrittenRows: c.Rows, WrittenBlocks: c.Blocks,
 	}
+	for _, change := range c.Blocks {
+		if change.Entry.hasData() {
+			batch.Indexes = append(batch.Indexes, change.Index)
+		}
+	}
+	batch.Indexes = append(batch.Indexes, c.UndoIndexes...)
 	addBlocks := func(first, end int64, isReplaced bool) {
 		extent := first / ExtentBlockCount
 		captured, exists := batch.Extents[extent]
@@ -321,12 +331,23 @@ func (r *Replica) loadUndoPage(extent int64, captured undoExtent) (*page, error)
 	return r.files.readPage(captured.Row)
 }
 
+// loadUndoPageOrLost returns damaged entries with the stamp bound if the page is lost or unreadable.
+func (r *Replica) loadUndoPageOrLost(extent int64, captured undoExtent, bound diskrecord.Stamp) *page {
+	if content, err := r.loadUndoPage(extent, captured); err == nil && content != nil {
+		return content
+	}
+	return r.newUniformPage(extent, entry{Stamp: bound, State: stateDamaged})
+}
+
 // readUndoData fills block.Data with the content that has checksum, from batches or from slot. It reports whether there is one.
 func (r *Replica) readUndoData(batches undoLog, slot slotID, block Block, checksum uint64) bool {
 	for _, batch := range batches {
 		if batch.findData(block, checksum) {
 			return true
 		}
+	}
+	if slot == noSlot {
+		return false
 	}
 	file, offset := r.files.locateSlot(slot)
 	return file.readRange(block.Data, offset+getOffsetInSlot(block.Index)) == nil && computeChecksum(block.Index, block.Stamp, block.Data) == checksum

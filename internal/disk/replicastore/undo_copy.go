@@ -137,8 +137,7 @@ func (r *Replica) amendUndoLocked(c *record) {
 			extent := changes[0].Index / ExtentBlockCount
 			captured, exists := batch.Extents[extent]
 			if exists {
-				content, _ := r.loadUndoPage(extent, captured) // An unreadable page counts as lost.
-				captured.Page = cmp.Or(content, r.newUniformPage(extent, entry{Stamp: batch.Stamp, State: stateDamaged})).clonePage()[:]
+				captured.Page = r.loadUndoPageOrLost(extent, captured, batch.Stamp).clonePage()[:]
 				amended.Extents[extent] = captured
 			}
 			for _, change := range changes {

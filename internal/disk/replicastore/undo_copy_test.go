@@ -169,3 +169,19 @@ func TestTailSurvivesTakeoverBetweenOverlappingWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestUndoLogRestoresWritesInFlightAfterLossOfTable(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		c := newStalledChain(t, random)
+		replica, expected := reopenReplica(t, c.createWholeReplica(stalledAcknowledgedCount+1)), c.disks[stalledAcknowledgedCount+1]
+		requireNoError(t, replica.files.index.writeRange(make([]byte, 2*BlockSize), BlockSize))
+		replica = reopenReplica(t, replica)
+		requireNoError(t, replica.RepairFromUndoLog(t.Context()))
+		for _, block := range readAllBlocks(t, replica) {
+			isInFlight := makeStamp(stalledAcknowledgedCount).IsBefore(expected[block.Index].stamp)
+			if !isSameBlock(block, expected.getBlock(block.Index)) && (isInFlight || !block.Corrupt) {
+				t.Fatalf("block %d has stamp %s (intact: %t), expected the value of %s", block.Index, block.Stamp, block.IsIntact(), expected[block.Index].stamp)
+			}
+		}
+	})
+}

@@ -115,6 +115,8 @@ func TestDamagedReplicaSuppliesNoWrongValueAndOmitsNoChange(t *testing.T) {
 				}
 			}
 		}
+		requireNoError(t, replica.RepairFromUndoLog(t.Context()))
+		h.checkContent(replica)
 	})
 }
 
