@@ -63,6 +63,20 @@ func (c *testCluster) requireIntactDisk() {
 	c.requireValueOnHosts(1, c.readRecord().ListCompleteHosts()...)
 }
 
+// damageSourceOfIsolatedTailHolder zeroes the slots of host 1 while host 4 has the tail, and starts the former holder 2.
+func damageSourceOfIsolatedTailHolder(c *testCluster) (_ *Device, resumeRebuild func()) {
+	device := c.attachDisk(1, 1)
+	c.fillDisk(device, 1)
+	release := c.blockRebuilds(4)
+	c.crashHosts(2, 3)
+	c.writeBlock(device, 0, 1)
+	c.evictPages(device)
+	c.isolateHosts(4)
+	c.zeroSlots(1)
+	c.startHost(2)
+	return device, release
+}
+
 // damageHost1AndIsolateOthers leaves a write to extent 0 in flight on host 1 alone, which then loses every block.
 func damageHost1AndIsolateOthers(c *testCluster) *Device {
 	return interruptWriteAndDamageHost1(c, c.zeroTable, c.zeroJournalKey, c.zeroSlots)
@@ -273,15 +287,7 @@ func TestFormerCopyOfAbandonedTakeoverRepairsOnlyBlocksUpToItsHead(t *testing.T)
 // Nothing has read the damage when host 2 returns, and host 4, which holds its tail, is cut off.
 func TestResyncDoesNotOverwriteMergeSourceWithUndetectedDamage(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-		device := c.attachDisk(1, 1)
-		c.fillDisk(device, 1)
-		_, resumeRebuild, _ := c.hosts[4].store.incomingCopies.tryAcquire(t.Context(), 0)
-		c.crashHosts(2, 3)
-		c.writeBlock(device, 0, 1)
-		c.evictPages(device)
-		c.isolateHosts(4)
-		c.zeroSlots(1)
-		c.startHost(2)
+		_, resumeRebuild := damageSourceOfIsolatedTailHolder(c)
 		time.Sleep(lossTimeout / 2)
 		if status, err := c.getTestReplica(2).GetStatus(); err != nil || !isWholeCopy(status) {
 			t.Fatalf("host 2 has status %+v with error %v, expected a whole copy", status, err)

@@ -179,15 +179,7 @@ func TestResyncThatHasEveryBlockCompletesWithoutSource(t *testing.T) {
 // The faults are those of TestResyncDoesNotOverwriteMergeSourceWithUndetectedDamage, but host 4 is cut off beyond lossTimeout.
 func TestFormerCopyRepairsBlocksAfterLongAbsenceOfTailHolder(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-		device := c.attachDisk(1, 1)
-		c.fillDisk(device, 1)
-		release := c.blockRebuilds(4)
-		c.crashHosts(2, 3)
-		c.writeBlock(device, 0, 1)
-		c.evictPages(device)
-		c.isolateHosts(4)
-		c.zeroSlots(1)
-		c.startHost(2)
+		device, release := damageSourceOfIsolatedTailHolder(c)
 		time.Sleep(4 * lossTimeout)
 		c.network.Heal()
 		release()

@@ -137,6 +137,16 @@ func TestTailLeavesItsHolderForAnyOneHost(t *testing.T) {
 	}
 }
 
+// moveTailToHost2 starts host 2 under the notice of host 4, and returns when host 5 has a second complete copy.
+func moveTailToHost2(c *testCluster, notice time.Duration) {
+	c.setLeaving(4, true)
+	c.startHost(2)
+	time.Sleep(notice)
+	c.crashHost(4)
+	c.startHost(5)
+	c.waitUntilReplicasAre(2, 5)
+}
+
 // Only host 2 stores a write to blocks 1 and 2, which a takeover discards. The tail of host 4 has block 1 but not block 2.
 func TestFormerHolderWithDiscardedWriteCopiesTail(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(t *testing.T, c *testCluster) {
@@ -154,12 +164,7 @@ func TestFormerHolderWithDiscardedWriteCopiesTail(t *testing.T) {
 			c.writeBlock(device, 200, 5)
 		}
 		c.crashHost(1)
-		c.setLeaving(4, true)
-		c.startHost(2)
-		time.Sleep(15 * time.Second)
-		c.crashHost(4)
-		c.startHost(5)
-		c.waitUntilReplicasAre(2, 5)
+		moveTailToHost2(c, 15 * time.Second)
 		device = c.attachDisk(5, 3)
 		for index, expected := range map[int64]uint64{0: 2, 1: 3, 2: 1, 3: 1, 200: 5, testBlockCount - 1: 1} {
 			c.requireBlock(device, index, expected)
@@ -273,12 +278,7 @@ func TestFormerHolderCopiesTailAfterInterruptedResync(t *testing.T) {
 			c.writeBlock(device, 3, 5)
 		}
 		c.crashHosts(1, controlHosts[1])
-		c.setLeaving(4, true)
-		c.startHost(2)
-		time.Sleep(20 * time.Second)
-		c.crashHost(4)
-		c.startHost(5)
-		c.waitUntilReplicasAre(2, 5)
+		moveTailToHost2(c, 20 * time.Second)
 		device = c.attachDisk(5, 2)
 		for index, expected := range []uint64{2, 3, 4, 5, 1} {
 			c.requireBlock(device, int64(index), expected)

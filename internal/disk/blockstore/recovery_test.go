@@ -199,14 +199,19 @@ func TestOperatorAdoptsNoFormerImageThatIsKnownToBeOutdated(t *testing.T) {
 	})
 }
 
+// loseDiskAfterRemovalOfHost2 crashes every holder. No write has bypassed host 2, which has value 1 in every block.
+func loseDiskAfterRemovalOfHost2(c *testCluster) {
+	c.fillDisk(c.attachDisk(controlHosts[1], 1), 1)
+	c.crashHost(2)
+	c.waitUntil("host 2 is removed", func() bool { return !c.readRecord().HasReplica(2) })
+	c.crashHosts(1, 3, controlHosts[1])
+	c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+}
+
 // Host 2 has the second of two batches in flight, so its former image has every acknowledged write.
 func TestOperatorRestoresFormerImageAfterUnacknowledgedGap(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-		c.fillDisk(c.attachDisk(controlHosts[1], 1), 1)
-		c.crashHost(2)
-		c.waitUntil("host 2 is removed", func() bool { return !c.readRecord().HasReplica(2) })
-		c.crashHosts(1, 3, controlHosts[1])
-		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		loseDiskAfterRemovalOfHost2(c)
 		c.startHost(2)
 		c.prepareResync(2)
 		missed := replicastore.GetNextStamp(c.getStatus(2).Progress)

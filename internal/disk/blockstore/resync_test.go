@@ -109,11 +109,7 @@ func TestOperatorRestoresFormerCopy(t *testing.T) {
 	for _, isPrepared := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_prepared=", isPrepared), func(t *testing.T) {
 			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-				c.fillDisk(c.attachDisk(controlHosts[1], 1), 1)
-				c.crashHost(2)
-				c.waitUntil("host 2 is removed", func() bool { return !c.readRecord().HasReplica(2) })
-				c.crashHosts(1, 3, controlHosts[1])
-				c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+				loseDiskAfterRemovalOfHost2(c)
 				if c.startHost(2); isPrepared {
 					c.prepareResync(2)
 				}

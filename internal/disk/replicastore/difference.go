@@ -52,6 +52,12 @@ func (i *Inventory) LacksBlocks() bool {
 	return slices.ContainsFunc(i.Blocks, func(block Block) bool { return !block.IsIntact() })
 }
 
+// isProvenCurrent reports whether a source at progress that offers block has every write to it up to bound. No later
+// batch has written the block, so outside a gap the value of that batch itself needs no further proof.
+func (i *Inventory) isProvenCurrent(block Block, bound, progress diskrecord.Stamp) bool {
+	return !progress.IsBefore(bound) || !i.hasGap && block.IsIntact() && block.Stamp == bound
+}
+
 // extentBlocks holds blocks by their position in the extent.
 type extentBlocks [ExtentBlockCount]*Block
 
@@ -144,18 +150,18 @@ func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) er
 		return bound, inventory.getOmittedBound()
 	})
 	if inventory.Limit.IsZero() {
-		blocks = omitUnprovableValues(blocks, &targetBlocks, view.status.GetWholeProgress())
+		blocks = inventory.omitUnprovableValues(blocks, &targetBlocks, view.status.GetWholeProgress())
 	}
 	return visit(Difference{Blocks: blocks, Status: view.status, buffer: buffer})
 }
 
 // omitUnprovableValues removes the values for corrupt blocks that StageExtent rejects from a source at progress, because
 // every attempt of a repair would transfer them again. The first one remains, and sets StagedExtent.HasUnprovenBlocks.
-func omitUnprovableValues(blocks []Block, targetBlocks *extentBlocks, progress diskrecord.Stamp) []Block {
+func (i *Inventory) omitUnprovableValues(blocks []Block, targetBlocks *extentBlocks, progress diskrecord.Stamp) []Block {
 	kept, hasUnprovable := blocks[:0], false
 	for _, block := range blocks {
 		target, _ := targetBlocks.getBlock(block.Index)
-		isUnprovable := target.Corrupt && len(block.Data) > 0 && progress.IsBefore(target.Stamp) && block.Stamp != target.Stamp
+		isUnprovable := target.Corrupt && len(block.Data) > 0 && !i.isProvenCurrent(block, target.Stamp, progress)
 		if !isUnprovable || !hasUnprovable {
 			kept = append(kept, block)
 		}

@@ -58,9 +58,7 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		block, isOffered := offeredBlocks.getBlock(index)
 		bound := GetLaterStamp(inventory.Limit, local.Stamp)
 		isInGap := inventory.hasGap && bound == inventory.Limit
-		isCurrent, isWithinBound := isOffered && !sourceProgress.IsBefore(bound), !bound.IsBefore(block.Stamp)
-		// No batch after the bound has written the block, so the value of that batch needs no further proof.
-		isCurrent = isCurrent || isOffered && !inventory.hasGap && block.IsIntact() && block.Stamp == bound
+		isCurrent, isWithinBound := isOffered && inventory.isProvenCurrent(block, bound, sourceProgress), !bound.IsBefore(block.Stamp)
 		// A discarded batch has overwritten the value on the source.
 		if isCurrent && !isWithinBound && isInGap && inventory.state.hasDiscardedBatch(block.Stamp) {
 			block, isWithinBound = Block{Index: index, Stamp: bound, Corrupt: true}, true
