@@ -26,6 +26,7 @@ One record makes that atomic across a crash. It needed two changes to the log:
 
 The replica opens a second gap as before if the log lacks a value of the tail: at cluster version 2, after damage, or if the takeover's head lies inside a merged batch.
 So it does if discards in flight have replaced more than 128 MiB of data in whole extents, or the batches more than 12 MiB in other blocks. The disk then depends on its complete replica until the rebuild ends.
+`TestTailSurvivesTakeoverInsideMergedBatch` is marked as expected to fail.
 
 ## Tests
 

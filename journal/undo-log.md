@@ -20,8 +20,8 @@ earlier value. That is the existing rule for a source, applied to an earlier sta
 | A whole extent, written or discarded | The row | Its slot is retired only with the acknowledgement. |
 | A discard of part of an extent | The entry page | The content stays in place. |
 
-A table commit copies the log to the manifest, encrypted like the journal. A resync keeps the batches before its gap until it ends. The end of a rebuild drops
-the whole log, because a replaced block may not have been copied yet.
+A table commit copies the log to the manifest, encrypted like the journal. A resync keeps the batches before its gap until it ends. The end of a rebuild dropped
+the whole log, until the rebuild [copied those values too](undo-log-at-end-of-rebuild.md).
 
 | Rejected | Why |
 |---|---|
@@ -40,7 +40,7 @@ the block and journals twice the bytes. `BenchmarkRandomWrite` at depth 32 with 
 | tmpfs | 12,384; 16,592; 13,585 | 7,890; 9,837; 10,673 |
 | ext4 | 3,544; 4,025; 4,362 | 2,781; 2,773; 3,335 |
 
-The log omits a block that could not be read, the discards of one batch beyond 16 GiB, and the batches in flight at the end of the replica's own rebuild. In the
+The log omits a block that could not be read, and the discards of one batch beyond 16 GiB. In the
 cases above, such a block still fails to read.
 
 ## Tests

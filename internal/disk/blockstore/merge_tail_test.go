@@ -164,7 +164,7 @@ func TestFormerHolderWithDiscardedWriteCopiesTail(t *testing.T) {
 			c.writeBlock(device, 200, 5)
 		}
 		c.crashHost(1)
-		moveTailToHost2(c, 15 * time.Second)
+		moveTailToHost2(c, 15*time.Second)
 		device = c.attachDisk(5, 3)
 		for index, expected := range map[int64]uint64{0: 2, 1: 3, 2: 1, 3: 1, 200: 5, testBlockCount - 1: 1} {
 			c.requireBlock(device, index, expected)
@@ -278,7 +278,7 @@ func TestFormerHolderCopiesTailAfterInterruptedResync(t *testing.T) {
 			c.writeBlock(device, 3, 5)
 		}
 		c.crashHosts(1, controlHosts[1])
-		moveTailToHost2(c, 20 * time.Second)
+		moveTailToHost2(c, 20*time.Second)
 		device = c.attachDisk(5, 2)
 		for index, expected := range []uint64{2, 3, 4, 5, 1} {
 			c.requireBlock(device, int64(index), expected)
