@@ -7,11 +7,14 @@ In a spec it was never repaired, and snapshots failed.
 
 **Fix.** A response that ends early in the last of three attempts is `ErrInterrupted`. It justifies the steps that do no harm in an outage: reading a manifest's copy, and storing a manifest, a spec,
 the list of images or the cluster's ID again. A restore takes the earlier checkpoint, reports the VM and leaves it stopped; a repetition replaces that disk once the object can be read.
-A cluster of version 2 cannot replace it, and so still fails. The scrub, which runs beside a full replica, has the disk uploaded again after 10 minutes of such responses.
+A cluster of version 2 cannot replace it, and so still fails.
+
+A running cluster kept such an object in every later checkpoint. A replica that has met one now reads all objects once it is full, and has the disk uploaded again if that still fails after 30 s.
+A leaving host does not, because backed replicas cannot rely on a checkpoint that awaits its rewrite.
 
 **Rejected:** counting it as damage everywhere. A replica would then give up blocks that only an unreachable object has, and a forced recovery would go back to an older state.
 
-**Cost.** A long outage of that kind makes the disks that are scrubbed in it upload again. A list of images that is stored again lacks those that only another history knows.
+**Cost.** A long outage of that kind makes the disks that are read in it upload again. A list of images that is stored again lacks those that only another history knows.
 
 **Tests.** `TestClusterRestoreTakesTheCopyOfAnInterruptedManifest`, `TestClusterRestorePassesOverAnInterruptedCheckpointUntilItCanBeRead`, `TestInterruptedMetadataIsStoredAgain`,
 `TestDiskIsUploadedAgainForAnObjectWhoseReadsStayInterrupted`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/cluster/ownership/diskrecord"
@@ -23,6 +24,8 @@ const (
 	// One step reads one of objectScrubStepCount parts of a checkpoint. By default, that is each hour for a day.
 	objectScrubStepCount  = 24
 	stepsPerScrubInterval = 6
+	// interruptionTimeout is how long the reads of a checkpoint are interrupted before a full replica replaces it.
+	interruptionTimeout = 30 * time.Second
 )
 
 // objectScrub is the state of the scrub of one disk's objects.
@@ -30,8 +33,8 @@ type objectScrub struct {
 	task objectTask
 	// step is the last one that has ended. The task and the scheduler use it in turn.
 	step int64
-	// interruptionTime is that of the first of consecutive attempts that have ended with objectstore.ErrInterrupted.
-	interruptionTime time.Time
+	// interruptionTime is that of the first read with objectstore.ErrInterrupted since every object was last read.
+	interruptionTime atomic.Pointer[time.Time]
 }
 
 // startObjectScrubs derives the step from the clock, so that the next uploader continues the pass.
@@ -40,20 +43,24 @@ func (s *Store) startObjectScrubs(members []localMember) {
 	for _, local := range members {
 		w, checkpoints := local.worker, local.record.Checkpoints
 		step := time.Now().Add(time.Duration(uint64(w.disk)%uint64(period))).UnixNano() / int64(period)
-		if s.checkpoints.scrubCount.Load() > 0 || !w.objectScrub.task.isReady() || w.objectScrub.step == step || w.getRemainingTime(period/stepsPerScrubInterval) > 0 ||
-			local.member.IsBacked() || checkpoints.Latest.Version == 0 || checkpoints.NeedsRewrite || s.orderUploaders(w.disk, local.record)[0] != s.host {
+		if s.checkpoints.scrubCount.Load() > 0 || !w.objectScrub.task.isReady() || local.member.IsBacked() || checkpoints.Latest.Version == 0 || checkpoints.NeedsRewrite {
 			continue
 		}
-		s.startObjectTask(&w.objectScrub.task, &s.checkpoints.scrubCount, func(ctx context.Context) error { return w.scrubObjects(ctx, step, period/stepsPerScrubInterval) })
+		isSuspect := w.objectScrub.interruptionTime.Load() != nil && local.member.Complete && !s.isLeaving(s.host)
+		if !isSuspect && (w.objectScrub.step == step || w.getRemainingTime(period/stepsPerScrubInterval) > 0 || s.orderUploaders(w.disk, local.record)[0] != s.host) {
+			continue
+		}
+		s.startObjectTask(&w.objectScrub.task, &s.checkpoints.scrubCount, func(ctx context.Context) error { return w.scrubObjects(ctx, step) })
 	}
 }
 
-// scrubObjects also requests a rewrite once its reads have been interrupted for interruptionTimeout.
-func (w *replicaWorker) scrubObjects(ctx context.Context, step int64, interruptionTimeout time.Duration) error {
-	isVerified, version := map[string]bool{}, w.getRecord().Checkpoints.Latest.Version
+// scrubObjects reads every object after an interrupted read, and requests a rewrite if that lasts.
+func (w *replicaWorker) scrubObjects(ctx context.Context, step int64) error {
+	interruptionTime := w.objectScrub.interruptionTime.Load()
+	isVerified := map[string]bool{}
 	err := w.readCheckpoint(ctx, func() (linksched.Class, int) { return linksched.ClassRepair, fetchOrder + 1 }, func(reader *checkpoint.Reader) error {
 		for _, name := range reader.Manifest.ListObjectNames() {
-			if !isVerified[name] && (int64(crc32.ChecksumIEEE([]byte(name)))-step)%objectScrubStepCount == 0 {
+			if !isVerified[name] && (interruptionTime != nil || (int64(crc32.ChecksumIEEE([]byte(name)))-step)%objectScrubStepCount == 0) {
 				if err := reader.VerifyObject(ctx, name); err != nil {
 					return err
 				}
@@ -65,13 +72,13 @@ func (w *replicaWorker) scrubObjects(ctx context.Context, step int64, interrupti
 	if w.backing.opened.Store(nil); err == nil {
 		w.objectScrub.step = step
 	}
-	switch scrub := &w.objectScrub; {
-	case !errors.Is(err, objectstore.ErrInterrupted):
-		scrub.interruptionTime = time.Time{}
-	case scrub.interruptionTime.IsZero():
-		scrub.interruptionTime = time.Now()
-	case time.Since(scrub.interruptionTime) >= interruptionTimeout:
-		w.reportObjectFailure(ctx, version, errors.Join(objectstore.ErrDamaged, err))
+	if errors.Is(err, objectstore.ErrInterrupted) && interruptionTime != nil && time.Since(*interruptionTime) >= interruptionTimeout && !w.store.isLeaving(w.store.host) {
+		if w.reportObjectFailure(ctx, w.getRecord().Checkpoints.Latest.Version, errors.Join(objectstore.ErrDamaged, err)); w.getRecord().Checkpoints.NeedsRewrite {
+			err = nil
+		}
+	}
+	if err == nil {
+		w.objectScrub.interruptionTime.CompareAndSwap(interruptionTime, nil)
 	}
 	return err
 }

@@ -99,13 +99,27 @@ func TestDamageInTheStoreIsRepairedAlthoughNobodyReadsIt(t *testing.T) {
 }
 
 func TestDiskIsUploadedAgainForAnObjectWhoseReadsStayInterrupted(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3, scrubInterval: time.Minute, bucket: objectstoretest.NewBucket()}, func(t *testing.T, c *testCluster) {
+	t.Run("scrub", func(t *testing.T) {
+		runInterruptedObjects(t, time.Minute, func(*testCluster) { time.Sleep(4 * time.Minute) })
+	})
+	t.Run("other read", func(t *testing.T) {
+		runInterruptedObjects(t, 0, func(c *testCluster) {
+			if _, err := c.getObserver().UploadCheckpoint(c.newContext(time.Minute), testDisk); err == nil {
+				c.t.Fatal("a checkpoint with interrupted objects was confirmed")
+			}
+		})
+	})
+}
+
+func runInterruptedObjects(t *testing.T, scrubInterval time.Duration, readObjects func(*testCluster)) {
+	runCluster(t, clusterOptions{hostCount: 3, scrubInterval: scrubInterval, bucket: objectstoretest.NewBucket()}, func(t *testing.T, c *testCluster) {
 		c.fillDisk(c.attachDisk(1, 1), 1)
 		interrupted := c.pinCheckpoint("interrupted")
 		for _, object := range c.options.bucket.ListObjects() {
 			c.options.bucket.SetInterrupted(object.Name, strings.HasSuffix(object.Name, ".blocks"))
 		}
-		time.Sleep(10 * time.Minute) // That is more than two passes of the scrub.
+		readObjects(c)
+		time.Sleep(3 * interruptionTimeout)
 		if latest := c.readRecord().Checkpoints.Latest; latest.Version == interrupted.Version || !bytes.Equal(c.readCheckpoint(latest), bytes.Repeat(makeBlock(1), testBlockCount)) {
 			t.Fatalf("the latest checkpoint has version %d, expected a later one with the written content", latest.Version)
 		}

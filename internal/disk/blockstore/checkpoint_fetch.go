@@ -105,6 +105,9 @@ func (w *replicaWorker) readCheckpoint(ctx context.Context, priority objectstore
 	if err != nil {
 		w.backing.confirmationTime.Store(nil)
 	}
+	if errors.Is(err, objectstore.ErrInterrupted) {
+		w.objectScrub.interruptionTime.CompareAndSwap(nil, new(time.Now()))
+	}
 	return err
 }
 
