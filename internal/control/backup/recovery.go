@@ -244,7 +244,8 @@ func (r *restoration) copyDisk(ctx context.Context, disk storedDisk) (err error)
 			return err
 		}
 	}
-	r.Entry.Record, err = r.service.importCheckpoint(ctx, r.Entry, r.source, disk.name, func(current vmrecord.Record) error {
+	importID := vmrecord.NewCopyImportID(r.stored.document.ID, r.stored.isOutdated(disk.name))
+	r.Entry.Record, err = r.service.importCheckpoint(ctx, r.Entry, importID, r.source, disk.name, func(current vmrecord.Record) error {
 		if current.ImportState != record.ImportState || current.ImportState != vmrecord.ImportAwaited && current.ImportID != record.ImportID || current.BootID != 0 {
 			return fmt.Errorf("VM %s has meanwhile been started or got another import: %w", record.Spec.Name, vmrecord.ErrConflict)
 		}
@@ -252,6 +253,13 @@ func (r *restoration) copyDisk(ctx context.Context, disk storedDisk) (err error)
 	})
 	r.IsRestored, r.copiedName = err == nil, disk.name
 	return err
+}
+
+// mayHaveOutdatedCopy is for a VM whose record names no checkpoint of the stored VM.
+func (r *restoration) mayHaveOutdatedCopy() bool {
+	importID := r.Entry.Record.ImportID
+	lacksLatest := r.stored.defect != nil || r.stored.isOutdated(r.stored.latestName)
+	return importID.IsOutdatedCopy() || lacksLatest && (importID.IsCopy() || !r.service.isVersion3Enabled())
 }
 
 func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err error) {
@@ -266,7 +274,7 @@ func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err erro
 	case record.HasUnfinishedImport():
 		return fmt.Errorf("%w: %s; VM %s has no disk, and cannot start until an import", ErrOutdated, defect, name)
 	case !wasNeverStarted(record):
-	case r.copiedName == "" && (mustRun || r.stored.defect != nil && !r.service.isVersion3Enabled()):
+	case r.copiedName == "" && (mustRun || r.mayHaveOutdatedCopy()):
 		return fmt.Errorf("VM %s stays stopped, because the source of its disk is unknown; evac vm start %[1]s accepts that: %w", name, vmrecord.ErrConflict)
 	case r.copiedName != "" && r.stored.isOutdated(r.copiedName):
 		description := "an earlier disk"

@@ -85,7 +85,7 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 	}
 	var former formerDisk
 	defer func() { s.releaseFormerDisk(ctx, record, former) }()
-	record, err = s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, func(current vmrecord.Record) (err error) {
+	record, err = s.importCheckpoint(ctx, entry, entry.Record.ImportID.NewSuccessor(), Source{}, snapshot.Manifest, func(current vmrecord.Record) (err error) {
 		if err := cmp.Or(precondition(current), current.ValidateStopped()); err != nil {
 			return err
 		}
@@ -98,7 +98,7 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 	if !objectstore.IsObjectLost(err) || former.Manifest == "" {
 		return record, err
 	}
-	record, undoErr := s.importDisk(ctx, entry.Record.ID, former.Manifest, requireImport(record), func(request copyRequest) error {
+	record, undoErr := s.importDisk(ctx, entry.Record.ID, record.ImportID.NewSuccessor(), former.Manifest, requireImport(record), func(request copyRequest) error {
 		return s.undoCopy(ctx, request, reader.Manifest)
 	})
 	if undoErr != nil {
@@ -207,8 +207,8 @@ func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
 }
 
 // importCheckpoint takes the name of a manifest, or that of a disk's prefix to empty the disk.
-func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, source Source, name string, precondition provision.Precondition) (vmrecord.Record, error) {
-	return s.importDisk(ctx, entry.Record.ID, name, precondition, func(request copyRequest) error {
+func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, importID vmrecord.ImportID, source Source, name string, precondition provision.Precondition) (vmrecord.Record, error) {
+	return s.importDisk(ctx, entry.Record.ID, importID, name, precondition, func(request copyRequest) error {
 		host := s.chooseCopyHost(entry)
 		if request.Source = source; source == (Source{}) && !s.isVersion3Enabled() {
 			host = s.Transport.GetHost() // An earlier release begins by discarding the disk, which undoCopy cannot undo.
@@ -219,12 +219,15 @@ func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, sou
 }
 
 // importDisk calls overwriteDisk between the beginning and the end of an import of name.
-func (s *Service) importDisk(ctx context.Context, vm ids.VMID, name string, precondition provision.Precondition, overwriteDisk func(copyRequest) error) (vmrecord.Record, error) {
-	request := copyRequest{VM: vm}
+func (s *Service) importDisk(ctx context.Context, vm ids.VMID, importID vmrecord.ImportID, name string, precondition provision.Precondition, overwriteDisk func(copyRequest) error) (vmrecord.Record, error) {
+	request, recordedName := copyRequest{VM: vm}, ""
 	if checkpoint.IsManifestName(name) {
 		request.Manifest = name
 	}
-	record, err := s.Provisioner.BeginImport(ctx, vm, name, precondition)
+	if s.isVersion3Enabled() {
+		recordedName = name
+	}
+	record, err := s.Provisioner.BeginImport(ctx, vm, importID, recordedName, precondition)
 	if err != nil {
 		return record, err
 	}

@@ -242,14 +242,7 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 
 // BeginImport returns the record of a stopped VM that precondition accepts, under an epoch for an import.
 // source is the vmrecord.Record.ImportSource.
-func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, source string, precondition Precondition) (vmrecord.Record, error) {
-	importID := vmrecord.NewImportID()
-	if !p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
-		if sourceVM := vmrecord.ParseSourceVM(vm, source); sourceVM != 0 {
-			importID = vmrecord.NewCopyImportID(sourceVM)
-		}
-		source = ""
-	}
+func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, importID vmrecord.ImportID, source string, precondition Precondition) (vmrecord.Record, error) {
 	return p.ChangeRecord(ctx, vm, func(record vmrecord.Record) (vmrecord.Command, error) {
 		command := vmrecord.BeginImport(record.Revision, importID)
 		command.ImportSource = source

@@ -146,7 +146,7 @@ func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequ
 	}
 	ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return s.Provisioner.BeginImport(ctx, entry.Record.ID, "", s.requireRevision(ctx, request.Revision))
+	return s.Provisioner.BeginImport(ctx, entry.Record.ID, vmrecord.NewImportID(), "", s.requireRevision(ctx, request.Revision))
 }
 
 // importDestination is a disk or an image.

@@ -110,7 +110,7 @@ func TestDiskReturnsIfAnObjectThatItSharesWithTheSnapshotIsLost(t *testing.T) {
 			b.RequireNoError(getError(b.api.CreateVM(b.t.Context(), &evacv1.CreateVMRequest{Spec: spec, Stopped: true})))
 			expected, node := make([]byte, diskBytes), getAPIHost(b.Cluster).GetNode()
 			fillRanges := func(value byte, length int64, offsets ...int64) {
-				record, err := node.API.Provisioner.BeginImport(b.t.Context(), parseVMID(readSubjectVM(b.Cluster, b.api)), "", func(vmrecord.Record) error { return nil })
+				record, err := node.API.Provisioner.BeginImport(b.t.Context(), parseVMID(readSubjectVM(b.Cluster, b.api)), vmrecord.NewImportID(), "", func(vmrecord.Record) error { return nil })
 				b.RequireNoError(err)
 				device := node.Disks.Attach(record.ID, diskBytes, record.Epoch)
 				defer device.Close()

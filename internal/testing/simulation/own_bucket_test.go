@@ -80,6 +80,48 @@ func TestRestoreByIDRefusesTheCopyOfAnotherVMAtVersion2(t *testing.T) {
 	})
 }
 
+func TestCopyKeepsItsSourceThroughASnapshotRestore(t *testing.T) {
+	source := buildBucketWithReusedName(t)
+	access := proto.CloneOf(backupSource)
+	access.Url = otherBucketURL
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+			b.otherBucket.Store(source)
+			listing, err := b.api.ListBackups(b.t.Context(), &evacv1.ListBackupsRequest{Source: access})
+			b.RequireNoError(err)
+			restoreVM := func(vm *evacv1.VM) error {
+				return getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: access, SourceVmId: vm.Id}))
+			}
+			b.RequireNoError(restoreVM(listing.EarlierVms[0]))
+			createSnapshot(b.Cluster, subjectVM, "copied")
+			b.RequireNoError(b.restoreSnapshot("copied"))
+			b.RequireNoError(restoreVM(listing.EarlierVms[0]))
+			requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, restoreVM(listing.Vms[0]))
+		})
+	})
+}
+
+func TestRepeatedRestoreReportsAnOutdatedDiskAtVersion2(t *testing.T) {
+	t.Parallel()
+	var earlierNames []string
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		createSnapshot(b.Cluster, subjectVM, "earlier")
+		earlierNames = listObjectNames(b.Cluster, ".")
+		b.fillDisk(2)
+	})
+	intact := source.CloneObjects()
+	editObjects(source, ".", earlierNames, removeContent)
+	runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, source, func(b *backupCluster) {
+		requireErrorCode(b.Cluster, connect.CodeDataLoss, getError(b.restoreBackup()))
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
+		b.otherBucket.Store(intact)
+		request := &evacv1.RestoreBackupRequest{Source: proto.CloneOf(backupSource), SourceVmId: b.listBackups().Vms[0].Id}
+		request.Source.Url = otherBucketURL
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.api.RestoreBackup(b.t.Context(), request)))
+	})
+}
+
 // A client's import leaves the same record as a restore by the previous release.
 func TestRestoreOfAnEarlierVMRefusesADiskWithoutASource(t *testing.T) {
 	t.Parallel()

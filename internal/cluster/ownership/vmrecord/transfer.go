@@ -12,13 +12,16 @@ import (
 // ImportID identifies one import of a disk image. It is random, except that of NewCopyImportID.
 type ImportID uint64
 
-// Cluster version 2 has no Record.ImportSource, so the ImportID of a copy of another VM's disk has this layout:
+// Cluster version 2 has no Record.ImportSource, and the restore of a snapshot replaces it. The ImportID of a copy of
+// another VM's disk therefore has this layout:
 //
-//	copyImportTag (16 bits) | the last 24 bits of that VM's ID | 24 random bits
+//	copyImportTag (15 bits) | IsOutdatedCopy | the last 24 bits of that VM's ID | 24 random bits
 const (
-	copyImportTag  = 0xc0b1
+	copyImportTag  = 0x6058
 	copyFieldBits  = 24
 	copyFieldLimit = 1 << copyFieldBits
+	copyTagShift   = 2*copyFieldBits + 1
+	outdatedFlag   = 1 << (2 * copyFieldBits)
 )
 
 // NewImportID returns an ID for which IsCopy is false.
@@ -31,12 +34,27 @@ func NewImportID() ImportID {
 }
 
 // NewCopyImportID returns an ID for which IsCopyOf(source) is true.
-func NewCopyImportID(source ids.VMID) ImportID {
-	return copyImportTag<<(2*copyFieldBits) | ImportID(source%copyFieldLimit)<<copyFieldBits | ids.New[ImportID]()%copyFieldLimit
+func NewCopyImportID(source ids.VMID, isOutdated bool) ImportID {
+	id := copyImportTag<<copyTagShift | ImportID(source%copyFieldLimit)<<copyFieldBits
+	if isOutdated {
+		id |= outdatedFlag
+	}
+	return id.NewSuccessor()
 }
 
-// IsCopy reports a result of NewCopyImportID. One random ID of the previous release in 65,536 passes for one.
-func (id ImportID) IsCopy() bool { return id>>(2*copyFieldBits) == copyImportTag }
+// NewSuccessor returns another ID with the source of id.
+func (id ImportID) NewSuccessor() ImportID {
+	if !id.IsCopy() {
+		return NewImportID()
+	}
+	return id ^ (1 + ids.New[ImportID]()%(copyFieldLimit-1))
+}
+
+// IsCopy reports a result of NewCopyImportID. One random ID of the previous release in 32,768 passes for one.
+func (id ImportID) IsCopy() bool { return id>>copyTagShift == copyImportTag }
+
+// IsOutdatedCopy is IsCopy for a checkpoint that was known not to be the latest.
+func (id ImportID) IsOutdatedCopy() bool { return id.IsCopy() && id&outdatedFlag != 0 }
 
 // IsCopyOf is IsCopy for the given source.
 func (id ImportID) IsCopyOf(source ids.VMID) bool {
