@@ -104,8 +104,8 @@ func TestDiskIsUploadedAgainForAnObjectWhoseReadsStayInterrupted(t *testing.T) {
 	})
 	t.Run("other read", func(t *testing.T) {
 		runInterruptedObjects(t, 0, func(c *testCluster) {
-			if _, err := c.getObserver().UploadCheckpoint(c.newContext(time.Minute), testDisk); err == nil {
-				c.t.Fatal("a checkpoint with interrupted objects was confirmed")
+			if _, err := c.hosts[1].store.getWorker(testDisk).fetchExtents(c.newContext(time.Minute), 0, 1, getFetchPriority); err == nil {
+				c.t.Fatal("the fetch of an interrupted object has succeeded")
 			}
 		})
 	})
