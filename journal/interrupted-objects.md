@@ -12,9 +12,12 @@ A cluster of version 2 cannot replace it, and so still fails.
 A running cluster kept such an object in every later checkpoint. A replica that has met one now reads all objects once it is full, and has the disk uploaded again if that still fails after 30 s.
 A leaving host does not, because backed replicas cannot rely on a checkpoint that awaits its rewrite.
 
+A second test (a model) showed that two of those repairs did harm in an outage. The list of images lost those that only another history knows, and is now replaced only if every stored image is known.
+The spec of an imported VM reported that import as unfinished, and is now replaced only after a checkpoint is confirmed.
+
 **Rejected:** counting it as damage everywhere. A replica would then give up blocks that only an unreachable object has, and a forced recovery would go back to an older state.
 
-**Cost.** A long outage of that kind makes the disks that are read in it upload again. A list of images that is stored again lacks those that only another history knows.
+**Cost.** A long outage of that kind makes the disks that are read in it upload again.
 
 **Tests.** `TestClusterRestoreTakesTheCopyOfAnInterruptedManifest`, `TestClusterRestorePassesOverAnInterruptedCheckpointUntilItCanBeRead`, `TestInterruptedMetadataIsStoredAgain`,
-`TestDiskIsUploadedAgainForAnObjectWhoseReadsStayInterrupted`.
+`TestDiskIsUploadedAgainForAnObjectWhoseReadsStayInterrupted`, `TestInterruptedReadsLeaveTheSpecOfAnImportedVMAlone`, `TestInterruptedReadsKeepTheImagesOfAnotherHistoryListed`.

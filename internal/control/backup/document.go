@@ -150,7 +150,7 @@ func (s *Service) publishMinVersion(ctx context.Context, record vmrecord.Record,
 	}
 	store, name, content := s.Objects.GetStore(), getMinVersionName(record.ID), wire.Encode(computeMinVersion(record, false, disk.Checkpoints))
 	return state.publishIfDue(content, func() error {
-		stored, err := readBack(ctx, store, name)
+		stored, _, err := readBack(ctx, store, name)
 		if err != nil || bytes.Equal(stored, content) {
 			return err
 		} else if err := s.Provisioner.Disks.ValidateHistory(ctx, record.ID); errors.Is(err, blockstore.ErrOutdatedRecord) {
@@ -163,7 +163,7 @@ func (s *Service) publishMinVersion(ctx context.Context, record vmrecord.Record,
 // publishDocument does nothing if the store has expected. Otherwise it stores the document of the committed record.
 func (s *Service) publishDocument(ctx context.Context, expected Document) error {
 	store, name := s.Objects.GetStore(), expected.getName()
-	data, err := readBack(ctx, store, name)
+	data, mayBeIntact, err := readBack(ctx, store, name)
 	if err != nil || bytes.Equal(data, wire.Encode(expected)) {
 		return err
 	}
@@ -184,8 +184,11 @@ func (s *Service) publishDocument(ctx context.Context, expected Document) error 
 	}
 	// The end of an import is published once the latest checkpoint has all of it.
 	if stored, _ := wire.Decode[Document](data); document.ImportID != 0 && !document.IsImporting && (stored.IsImporting || stored.ImportID != document.ImportID) {
-		document = s.buildImportDocument(ctx, record, true)
-		if err := putDocument(); err != nil {
+		if !mayBeIntact { // Otherwise the stored document may already report that end.
+			document = s.buildImportDocument(ctx, record, true)
+			err = putDocument()
+		}
+		if err != nil {
 			return err
 		} else if _, err := s.Provisioner.Disks.UploadCheckpoint(ctx, document.ID); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"evac/internal/cluster/ownership/vmrecord"
@@ -39,13 +40,12 @@ func (p *publication) publishIfDue(content []byte, publish func() error) error {
 	return p.result.recordResult(err)
 }
 
-// readBack returns no data for an object that must be stored again.
-func readBack(ctx context.Context, store *objectstore.Store, name string) ([]byte, error) {
-	data, err := store.Get(ctx, name, metadataPriority)
-	if objectstore.MayObjectBeLost(err) {
-		return nil, nil
+// readBack returns no data for an object that must be stored again. mayBeIntact reports that it may only be unavailable.
+func readBack(ctx context.Context, store *objectstore.Store, name string) (data []byte, mayBeIntact bool, err error) {
+	if data, err = store.Get(ctx, name, metadataPriority); objectstore.MayObjectBeLost(err) {
+		return nil, !objectstore.IsObjectLost(err), nil
 	}
-	return data, err
+	return data, false, err
 }
 
 func selectUsableImages(images []image.Image) []image.Image {
@@ -76,17 +76,31 @@ func (s *Service) publishMetadata(ctx context.Context) {
 
 func (s *Service) publishImages(ctx context.Context) error {
 	store := s.Objects.GetStore()
-	stored, err := readBack(ctx, store, imageIndexName)
+	stored, mayBeIntact, err := readBack(ctx, store, imageIndexName)
 	if err != nil {
 		return err
 	}
 	images, err := s.Provisioner.Images.ListImages(ctx)
+	if err == nil && mayBeIntact {
+		err = requireKnownImages(ctx, store, images)
+	}
 	if err == nil {
 		index, _ := wire.Decode[imageIndex](stored) // One that cannot be decoded is replaced.
 		images, err = keepUnknownImages(ctx, store, images, index.Images)
 	}
 	if content := encodeImageIndex(images); err == nil && !bytes.Equal(stored, content) {
 		return store.PutVerified(ctx, imageIndexName, content, metadataPriority)
+	}
+	return err
+}
+
+// requireKnownImages fails if an index that cannot be read may have the only entry of a stored image.
+func requireKnownImages(ctx context.Context, store *objectstore.Store, images []image.Image) error {
+	names, err := checkpoint.ListNames(ctx, store, image.Prefix)
+	for _, name := range checkpoint.ListManifests(names) {
+		if !slices.ContainsFunc(images, func(i image.Image) bool { return strings.HasPrefix(name, i.GetPrefix()) }) {
+			return fmt.Errorf("object %s may list the unknown image %s: %w", imageIndexName, name, objectstore.ErrInterrupted)
+		}
 	}
 	return err
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 )
 
 func setInterrupted(bucket *objectstoretest.Bucket, isInterrupted func(name string) bool) {
@@ -62,4 +64,39 @@ func TestInterruptedMetadataIsStoredAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		b.waitUntilBackupsFail(false)
 	}), 1)
+}
+
+// interruptReads interrupts each read for a minute, also those of objects that are stored meanwhile.
+func (b *backupCluster) interruptReads() {
+	b.setHook(func(objectstore.Operation, string) error {
+		setInterrupted(b.bucket, func(string) bool { return true })
+		return nil
+	})
+	time.Sleep(time.Minute)
+	b.clearHook()
+	setInterrupted(b.bucket, func(string) bool { return false })
+}
+
+func TestInterruptedReadsLeaveTheSpecOfAnImportedVMAlone(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		requireRestoredDisk(t, runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+			b.createFilledVM(1)
+			b.requireDisk(1) // The export starts another epoch.
+			b.interruptReads()
+		}), 1)
+	})
+}
+
+func TestInterruptedReadsKeepTheImagesOfAnotherHistoryListed(t *testing.T) {
+	t.Parallel()
+	runBackupClusterWithOptions(t, Options{HostCount: 1}, nil, func(b *backupCluster) {
+		time.Sleep(publicationTime)
+		data := b.ListHosts()[0].CopyData()
+		b.importBaseImage(1, 4096)
+		time.Sleep(publicationTime)
+		b.startFromOldDirectory(data)
+		if b.interruptReads(); len(b.listBackups().Images) != 1 {
+			b.t.Errorf("the listing is %v, expected the image", b.listBackups())
+		}
+	})
 }

@@ -101,9 +101,10 @@ func (b *Bucket) EditObject(name string, edit func(data []byte) []byte) {
 func (b *Bucket) SetInterrupted(name string, isInterrupted bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	stored := b.objects[name]
-	stored.isInterrupted = isInterrupted
-	b.objects[name] = stored
+	if stored, isPresent := b.objects[name]; isPresent {
+		stored.isInterrupted = isInterrupted
+		b.objects[name] = stored
+	}
 }
 
 func (b *Bucket) isInterrupted(name string) bool {
