@@ -54,8 +54,6 @@ type extentCopy struct {
 	firstStamp diskrecord.Stamp
 	// progressLimits is a result of computeProgressLimits for the sources that may be off the local chain.
 	progressLimits map[ids.HostID]diskrecord.Stamp
-	// hasUnrecordedSources reports that the sources may be on the chain of another forced recovery.
-	hasUnrecordedSources bool
 	// getLossPolicy applies to the blocks that no source can supply. Nil accepts no loss.
 	getLossPolicy func() replicastore.LossPolicy
 

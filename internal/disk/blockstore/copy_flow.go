@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 )
@@ -182,9 +181,6 @@ func (f *copyFlow) receiveExtent() error {
 	}
 	if limit, isLimited := f.progressLimits[f.sources[f.sourceIndex].host]; isLimited {
 		sourceProgress = limit
-	}
-	if f.hasUnrecordedSources && sourceProgress.Epoch > computeMaxSourceEpoch(getEarliestAbsentBound(inventory)) {
-		sourceProgress = diskrecord.Stamp{}
 	}
 	staged, err := f.replica.StageExtent(inventory, blocks, sourceProgress, f.selectLossPolicy(claim))
 	if err != nil {

@@ -19,28 +19,25 @@ import (
 // RecoveryEpochGap is the least amount by which a forced recovery raises the highest epoch that it knows.
 const RecoveryEpochGap = 1024
 
-// mayUseUnrecordedCopies is false after the first checkpoint of a recovered disk. The bounds of absent
-// blocks can then have epochs that an independent recovery has allocated too.
-func mayUseUnrecordedCopies(checkpoints diskrecord.Checkpoints) bool {
-	return checkpoints.IsSuspended() || checkpoints.NeedsRewrite && checkpoints.FirstVersion == 0
-}
-
 // fillFromUnrecordedCopies asks every agent for the blocks that are still absent, because a reconstructed record has no former hosts.
 func (w *replicaWorker) fillFromUnrecordedCopies(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) error {
 	s := w.store
 	local, err := replica.GetStatus()
-	if err != nil || local.AbsentExtentCount+local.DamagedExtentCount == 0 || !mayUseUnrecordedCopies(record.Checkpoints) {
+	if err != nil || local.AbsentExtentCount+local.DamagedExtentCount == 0 || !record.Checkpoints.NeedsRewrite {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, fillStepTime)
 	defer cancel()
 	hosts := subtractHosts(membership.ListAgents(s.config.Members), slices.Concat(record.ListHosts(), record.FormerHosts, []ids.HostID{s.host})...)
 	statuses := s.fetchStatuses(ctx, w.disk, filterHosts(hosts, s.isAlive))
-	maps.DeleteFunc(statuses, func(_ ids.HostID, status replicastore.Status) bool { return !canSupplyBlocks(status) })
+	// Stamps prove a block current only on one chain. Independent recoveries allocate the same epochs, from RecoveryEpochGap on.
+	maps.DeleteFunc(statuses, func(_ ids.HostID, status replicastore.Status) bool {
+		return !canSupplyBlocks(status) || status.Progress.Epoch >= RecoveryEpochGap
+	})
 	if len(statuses) == 0 {
 		return nil
 	}
-	copier := &extentCopy{worker: w, replica: replica, progressLimits: computeProgressLimits(statuses, local), hasUnrecordedSources: true}
+	copier := &extentCopy{worker: w, replica: replica, progressLimits: computeProgressLimits(statuses, local)}
 	return w.copyAbsentExtents(ctx, copier, record, statuses)
 }
 
@@ -50,10 +47,27 @@ func (w *replicaWorker) openCheckpointAfterRecovery(ctx context.Context, store *
 	if err != nil {
 		return nil, err
 	}
+	recorded, maxEpoch := checkpoints.Latest.Stamp, ids.Epoch(math.MaxUint64)
 	if !bound.IsZero() {
-		bound = replicastore.GetLaterStamp(bound, checkpoints.Latest.Stamp) // Both are on the local chain.
+		// Another recovery may have continued from a copy with a lower epoch, so only half of the gap counts.
+		maxEpoch = max(bound.Epoch, recorded.Epoch) + RecoveryEpochGap/2
 	}
-	return checkpoint.OpenLatestStoredUpTo(ctx, store, w.disk, computeMaxSourceEpoch(bound), priority)
+	isAccepted := func(stamp diskrecord.Stamp) bool { return stamp.Epoch <= maxEpoch }
+	if !bound.IsZero() && maxEpoch >= RecoveryEpochGap {
+		stamps, err := checkpoint.ListGenerationStamps(ctx, store, w.disk, priority)
+		if err != nil {
+			return nil, err
+		}
+		stamps = slices.DeleteFunc(stamps, func(stamp diskrecord.Stamp) bool { return stamp.IsBefore(bound) || !isAccepted(stamp) })
+		if stamps = slices.Compact(stamps); len(stamps) > 1 { // Several recoveries have used these epochs.
+			// A rebuild copies the last batch, so the bound can precede the checkpoint that gave it.
+			stamps = slices.DeleteFunc(stamps, func(stamp diskrecord.Stamp) bool {
+				return stamp != recorded && stamp != bound && stamp != replicastore.GetNextStamp(bound)
+			})
+			isAccepted = func(stamp diskrecord.Stamp) bool { return len(stamps) == 1 && stamp == stamps[0] }
+		}
+	}
+	return checkpoint.OpenLatestMatching(ctx, store, w.disk, isAccepted, priority)
 }
 
 // findAbsentBound returns getEarliestAbsentBound of one local extent. A rebuild gives the same bound to all.
@@ -80,13 +94,4 @@ func getEarliestAbsentBound(inventory *replicastore.Inventory) (bound diskrecord
 		}
 	}
 	return bound
-}
-
-// computeMaxSourceEpoch returns the last epoch that no forced recovery separates from bound. Such a recovery may have continued
-// from a copy without that batch, and so from a lower epoch. Only half of the gap therefore counts. The zero bound sets no limit.
-func computeMaxSourceEpoch(bound diskrecord.Stamp) ids.Epoch {
-	if bound.IsZero() {
-		return math.MaxUint64
-	}
-	return bound.Epoch + RecoveryEpochGap/2
 }

@@ -6,8 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/testing/knownbug"
 )
 
 // restartFullHoldersAfterLossOfObjects returns the device of epoch 2. Every recorded replica is backed. If clearsFormerHosts
@@ -79,8 +81,10 @@ func TestFullCopySuppliesLostObjectsAfterRecoveryFromBackedReplica(t *testing.T)
 
 // recoverTwiceIndependently returns the host of a backed replica, from which the second recovery continues. The first has
 // continued on host 1 from files that lack value 4 of block 9, and has uploaded a checkpoint if hasUpload is set.
-func recoverTwiceIndependently(c *testCluster, device *Device, losesObjects, hasUpload bool) hostNumber {
+// That value is written under writerEpoch.
+func recoverTwiceIndependently(c *testCluster, writerEpoch ids.Epoch, losesObjects, hasUpload bool) hostNumber {
 	oldFiles := c.copyDiskFiles(1)
+	device := c.attachDisk(controlHosts[1], writerEpoch)
 	c.writeBlock(device, 9, 4)
 	for range 3 { // A rebuild copies the last batches, even if the checkpoint has them.
 		c.writeBlock(device, 5, 2)
@@ -96,7 +100,7 @@ func recoverTwiceIndependently(c *testCluster, device *Device, losesObjects, has
 	spare := subtractHosts([]hostNumber{4, 5}, backed)[0]
 	c.hosts[1].diskFS, c.hosts[spare].diskFS = oldFiles, vfs.NewCrashableMem()
 	recoverWithoutGroup(c, 1, spare)
-	c.writeBlock(c.attachDisk(1, 1+RecoveryEpochGap), 0, 5)
+	c.writeBlock(c.attachDisk(1, 3+RecoveryEpochGap), 0, 5)
 	if hasUpload {
 		_, err := c.hosts[1].store.PinCheckpoint(c.newContext(time.Minute), testDisk, "abandoned")
 		requireNoError(c.t, err)
@@ -115,21 +119,49 @@ func requireBlocksOfSecondRecovery(c *testCluster, host hostNumber) {
 	c.requireBlock(device, 0, 1)
 }
 
+// The second epoch is that of a writer after a recovery, in the range that the independent recovery uses too.
+var divergenceTestEpochs = []ids.Epoch{2, 1 + RecoveryEpochGap}
+
 func TestCopyOfIndependentRecoverySuppliesNoOutdatedBlock(t *testing.T) {
-	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, device *Device) {
-		backed := recoverTwiceIndependently(c, device, true, false)
-		c.startHost(1)
-		time.Sleep(2 * time.Minute)
-		c.startHost(2)
-		requireBlocksOfSecondRecovery(c, backed)
-	})
+	for _, writerEpoch := range divergenceTestEpochs {
+		runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
+			backed := recoverTwiceIndependently(c, writerEpoch, true, false)
+			c.startHost(1)
+			time.Sleep(2 * time.Minute)
+			if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
+				c.t.Fatalf("block 9 has the value of batch %s, expected it to stay absent", block.Stamp)
+			}
+			if c.startHost(2); writerEpoch < RecoveryEpochGap {
+				requireBlocksOfSecondRecovery(c, backed)
+			}
+		})
+	}
 }
 
 func TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock(t *testing.T) {
-	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, device *Device) {
-		backed := recoverTwiceIndependently(c, device, false, true)
-		c.hosts[2].diskFS = vfs.NewCrashableMem()
-		c.startHost(2)
-		requireBlocksOfSecondRecovery(c, backed)
+	for _, writerEpoch := range divergenceTestEpochs {
+		runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
+			backed := recoverTwiceIndependently(c, writerEpoch, false, true)
+			c.hosts[2].diskFS = vfs.NewCrashableMem()
+			c.startHost(2)
+			requireBlocksOfSecondRecovery(c, backed)
+		})
+	}
+}
+
+func TestFullCopySuppliesLostObjectsAfterSecondRecovery(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		c.writeBlock(c.attachDisk(controlHosts[1], 1+RecoveryEpochGap), 5, 2)
+		backed := crashAllHostsWhileBacked(c)
+		c.deleteBlockObjects()
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		recoverWithoutGroup(c, backed)
+		c.startHost(1)
+		time.Sleep(2 * time.Minute)
+		knownbug.ExpectFailure(t, "backed-replica-after-two-recoveries", func(t testing.TB) {
+			if !c.readLocalBlocks(backed)[testBlockCount-1].IsIntact() {
+				t.Errorf("block %d is absent, although host 1 has a full copy", testBlockCount-1)
+			}
+		})
 	})
 }

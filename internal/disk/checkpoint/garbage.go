@@ -3,7 +3,6 @@ package checkpoint
 import (
 	"context"
 	"fmt"
-	"math"
 	"path"
 	"slices"
 	"strings"
@@ -114,11 +113,28 @@ func ListManifests(names []string) (manifestNames []string) {
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
-	return OpenLatestStoredUpTo(ctx, store, disk, math.MaxUint64, priority)
+	return OpenLatestMatching(ctx, store, disk, func(diskrecord.Stamp) bool { return true }, priority)
 }
 
-// OpenLatestStoredUpTo is OpenLatestStored among the checkpoints whose stamps have at most maxEpoch.
-func OpenLatestStoredUpTo(ctx context.Context, store *objectstore.Store, disk ids.VMID, maxEpoch ids.Epoch, priority objectstore.Priority) (*Reader, error) {
+// ListGenerationStamps returns the stamp of the last readable manifest of disk before each forced recovery, and of the last of all.
+func ListGenerationStamps(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (stamps []diskrecord.Stamp, err error) {
+	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
+	var laterVersion uint64
+	for _, name := range ListManifests(names) {
+		if len(stamps) > 0 && !FollowsRecovery(laterVersion, GetVersion(name)) {
+			continue
+		}
+		if reader, err := Open(ctx, store, name, priority); err == nil {
+			stamps, laterVersion = append(stamps, reader.Manifest.Stamp), GetVersion(name)
+		} else if !objectstore.IsObjectLost(err) {
+			return nil, err
+		}
+	}
+	return stamps, err
+}
+
+// OpenLatestMatching is OpenLatestStored among the checkpoints whose stamps satisfy isAccepted.
+func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.VMID, isAccepted func(diskrecord.Stamp) bool, priority objectstore.Priority) (*Reader, error) {
 	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
 	if err != nil {
 		return nil, err
@@ -126,7 +142,7 @@ func OpenLatestStoredUpTo(ctx context.Context, store *objectstore.Store, disk id
 	for _, name := range ListManifests(names) {
 		reader, err := Open(ctx, store, name, priority)
 		if err == nil {
-			if reader.Manifest.Stamp.Epoch > maxEpoch {
+			if !isAccepted(reader.Manifest.Stamp) {
 				continue
 			}
 			err = reader.Verify(ctx)
