@@ -18,9 +18,11 @@ import (
 	"connectrpc.com/connect"
 
 	"evac/api/client"
+	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
 	"evac/internal/network/pki"
 	"evac/internal/operator/apiserver"
+	"evac/internal/testing/knownbug"
 )
 
 // apiNetwork serves the API of every host over HTTPS, on in-memory connections.
@@ -179,5 +181,21 @@ func TestImportSucceedsOverASlowLink(t *testing.T) {
 		b.api = startAPINetwork(b.Cluster).newClient(&sendGate{byteDelay: time.Second / 50_000}, getAPIHost(b.Cluster))
 		b.createFilledVM(1)
 		b.requireDisk(1)
+	})
+}
+
+func TestImportSucceedsOverAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createVMForImport()
+		api := startAPINetwork(b.Cluster).newClient(&sendGate{byteDelay: time.Second / 3000}, getAPIHost(b.Cluster))
+		part := &evacv1.ImportDiskRequest{Data: bytes.Repeat([]byte{1}, 64<<10)}
+		err := startImport(b.t.Context(), b.Cluster, api, len(part.Data), part)()
+		time.Sleep(time.Minute) // The link delivers its queue.
+		knownbug.ExpectFailure(t, "transfer-on-very-slow-link", func(t testing.TB) {
+			if err != nil {
+				t.Errorf("the import returned %v, expected success", err)
+			}
+		})
 	})
 }
