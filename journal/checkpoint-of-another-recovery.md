@@ -8,14 +8,18 @@ The guest then read an outdated block beside current ones, which is no state tha
 **Cause.** After a recovery, a backed replica took the latest checkpoint in the bucket. A source with a later stamp than a block's bound counts as having every batch up to that bound.
 A recovery raises the epoch by 1,024, whatever batches its copy lacks.
 
-**Fix.** A checkpoint is used only if its epoch is at most 512 above that of the bound, or of the record's latest checkpoint. The replica falls back to the last checkpoint before the
-other recovery, which does not delete earlier objects. If the bound itself follows a recovery, the checkpoints of several recoveries can qualify. One is then used only if it alone has the stamp of the bound,
-of the next batch, or of the record's latest checkpoint.
+**Fix.** A checkpoint is preferred if its epoch is at most 512 above that of the bound, or of the record's latest checkpoint. The replica falls back to the last checkpoint before the
+other recovery, which does not delete earlier objects. If the bound itself follows a recovery, the checkpoints of several recoveries can qualify. One is then preferred only if it has the stamp of the record's
+latest checkpoint, or alone has that of the bound or of the next batch.
+Without a preferred one, the replica takes the latest that lacks none of its own writes in a sample of 16 extents.
 
-**Cost.** The rule cannot tell an earlier recovery of the same chain from an independent one. If a replica stays backed across two recoveries, the second finds no replica of the disk's group,
-and the checkpoint of its bound is gone, reads of its absent blocks can wait.
+**A first fix refused all others.** The same independent test recovered one chain twice while a replica stayed backed. That replica refused its only checkpoint, and the disk stayed unreadable.
 
-**What remains.** After three recoveries, the other chain's checkpoint is still used if every qualifying manifest of the local chain is lost, or if both chains end at the same stamp. No test shows that.
-An exact rule needs the lineage in every manifest and replica, which is a new format.
+**Cost.** After a recovery, one more listing, and up to 8 MiB of reads for each checkpoint that is compared.
 
-**Test.** `TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock` reads the outdated value without either rule.
+**Tests.** `TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock`, `TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite`, `TestReplicaThatStaysBackedAcrossTwoRecoveriesUsesLaterCheckpoint`.
+
+## What remains
+
+`checkpoint-of-another-recovery`: the other chain's checkpoint is still used if none is preferred and the sample shows no difference, or if both chains end at the same stamp.
+`TestOnlyCheckpointIsNotUsedIfItLacksAbsentWrite` is marked as expected to fail. An exact rule needs the lineage in every manifest and replica, which is a new format.

@@ -1,9 +1,10 @@
 package blockstore
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"maps"
-	"math"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -18,6 +19,9 @@ import (
 
 // RecoveryEpochGap is the least amount by which a forced recovery raises the highest epoch that it knows.
 const RecoveryEpochGap = 1024
+
+// maxComparedExtentCount bounds the reads of hasLocalWrites.
+const maxComparedExtentCount = 16
 
 // fillFromUnrecordedCopies asks every agent for the blocks that are still absent, because a reconstructed record has no former hosts.
 func (w *replicaWorker) fillFromUnrecordedCopies(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) error {
@@ -41,33 +45,74 @@ func (w *replicaWorker) fillFromUnrecordedCopies(ctx context.Context, replica *r
 	return w.copyAbsentExtents(ctx, copier, record, statuses)
 }
 
-// openCheckpointAfterRecovery skips the checkpoints that an independent recovery may have uploaded.
+// openCheckpointAfterRecovery prefers a checkpoint that no recovery separates from the absent blocks. Stamps cannot
+// tell whether any other is on the local chain, so its content is compared.
 func (w *replicaWorker) openCheckpointAfterRecovery(ctx context.Context, store *objectstore.Store, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (*checkpoint.Reader, error) {
 	bound, err := w.findAbsentBound()
 	if err != nil {
 		return nil, err
 	}
-	recorded, maxEpoch := checkpoints.Latest.Stamp, ids.Epoch(math.MaxUint64)
-	if !bound.IsZero() {
-		// Another recovery may have continued from a copy with a lower epoch, so only half of the gap counts.
-		maxEpoch = max(bound.Epoch, recorded.Epoch) + RecoveryEpochGap/2
+	if bound.IsZero() {
+		return checkpoint.OpenLatestStored(ctx, store, w.disk, priority)
 	}
-	isAccepted := func(stamp diskrecord.Stamp) bool { return stamp.Epoch <= maxEpoch }
-	if !bound.IsZero() && maxEpoch >= RecoveryEpochGap {
+	recorded := checkpoints.Latest.Stamp
+	// Another recovery may have continued from a copy with a lower epoch, so only half of the gap counts.
+	maxEpoch := max(bound.Epoch, recorded.Epoch) + RecoveryEpochGap/2
+	isAccepted := func(stamp diskrecord.Stamp) bool { return !stamp.IsBefore(bound) && stamp.Epoch <= maxEpoch }
+	if maxEpoch >= RecoveryEpochGap {
 		stamps, err := checkpoint.ListGenerationStamps(ctx, store, w.disk, priority)
 		if err != nil {
 			return nil, err
 		}
-		stamps = slices.DeleteFunc(stamps, func(stamp diskrecord.Stamp) bool { return stamp.IsBefore(bound) || !isAccepted(stamp) })
+		stamps = slices.DeleteFunc(stamps, func(stamp diskrecord.Stamp) bool { return !isAccepted(stamp) })
 		if stamps = slices.Compact(stamps); len(stamps) > 1 { // Several recoveries have used these epochs.
 			// A rebuild copies the last batch, so the bound can precede the checkpoint that gave it.
 			stamps = slices.DeleteFunc(stamps, func(stamp diskrecord.Stamp) bool {
 				return stamp != recorded && stamp != bound && stamp != replicastore.GetNextStamp(bound)
 			})
-			isAccepted = func(stamp diskrecord.Stamp) bool { return len(stamps) == 1 && stamp == stamps[0] }
+			isAccepted = func(stamp diskrecord.Stamp) bool {
+				return slices.Contains(stamps, stamp) && (len(stamps) == 1 || stamp == recorded)
+			}
 		}
 	}
-	return checkpoint.OpenLatestMatching(ctx, store, w.disk, isAccepted, priority)
+	reader, err := checkpoint.OpenLatestMatching(ctx, store, w.disk, func(r *checkpoint.Reader) (bool, error) { return isAccepted(r.Manifest.Stamp), nil }, priority)
+	if !errors.Is(err, checkpoint.ErrNoneReadable) {
+		return reader, err
+	}
+	return checkpoint.OpenLatestMatching(ctx, store, w.disk, func(r *checkpoint.Reader) (bool, error) { return w.hasLocalWrites(ctx, r, bound) }, priority)
+}
+
+// hasLocalWrites returns false if reader lacks a local write from after bound that precedes its stamp. It compares a sample.
+func (w *replicaWorker) hasLocalWrites(ctx context.Context, reader *checkpoint.Reader, bound diskrecord.Stamp) (bool, error) {
+	replica, err := w.store.engine.GetReplica(w.disk)
+	if err != nil {
+		return false, err
+	}
+	summary, err := replica.SummarizeExtents(0, int(replica.GetExtentCount()))
+	if err != nil {
+		return false, err
+	}
+	written := slices.DeleteFunc(summary.Extents, func(extent replicastore.ExtentSummary) bool { return !bound.IsBefore(extent.Stamp) })
+	for _, extent := range written[:min(len(written), maxComparedExtentCount)] {
+		storedBlocks, err := reader.WithSize(replica.GetSizeBytes()).ReadExtents(ctx, extent.Extent, extent.Extent+1)
+		if isObjectLost(err) {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		localBlocks, _, err := replica.ReadBlocks(storedBlocks[0].Index, int64(len(storedBlocks)))
+		if err != nil {
+			return false, err
+		}
+		for position, local := range localBlocks {
+			stored := storedBlocks[position]
+			isComparable := local.IsIntact() && stored.IsIntact() && !reader.Manifest.Stamp.IsBefore(local.Stamp) && !local.Stamp.IsBefore(stored.Stamp)
+			if isComparable && !bytes.Equal(bytes.TrimRight(local.Data, "\x00"), bytes.TrimRight(stored.Data, "\x00")) { // A block of zeros may have no data.
+				return false, nil
+			}
+		}
+	}
+	return true, nil
 }
 
 // findAbsentBound returns getEarliestAbsentBound of one local extent. A rebuild gives the same bound to all.

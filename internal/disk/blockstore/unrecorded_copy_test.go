@@ -165,3 +165,43 @@ func TestFullCopySuppliesLostObjectsAfterSecondRecovery(t *testing.T) {
 		})
 	})
 }
+
+// The bounds precede the first recovery, and the only checkpoint in the bucket follows it.
+func TestReplicaThatStaysBackedAcrossTwoRecoveriesUsesLaterCheckpoint(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		backed := crashAllHostsWhileBacked(c)
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.deleteBlockObjects()
+		recoverWithoutGroup(c, 1, 2)
+		c.writeBlock(c.attachDisk(1, 1+RecoveryEpochGap), 5, 2)
+		_, err := c.hosts[1].store.PinCheckpoint(c.newContext(time.Minute), testDisk, "later")
+		requireNoError(t, err)
+		c.crashHosts(1, 2)
+		c.hosts[3].diskFS = vfs.NewCrashableMem()
+		recoverWithoutGroup(c, backed, 3)
+		time.Sleep(2 * time.Minute)
+		c.requireFilledDisk(c.attachDisk(backed, 1+2*RecoveryEpochGap))
+	})
+}
+
+func TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.writeBlock(device, 5, 6) // The independent recovery keeps this value, and the backed replica has a later one.
+		backed := recoverTwiceIndependently(c, 2, true, true)
+		time.Sleep(2 * time.Minute)
+		c.startHost(2)
+		requireBlocksOfSecondRecovery(c, backed)
+	})
+}
+
+func TestOnlyCheckpointIsNotUsedIfItLacksAbsentWrite(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		backed := recoverTwiceIndependently(c, 2, true, true)
+		time.Sleep(2 * time.Minute)
+		knownbug.ExpectFailure(t, "checkpoint-of-another-recovery", func(t testing.TB) {
+			if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
+				t.Errorf("block 9 has the value of batch %s, expected it to stay absent", block.Stamp)
+			}
+		})
+	})
+}

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -110,10 +111,13 @@ func ListManifests(names []string) (manifestNames []string) {
 	return slices.Compact(manifestNames)
 }
 
+// ErrNoneReadable reports that the store has answered, and has no suitable checkpoint with all its objects.
+var ErrNoneReadable = errors.New("no checkpoint is readable")
+
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
-	return OpenLatestMatching(ctx, store, disk, func(diskrecord.Stamp) bool { return true }, priority)
+	return OpenLatestMatching(ctx, store, disk, func(*Reader) (bool, error) { return true, nil }, priority)
 }
 
 // ListGenerationStamps returns the stamp of the last readable manifest of disk before each forced recovery, and of the last of all.
@@ -133,8 +137,8 @@ func ListGenerationStamps(ctx context.Context, store *objectstore.Store, disk id
 	return stamps, err
 }
 
-// OpenLatestMatching is OpenLatestStored among the checkpoints whose stamps satisfy isAccepted.
-func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.VMID, isAccepted func(diskrecord.Stamp) bool, priority objectstore.Priority) (*Reader, error) {
+// OpenLatestMatching is OpenLatestStored among the checkpoints that satisfy isAccepted. Without any, it returns ErrNoneReadable.
+func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.VMID, isAccepted func(*Reader) (bool, error), priority objectstore.Priority) (*Reader, error) {
 	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
 	if err != nil {
 		return nil, err
@@ -142,7 +146,9 @@ func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.
 	for _, name := range ListManifests(names) {
 		reader, err := Open(ctx, store, name, priority)
 		if err == nil {
-			if !isAccepted(reader.Manifest.Stamp) {
+			if ok, err := isAccepted(reader); err != nil {
+				return nil, err
+			} else if !ok {
 				continue
 			}
 			err = reader.Verify(ctx)
@@ -152,7 +158,7 @@ func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.
 			return reader, err
 		}
 	}
-	return nil, fmt.Errorf("no checkpoint of disk %s is readable: %w", disk, objectstore.ErrUnavailable)
+	return nil, fmt.Errorf("disk %s: %w: %w", disk, ErrNoneReadable, objectstore.ErrUnavailable)
 }
 
 // DeleteObjects takes objects that no committed manifest lists, or ever will.
