@@ -181,7 +181,9 @@ func TestHostThatMissedRetirementRecovers(t *testing.T) {
 	c.waitUntil("the host has the new key", func(node *testNode) bool { return node.authority.IsCurrent(node.local) }, 3)
 
 	host.stop()
+	c.members.SetAlive(3, false) // The stopped host still answers calls, and would receive the retirement.
 	c.requireNoError(c.getNode(1).RetireKeys(t.Context(), caller))
+	c.members.SetAlive(3, true)
 	// New connections need the new key once the grace period has ended.
 	c.waitUntil("the old identity is refused", func(node *testNode) bool {
 		_, _, err := node.authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(3)[0])
@@ -199,6 +201,20 @@ func TestEveryNodeHasNewKeyWhenRotationReturns(t *testing.T) {
 	for _, host := range []ids.HostID{1, 2, 3} {
 		if node := c.getNode(host); len(node.authority.ListKeys()) != 2 || !node.authority.IsCurrent(node.local) {
 			t.Errorf("host %s has the keys %+v, or lacks a certificate", host, node.authority.ListKeys())
+		}
+	}
+}
+
+func TestEveryNodeRefusesOldTokenWhenRetirementReturns(t *testing.T) {
+	c := startCluster(t)
+	oldToken := c.issueAdminToken()
+	c.requireNoError(c.getNode(2).RotateKeys(t.Context(), oldToken.Text))
+	caller, err := c.getNode(2).authority.VerifyBearerToken(c.issueAdminToken().Text)
+	c.requireNoError(err)
+	c.requireNoError(c.getNode(2).RetireKeys(t.Context(), caller))
+	for _, host := range []ids.HostID{1, 2, 3} {
+		if _, err := c.getNode(host).authority.VerifyBearerToken(oldToken.Text); err == nil {
+			t.Errorf("host %s accepts a token of the retired key", host)
 		}
 	}
 }

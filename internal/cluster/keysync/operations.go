@@ -144,7 +144,8 @@ func (s *Service) commitChange(ctx context.Context) error {
 	return s.saveAuthority()
 }
 
-// RetireKeys ends the trust in all keys but the newest, once every running node has that one.
+// RetireKeys ends the trust in all keys but the newest, once every running node has that one. It returns nil only
+// when all of them refuse the old tokens.
 func (s *Service) RetireKeys(ctx context.Context, caller pki.Token) error {
 	s.syncWithHub(ctx)
 	newest := s.getNewestKey()
@@ -155,24 +156,41 @@ func (s *Service) RetireKeys(ctx context.Context, caller pki.Token) error {
 		return err
 	}
 	s.authority.RetireKeys(newest, caller.DescribeCaller())
-	return s.commitChange(ctx)
+	if err := s.commitChange(ctx); err != nil {
+		return err
+	}
+	if err := s.waitUntilNodesConfirm(ctx, spreadTimeout, func(ctx context.Context, host ids.HostID) bool {
+		return host == s.local.Host || s.exchangeWith(ctx, host) == nil
+	}); err != nil {
+		return fmt.Errorf("the older keys are retired, but %w that, and accepts their tokens until it reaches another node", err)
+	}
+	return nil
 }
 
 // waitUntilNodesHaveKey returns ErrNotReady if an alive node does not confirm key within timeout.
 func (s *Service) waitUntilNodesHaveKey(ctx context.Context, key pki.KeyID, timeout time.Duration) error {
+	if err := s.waitUntilNodesConfirm(ctx, timeout, func(ctx context.Context, host ids.HostID) bool {
+		isReady, err := readinessMethod.Call(ctx, s.Transport, host, key)
+		return isReady && err == nil
+	}); err != nil {
+		return fmt.Errorf("%w: %w that it has stored key %s", ErrNotReady, err, key)
+	}
+	return nil
+}
+
+// waitUntilNodesConfirm repeats isConfirmed for each alive node until it returns true, for at most timeout.
+func (s *Service) waitUntilNodesConfirm(ctx context.Context, timeout time.Duration, isConfirmed func(context.Context, ids.HostID) bool) error {
 	return workqueue.RunForEach(s.Members.ListMembers(), func(member membership.Member) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		for {
-			if isReady, err := readinessMethod.Call(ctx, s.Transport, member.ID, key); isReady && err == nil {
-				return nil
-			}
+		for !isConfirmed(ctx, member.ID) {
 			if current, _ := s.Members.GetMember(member.ID); !current.Alive {
 				return nil
 			}
 			if workqueue.Sleep(ctx, readinessPollInterval) != nil {
-				return fmt.Errorf("%w: host %s does not confirm that it has stored key %s", ErrNotReady, member.Name, key)
+				return fmt.Errorf("host %s does not confirm", member.Name)
 			}
 		}
+		return nil
 	})
 }
