@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/apiserver"
 )
@@ -175,9 +176,14 @@ func TestFailoverTimeoutExpiresWhileVotersAreReplaced(t *testing.T) {
 		time.Sleep(timeout / 2)
 		restoreCluster(c)
 
+		// The timeout counts from a voter's last contact, which precedes the crash.
+		var silence time.Duration
+		for _, voter := range getVMHosts(c, subjectVM).voters {
+			silence = max(silence, min(voter.GetNode().Liveness.GetStatus(owner.GetID()).Silence, workqueue.TickInterval))
+		}
 		owner.Terminate()
 		for start := time.Now(); time.Since(start) < timeout+replacementInterval; {
-			if time.Since(start) < timeout {
+			if silence+time.Since(start) < timeout {
 				requireBootCount(c, subjectVM, 1)
 			}
 			time.Sleep(replacementInterval)
