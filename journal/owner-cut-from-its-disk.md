@@ -9,7 +9,7 @@ The mistake was older: a VM whose leader was such a voter from the start stalled
 
 **Fix.** Every voter that has lost the owner tells the leader, every 2 s. The leader asks the replicas' hosts whether they hear the owner. It evicts one that reaches no complete replica for
 its failover timeout, or only one replica for 15 s, in which repair normally adds another. A host that does not answer counts as connected, so dead holders evict nobody.
-An eviction by a silent majority is not delayed for an owner without a complete replica.
+An eviction by a silent majority is not delayed for an owner that reaches [no replica](last-reachable-replica.md).
 
 Transferring the leadership only if the owner can serve was tried first. It left every other way to that leader open, and a test met one in six runs.
 

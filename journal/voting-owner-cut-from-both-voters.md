@@ -12,4 +12,4 @@ The restart is [documented](../docs/consensus.md#partial-partitions) and had its
 In 5 of 40 simulations a host that heard the owner got its vote first, and the VM kept its memory. Its writes then resumed after 7 s instead of mostly 5 s. Waiting for that in every case was not built:
 the leader would have to ask hosts outside the group before each eviction, which adds 0.5 s to every failover.
 
-**Test.** `TestWritesResumeIfVotingOwnerIsCutFromBothOtherVoters` covers both outcomes. The product is unchanged.
+**Test.** `TestWritesResumeIfVotingOwnerIsCutFromBothOtherVoters` covers both outcomes. The product is unchanged for this case. A repetition of the run showed [another eviction](last-reachable-replica.md), which was a bug.

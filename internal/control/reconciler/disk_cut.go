@@ -79,7 +79,7 @@ func (r *Reconciler) reconcileDiskCut(ctx context.Context, vm ids.VMID) (err err
 func (r *Reconciler) evictOwnerWithoutDisk(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
 	canRead, canWrite := true, true
 	if r.isHeardByVoter(ctx, info, record.Owner.Host) {
-		canRead, canWrite = r.fetchDiskAccess(ctx, record, true)
+		_, canRead, canWrite = r.fetchDiskAccess(ctx, record, true)
 		if r.isCutFromClients(ctx, record, info) {
 			// A wait reason shows that the owner has searched for a target in vain.
 			canRead, canWrite = canRead && record.WaitReason == "", false
@@ -127,16 +127,17 @@ func (r *Reconciler) canOwnerServe(ctx context.Context, record vmrecord.Record, 
 	if !r.isHeardByVoter(ctx, info, record.Owner.Host) && (!awaitsRepair || !r.isCutFromMajorityZone(ctx, info, record.Owner.Host)) {
 		return false
 	}
-	canRead, canWrite := r.fetchDiskAccess(ctx, record, awaitsRepair)
-	return canWrite || canRead && awaitsRepair
+	// evictOwnerWithoutDisk limits the wait for an incomplete replica.
+	reachesReplica, _, canWrite := r.fetchDiskAccess(ctx, record, awaitsRepair)
+	return canWrite || reachesReplica && awaitsRepair
 }
 
 // fetchDiskAccess asks the hosts of the replicas whether they have contact with the owner. assumesContact is the
 // answer of those that give none, and the result for a disk without a known complete replica.
-func (r *Reconciler) fetchDiskAccess(ctx context.Context, record vmrecord.Record, assumesContact bool) (canRead, canWrite bool) {
+func (r *Reconciler) fetchDiskAccess(ctx context.Context, record vmrecord.Record, assumesContact bool) (reachesReplica, canRead, canWrite bool) {
 	disk, _ := r.getDisk(ctx, record.ID)
 	if len(disk.ListCompleteHosts()) == 0 {
-		return assumesContact, assumesContact
+		return assumesContact, assumesContact, assumesContact
 	}
 	answers := maps.Collect(quorumcheck.PollWitnesses(ctx, r.Transport, disk.ListHosts(), record.Owner.Host))
 	reachedCount := 0
@@ -146,5 +147,5 @@ func (r *Reconciler) fetchDiskAccess(ctx context.Context, record vmrecord.Record
 			reachedCount++
 		}
 	}
-	return canRead, canRead && reachedCount >= min(writeCopyCount, len(disk.Replicas))
+	return reachedCount > 0, canRead, canRead && reachedCount >= min(writeCopyCount, len(disk.Replicas))
 }
