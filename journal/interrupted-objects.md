@@ -17,6 +17,9 @@ The spec of an imported VM reported that import as unfinished, and is now replac
 
 **Rejected:** counting it as damage everywhere. A replica would then give up blocks that only an unreachable object has, and a forced recovery would go back to an older state.
 
+**Limit.** A new checkpoint or snapshot succeeds beside such an object until something reads it, as beside any other damaged block. Its confirmation lists the objects and reads only the end of the oldest.
+The daily scrub finds it. A first draft of the rewrite's test expected an upload to fail there, which it does not; the test now causes its read with a fetch.
+
 **Cost.** A long outage of that kind makes the disks that are read in it upload again.
 
 **Tests.** `TestClusterRestoreTakesTheCopyOfAnInterruptedManifest`, `TestClusterRestorePassesOverAnInterruptedCheckpointUntilItCanBeRead`, `TestInterruptedMetadataIsStoredAgain`,

@@ -8,4 +8,6 @@
 
 **Cost.** One VM of a manifest that cannot run fails each `apply`, after up to a minute, and blocks the pruning. `state: stopped` ends that.
 
-**Test.** `TestRepeatedCommandsFailWhileTheVMDoesNotRun`.
+A guest that boots and crashes later counts as running at that moment, as in the first call.
+
+**Tests.** `TestRepeatedCommandsFailWhileTheVMDoesNotRun`, `TestPruningWaitsForTheEndOfARestart`.

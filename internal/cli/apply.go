@@ -199,7 +199,8 @@ func (s *session) applyChanges(ctx context.Context, changes []manifest.Change, r
 	return nil
 }
 
-// listStartedVMs returns the existing VMs that should run, and whose boot no change awaits. One that restarts counts as running.
+// listStartedVMs returns the existing VMs that should run, and whose boot no change awaits.
+// One in a requested restart counts as running, unless a deletion depends on it.
 func listStartedVMs(desired []manifest.VM, existing []*evacv1.VM, changes []manifest.Change) []*evacv1.VM {
 	isStarted := map[string]bool{}
 	for _, vm := range desired {
@@ -210,7 +211,8 @@ func listStartedVMs(desired []manifest.VM, existing []*evacv1.VM, changes []mani
 			delete(isStarted, change.Spec.Name)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(existing), func(vm *evacv1.VM) bool { return !isStarted[vm.Spec.Name] || vm.Restarting })
+	hasDeletion := countKeptChanges(changes) < len(changes)
+	return slices.DeleteFunc(slices.Clone(existing), func(vm *evacv1.VM) bool { return !isStarted[vm.Spec.Name] || vm.Restarting && !hasDeletion })
 }
 
 func countKeptChanges(changes []manifest.Change) int {

@@ -131,3 +131,10 @@ func TestRepeatedCommandsFailWhileTheVMDoesNotRun(t *testing.T) {
 	service.vm.State = evacv1.VMState_VM_STATE_STOPPED
 	runCommand(t, 0, "vm", "create", "db")
 }
+
+func TestPruningWaitsForTheEndOfARestart(t *testing.T) {
+	service := startFleetService(t, evacv1.VMState_VM_STATE_DISK_LOST, "old")
+	service.vms[0] = &evacv1.VM{Id: service.vm.Id, Spec: service.vm.Spec, State: evacv1.VMState_VM_STATE_STOPPING, Restarting: true}
+	runCommand(t, exitFailed, "apply", "--prune", "app=db", "-f", writeManifest(t, ""))
+	service.requireChanges(t)
+}
