@@ -109,6 +109,24 @@ func (c *Client) RemoveDestroyedVMs(ctx context.Context, shard Shard) (err error
 			return err == nil
 		})
 	})
+	return errors.Join(err, c.removeDestroyedEntries(ctx, unconfirmed))
+}
+
+// removeDestroyedPredecessor frees the name of record if a recovery has restored the entry of a deleted VM under it.
+func (c *Client) removeDestroyedPredecessor(ctx context.Context, record vmrecord.Record) error {
+	holder, err := c.GetEntry(ctx, record.Spec.Name)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err != nil || holder.Record.ID == record.ID || !holder.IsUnconfirmed {
+		return err
+	}
+	unconfirmed := newInventory()
+	unconfirmed.addItem(inventoryItem{Summary: holder.Summary})
+	return c.removeDestroyedEntries(ctx, unconfirmed)
+}
+
+func (c *Client) removeDestroyedEntries(ctx context.Context, unconfirmed inventory) (err error) {
 	for vm, item := range unconfirmed.VMs {
 		c.Groups.AddHints(vm.GetGroup(ids.KindVM), item.Voters)
 	}

@@ -42,6 +42,9 @@ func (c *Client) confirmIdentity(ctx context.Context, summary Summary) (vmrecord
 	if _, err := vmrecord.Type.Read(ctx, c.Groups, record.ID); err != nil {
 		return record, err
 	}
+	if err := c.removeDestroyedPredecessor(ctx, record); err != nil {
+		return record, err
+	}
 	summary.Record.Events = nil
 	restored, err := runCommand[Entry](ctx, c, GetShard(record.Spec.Name), command{Restore: &summary})
 	if err != nil {
