@@ -5,8 +5,8 @@ The sources shared that link evenly, or the earlier standby load kept it, and th
 
 **Cause.** A source orders only its own transfers. A lease told the target neither the priority nor the deadline.
 
-**Fix.** It now carries both, with the bytes that the source has planned for this priority and target. The target tells a migration to yield if a higher priority
-can be saved, but not beside it. That VM starts again only where a target admits it, so it is aborted once.
+**Fix.** It now carries both, with the sizes of the VMs that the source has planned for this priority and target. The target predicts their arrival with and without a migration of a lower priority,
+and tells it to yield if that saves one more. That VM starts again only where a target admits it, so it is aborted once.
 
 | Option | Verdict |
 |---|---|
@@ -16,9 +16,12 @@ can be saved, but not beside it. That VM starts again only where a target admits
 
 My first version still lost the VM when both had standby copies. The VM that had yielded kept comparing targets, each comparison was granted a lease, and that lease kept the other load out.
 
+An independent test of that fix (a model) found three regressions, in each of which a VM yielded for nothing and lost its memory. The rule had asked whether one VM fits alone, and whether all fit together.
+But slow sources may not fill the link, two VMs of equal priority may both miss anyway, and a plan may include a VM that the target can never take. Comparing two predictions covers all three.
+
 On real agents with a target link of 100 Mbit/s, the higher priority restarted in two of two runs before the fix. After it, both VMs stayed live in three of three.
 
-**Cost.** A VM that yields sends its pages again. The rule counts on 85% of the link, so it can abort a move although both would barely have fitted. It needs cluster version 3.
+**Cost.** A VM that yields sends its pages again. The rule has a margin of up to 15%, so it can abort a move although both would barely have fitted. It needs cluster version 3.
 A move that an operator requests from a host that stays has no lease, and does not yield.
 
-**Tests.** `TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink`, `TestVMThatHasYieldedALinkMovesAfterwards` and `TestNoMigrationYieldsALinkThatHasTimeForAll`.
+**Tests.** `TestMigrationYieldsOnlyIfThatSavesAHigherPriority`, `TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink`, `TestVMThatHasYieldedALinkMovesAfterwards` and `TestNoMigrationYieldsALinkThatHasTimeForAll`.

@@ -3,6 +3,8 @@ package evacuation
 import (
 	"cmp"
 	"maps"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,10 +21,10 @@ const claimLifetime = 2 * linksched.LeaseLifetime
 // linkClaim accompanies the lease of a migration.
 type linkClaim struct {
 	Priority int32 `cbor:"1,keyasint,omitempty"`
-	// PriorityBytes is what the target has yet to receive for the source's VMs of that priority that fit its plan.
-	// It is zero for a VM that does not fit, and without a deadline.
-	PriorityBytes int64         `cbor:"2,keyasint,omitempty"`
-	TimeToStop    time.Duration `cbor:"3,keyasint,omitempty"`
+	// PlannedBytes is what the target has yet to receive for each VM of that priority in the source's plan, in
+	// their order. It is empty without a deadline.
+	PlannedBytes []int64       `cbor:"2,keyasint,omitempty"`
+	TimeToStop   time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 type receivedClaim struct {
@@ -68,37 +70,101 @@ func (c *linkClaims) mustYield(claim receivedClaim, rate float64) bool {
 		return false
 	}
 	for _, urgent := range c.byVM {
-		if urgent.source != claim.source && urgent.Priority > claim.Priority && urgent.PriorityBytes > 0 && c.isEndangeredLocked(urgent, claim, rate) {
+		if urgent.source != claim.source && urgent.Priority > claim.Priority && c.isEndangeredLocked(urgent, claim, rate) {
 			return true
 		}
 	}
 	return false
 }
 
-// isEndangeredLocked reports whether urgent can be saved, but not beside claim and the leases that precede claim.
+// isEndangeredLocked reports whether a VM of urgent's source and priority arrives in time without claim, but not
+// beside it. Both predictions include the leases that precede claim, and no later one.
 func (c *linkClaims) isEndangeredLocked(urgent, claim receivedClaim, rate float64) bool {
 	type group struct {
 		source   ids.HostID
 		priority int32
 	}
-	groupBytes := map[group]int64{{claim.source, claim.Priority}: claim.lease.Bytes}
+	flows, latestClaims := linkFlows{}, map[group]receivedClaim{}
 	for _, other := range c.byVM {
 		if key := (group{other.source, other.Priority}); other.Priority >= urgent.Priority {
-			groupBytes[key] = max(groupBytes[key], other.PriorityBytes)
+			if other.requestTime.After(latestClaims[key].requestTime) {
+				latestClaims[key] = other
+			}
+			flows.addBytes(other, 0)
 		} else if other.lease.VM != claim.lease.VM && other.source != urgent.source && other.isUsingLink() && compareClaims(other, claim) < 0 {
-			groupBytes[key] += other.lease.Bytes
+			flows.addBytes(other, other.lease.Bytes)
 		}
 	}
-	var sharedBytes int64
-	for _, byteCount := range groupBytes {
-		sharedBytes += byteCount
-		if !urgent.isWaiting {
-			sharedBytes -= max(byteCount-urgent.PriorityBytes, 0) // That part arrives after urgent.
+	var requiredBytes float64
+	for _, other := range latestClaims {
+		for _, byteCount := range other.PlannedBytes {
+			if flows.addBytes(other, byteCount); other.source == urgent.source && other.Priority > urgent.Priority {
+				requiredBytes += float64(byteCount)
+			}
 		}
 	}
-	timeToStop := urgent.TimeToStop - claim.requestTime.Sub(urgent.requestTime)
-	isLimitedBySource := !urgent.lease.HasLoad && float64(urgent.lease.MaxRate) <= rate/float64(len(groupBytes))
-	return !isLimitedBySource && computeLinkTime(urgent.lease.Bytes, rate) <= timeToStop && EstimateDuration(sharedBytes, sufficientFraction*rate) > timeToStop
+	duration := urgent.TimeToStop - claim.requestTime.Sub(urgent.requestTime) - minSetupTime/2
+	bytesWithoutClaim := flows.predictReceivedBytes(urgent, rate, duration)
+	flows.addBytes(claim, claim.lease.Bytes)
+	bytesWithClaim := flows.predictReceivedBytes(urgent, rate, duration)
+	// The margin for errors never exceeds the predicted harm.
+	bytesWithClaim -= min(bytesWithoutClaim-bytesWithClaim, (1-sufficientFraction)*bytesWithClaim)
+	return slices.ContainsFunc(urgent.PlannedBytes, func(byteCount int64) bool {
+		requiredBytes += float64(byteCount)
+		return bytesWithClaim < requiredBytes && requiredBytes <= bytesWithoutClaim
+	})
+}
+
+type linkFlow struct {
+	source                  ids.HostID
+	remainingBytes, maxRate float64
+}
+
+// linkFlows holds what each source sends to the local host.
+type linkFlows map[ids.HostID]linkFlow
+
+func (f linkFlows) addBytes(claim receivedClaim, byteCount int64) {
+	flow, maxRate := f[claim.source], float64(claim.lease.MaxRate)
+	if claim.lease.HasLoad {
+		maxRate = math.Inf(1) // Holders add their rates to the source's.
+	}
+	f[claim.source] = linkFlow{claim.source, flow.remainingBytes + float64(byteCount), max(flow.maxRate, maxRate)}
+}
+
+// predictReceivedBytes returns how much urgent's source can deliver in duration. The flows share rate evenly, up to their own rates.
+func (f linkFlows) predictReceivedBytes(urgent receivedClaim, rate float64, duration time.Duration) (receivedBytes float64) {
+	flows := slices.SortedFunc(maps.Values(f), func(a, b linkFlow) int {
+		return cmp.Or(cmp.Compare(a.maxRate, b.maxRate), cmp.Compare(a.source, b.source))
+	})
+	for seconds := duration.Seconds(); seconds > 0; {
+		flows = slices.DeleteFunc(flows, func(flow linkFlow) bool {
+			return flow.source != urgent.source && (flow.remainingBytes < 1 || flow.maxRate == 0)
+		})
+		rates, freeRate, stepSeconds := make([]float64, len(flows)), rate, seconds
+		for index, flow := range flows {
+			if flow.source != urgent.source || !urgent.isWaiting || len(flows) == 1 {
+				rates[index] = min(flow.maxRate, freeRate/float64(countActiveFlows(flows[index:], urgent)))
+			}
+			if freeRate -= rates[index]; flow.source != urgent.source {
+				stepSeconds = min(stepSeconds, flow.remainingBytes/rates[index])
+			}
+		}
+		for index := range flows {
+			if flows[index].remainingBytes -= rates[index] * stepSeconds; flows[index].source == urgent.source {
+				receivedBytes += rates[index] * stepSeconds
+			}
+		}
+		seconds -= stepSeconds
+	}
+	return receivedBytes
+}
+
+// countActiveFlows omits urgent while it waits for another flow.
+func countActiveFlows(flows []linkFlow, urgent receivedClaim) int {
+	if urgent.isWaiting && len(flows) > 1 && slices.ContainsFunc(flows, func(flow linkFlow) bool { return flow.source == urgent.source }) {
+		return len(flows) - 1
+	}
+	return len(flows)
 }
 
 // assignClaims follows assignLink.
@@ -107,18 +173,16 @@ func (d *decider) assignClaims() {
 		target   ids.HostID
 		priority int32
 	}
-	groupBytes := map[group]int64{}
-	for _, transfer := range d.Plan.Saved {
-		groupBytes[group{transfer.state.Target.Host, transfer.Priority}] += d.Assignments[transfer.state.Key].Lease.Bytes
+	plannedBytes := map[group][]int64{}
+	for _, transfer := range d.order[:len(d.Plan.Saved)] {
+		key := group{transfer.state.Target.Host, transfer.state.Record.Spec.Priority}
+		plannedBytes[key] = append(plannedBytes[key], d.Assignments[transfer.state.Key].Lease.Bytes)
 	}
-	for index, transfer := range d.order {
-		vm := transfer.state
+	for _, vm := range d.VMs {
 		assigned := d.Assignments[vm.Key]
-		assigned.claim = linkClaim{Priority: vm.Record.Spec.Priority, TimeToStop: d.TimeToDeadline - StopMargin}
-		if d.TimeToDeadline == noDeadline {
-			assigned.claim.Priority = drainPriority
-		} else if index < len(d.Plan.Saved) {
-			assigned.claim.PriorityBytes = groupBytes[group{vm.Target.Host, vm.Record.Spec.Priority}]
+		assigned.claim = linkClaim{Priority: drainPriority, TimeToStop: d.TimeToDeadline - StopMargin}
+		if priority := vm.Record.Spec.Priority; d.TimeToDeadline != noDeadline {
+			assigned.claim.Priority, assigned.claim.PlannedBytes = priority, plannedBytes[group{vm.Target.Host, priority}]
 		}
 		d.Assignments[vm.Key] = assigned
 	}

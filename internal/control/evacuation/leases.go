@@ -58,7 +58,7 @@ var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.l
 func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request leaseRequest) (reply leaseReply, _ error) {
 	request.Lease.Class = linksched.ClassMigration
 	claim := receivedClaim{linkClaim: request.Claim, lease: request.Lease, source: source, requestTime: time.Now(), isWaiting: request.IsAdmission}
-	hasClaim := request.Claim != linkClaim{}
+	hasClaim := request.Claim.TimeToStop > 0
 	reply.MustYield = hasClaim && e.claims.mustYield(claim, computeBestRate(e.Link.GetBudget(linksched.Ingress)))
 	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool {
 		return request.isAcceptable(offer) && (!request.IsAdmission || !reply.MustYield)
