@@ -5,9 +5,11 @@ The host would have ended before it stopped its VMs.
 
 **Cause.** The `Date` header was compared with the time of its arrival. The delay and the header's truncation together passed for a local clock that is ahead.
 
-**Fix.** Only the part of the difference that the round trip cannot explain is an offset. Counting the whole round trip would hide a real offset behind Azure's first response,
+**Fix.** The header is compared with the time of the request. Counting the whole round trip would hide a real offset behind Azure's first response,
 which can take two minutes, so it counts up to the timeout of the other requests.
 
-**Cost.** With a clock that really is ahead, a slow response makes the deadline up to 2 s earlier.
+My first version did that only for a clock that seemed ahead. An independent test of it (a model) got the same late deadline with a clock that was behind.
 
-**Test.** `TestSlowResponseIsNoClockOffset`.
+**Cost.** With a clock that really is off, a slow response makes the deadline up to 2 s earlier.
+
+**Tests.** `TestSlowResponseIsNoClockOffset` and `TestDelayNeverLowersAClockOffset`.

@@ -221,12 +221,11 @@ func (c *metadataClient) fetchMetadata(ctx context.Context, request metadataRequ
 	return body, nil
 }
 
-// estimateClockOffset takes the Date header minus the time of its arrival. It returns what the response's delay cannot explain.
+// estimateClockOffset takes the Date header minus the time of its arrival. It assumes that the header was set at
+// the start of roundTrip, which errs toward an earlier deadline.
 func estimateClockOffset(difference, roundTrip time.Duration) time.Duration {
-	if difference < 0 {
-		// A longer round trip, such as Azure's first, passes before the service sets the header.
-		difference = min(difference+min(roundTrip, requestTimeout), 0)
-	}
+	// A longer round trip, such as Azure's first, passes before the service sets the header.
+	difference += min(roundTrip, requestTimeout)
 	if difference.Abs() <= maxClockOffset {
 		return 0
 	}

@@ -138,6 +138,15 @@ func TestSlowResponseIsNoClockOffset(t *testing.T) {
 	}
 }
 
+func TestDelayNeverLowersAClockOffset(t *testing.T) {
+	const delay, truncation = 1700 * time.Millisecond, 999 * time.Millisecond
+	for _, offset := range []time.Duration{-10 * time.Second, 10 * time.Second} {
+		if estimate := estimateClockOffset(offset-delay-truncation, delay); estimate < offset || estimate > offset+time.Second {
+			t.Errorf("the estimate is %v, expected up to 1s above %v", estimate, offset)
+		}
+	}
+}
+
 func TestRebalanceRecommendationFollowsAction(t *testing.T) {
 	for action, expected := range map[Action]Notice{ActionIgnore: {}, ActionCordon: {Cordon: true}, ActionDrain: {Drain: true}} {
 		f := startFixture(t, SourceAWS, action)
