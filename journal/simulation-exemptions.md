@@ -45,6 +45,23 @@ That is 3,934 seeds of a goal of 10,000, on four to eight shared cores. At 85209
 
 The tests that `make test` skips ran once each and passed: etcd in 116 s and the long consensus searches in 668 s at a1fa090, and the Debian fleet in 470 s at c37cfa1.
 
+## Last batch
+
+2,605 seeds ran once each on five shared cores, with a new build after changes to disks or consensus.
+None of them found the bugs of [repeated recoveries](checkpoint-of-another-recovery.md), which scripted tests showed in several of these commits.
+
+| Code | First seed | Seeds | Failed |
+|---|---|---|---|
+| 3b03559 | 15000000 | 1190 | |
+| 4340e21 | 15001190 | 142 | |
+| 04ad071 | 15001332 | 123 | |
+| 1b6a7fd | 15001455 | 139 | |
+| 22bd0ee | 15001594 | 146 | |
+| 65ed82d | 15001740 | 153 | |
+| f94db57 | 15001893 | 336 | |
+| 49d395c | 15002229 | 239 | |
+| ef0e8a8 | 15002468 | 137 | |
+
 ## Remaining
 
 | Exemption or gap | Why |
