@@ -9,6 +9,7 @@
 
 Destroying the group before the replicas was not built: beside a dead voter that takes seconds, in which the next attempt could lack their space.
 
-**Cost.** A real loss is recorded up to 30 s later if the leader's majority has just formed.
+**Cost.** A real loss is recorded up to 30 s later if the leader's majority has just formed. It is not recorded while the leader loses that majority at least every 30 s;
+the VM's start then waits, and no former copy can be adopted.
 
-The original case then reported no loss in three runs. Most of its creates still time out.
+The [original case](../test/bugs/fixed/disk-lost-without-cpu-time.sh) then reported no loss in three runs. Most of its creates still time out.

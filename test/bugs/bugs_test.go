@@ -2,6 +2,7 @@
 // tests that are expected to fail.
 //
 // A script exits with 0 if evac is right, with 1 if the bug shows, and with 2 if its setup fails. CONTROL=1 omits the trigger.
+// The scripts in the directory "fixed" must pass.
 package bugs
 
 import (
@@ -31,8 +32,8 @@ var (
 	rowPattern  = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
 )
 
-func listScriptNames(t *testing.T) (names []string) {
-	paths, err := filepath.Glob("*.sh")
+func listScriptNames(t *testing.T, pattern string) (names []string) {
+	paths, err := filepath.Glob(pattern)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +51,7 @@ func findNames(pattern *regexp.Regexp, text string) (names []string) {
 }
 
 func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
-	repository, marked := os.DirFS("../.."), listScriptNames(t)
+	repository, marked := os.DirFS("../.."), listScriptNames(t, "*.sh")
 	for _, root := range []string{"internal", "test"} {
 		err := fs.WalkDir(repository, root, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") {
@@ -77,18 +78,31 @@ func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 	}
 }
 
+func newScriptCommand(t *testing.T, path string) *exec.Cmd {
+	script := exec.CommandContext(t.Context(), "bash", path)
+	script.Env = append(os.Environ(), "PATH="+*binaryDirectory+":"+os.Getenv("PATH"))
+	return script
+}
+
 func TestScripts(t *testing.T) {
 	if *binaryDirectory == "" {
 		t.Skip("make known-bugs-test runs the scripts")
 	}
-	for _, name := range listScriptNames(t) {
+	for _, name := range listScriptNames(t, "fixed/*.sh") {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if output, err := newScriptCommand(t, name+".sh").CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, output)
+			}
+		})
+	}
+	for _, name := range listScriptNames(t, "*.sh") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var output []byte
 			var status int
 			for passCount := 0; status == 0 && passCount < requiredPassCount; passCount++ {
-				script := exec.CommandContext(t.Context(), "bash", name+".sh")
-				script.Env = append(os.Environ(), "PATH="+*binaryDirectory+":"+os.Getenv("PATH"))
+				script := newScriptCommand(t, name+".sh")
 				var err error
 				output, err = script.CombinedOutput()
 				if status = script.ProcessState.ExitCode(); err != nil && status != bugStatus {

@@ -308,10 +308,13 @@ func TestAgentThatIsCutFromTheHoldersReportsNoLostDisk(t *testing.T) {
 		for _, voter := range vm.Groups[0].Voters {
 			c.BlockLink(observer, c.FindHost(voter))
 		}
+		api := startAPINetwork(c).newClient(&sendGate{}, observer)
 		for range 10 {
 			time.Sleep(3 * time.Second)
 			// The observer cannot read the VM's group, so GetVM may have no current answer.
-			if vm, err = observer.GetVM(subjectVM); err == nil && vm.State != evacv1.VMState_VM_STATE_RUNNING {
+			if response, err := api.GetVM(t.Context(), &evacv1.GetVMRequest{Name: subjectVM}); err != nil {
+				requireErrorCode(c, connect.CodeUnavailable, err)
+			} else if vm = response.Vm; vm.State != evacv1.VMState_VM_STATE_RUNNING {
 				t.Fatalf("the VM is %v because %s, expected it to run", vm.State, vm.StateReason)
 			}
 			if counts := fetchVMCounts(c, observer); counts["disk_lost"]+counts["pending"] > 0 {
