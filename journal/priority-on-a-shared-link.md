@@ -25,3 +25,9 @@ On real agents with a target link of 100 Mbit/s, the higher priority restarted i
 A move that an operator requests from a host that stays has no lease, and does not yield.
 
 **Tests.** `TestMigrationYieldsOnlyIfThatSavesAHigherPriority`, `TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink`, `TestVMThatHasYieldedALinkMovesAfterwards` and `TestNoMigrationYieldsALinkThatHasTimeForAll`.
+
+## What remains
+
+`early-deadline-on-shared-link`: nothing yields to an equal or lower priority with an earlier deadline. The same independent test lost two of nine VMs that way, before and after this fix.
+Its source counts on the target's whole link, so one guest got no `restart_expected`. The prediction would also have to show that the VM which yields can start over in time. No fix was tried.
+`TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` is marked as expected to fail.

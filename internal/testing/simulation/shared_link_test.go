@@ -8,6 +8,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/evacuation"
+	"evac/internal/testing/knownbug"
 )
 
 // runSharedLinkCluster puts the VMs batch and important on two hosts, and adds their only target. Each VM needs about 3.5 s of its link.
@@ -74,5 +75,21 @@ func TestNoMigrationYieldsALinkThatHasTimeForAll(t *testing.T) {
 		if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != 0 {
 			c.t.Errorf("batch has %d aborted migrations, expected none", count)
 		}
+	})
+}
+
+func TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
+	runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
+		c.AllowRestart("batch")
+		c.RequireNoError(importantHost.Revoke(time.Minute))
+		c.RequireNoError(batchHost.Revoke(5 * time.Second))
+		time.Sleep(10*time.Second + restartLimit)
+		requireBootCount(c, "important", 1)
+		t := c.t
+		knownbug.ExpectFailure(t, "early-deadline-on-shared-link", func(t testing.TB) {
+			if bootCount := c.GetVMStats("batch").BootCount; bootCount != 1 {
+				t.Errorf("batch has booted %d times, expected 1", bootCount)
+			}
+		})
 	})
 }
