@@ -15,9 +15,12 @@ Without a preferred one, the replica takes the latest that lacks none of its own
 
 **A first fix refused all others.** The same independent test recovered one chain twice while a replica stayed backed. That replica refused its only checkpoint, and the disk stayed unreadable.
 
+**The preference could then stick.** Another independent test (a model) left a snapshot of abandoned writes in the bucket. It was preferred at every attempt, and the blocks of those writes stayed unreadable.
+A checkpoint that has left blocks absent is therefore no longer preferred.
+
 **Cost.** After a recovery, one more listing, and up to 8 MiB of reads for each checkpoint that is compared.
 
-**Tests.** `TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock`, `TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite`, `TestReplicaThatStaysBackedAcrossTwoRecoveriesUsesLaterCheckpoint`.
+**Tests.** `TestSnapshotOfAbandonedWriteDoesNotHideLaterCheckpoint`, `TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock`, `TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite`, `TestReplicaThatStaysBackedAcrossTwoRecoveriesUsesLaterCheckpoint`.
 
 ## What remains
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type backing struct {
 	// confirmationTime is nil after a failed read.
 	confirmationTime atomic.Pointer[time.Time]
 	opened           atomic.Pointer[openedCheckpoint]
+	// insufficientManifests has the names of the checkpoints that have left blocks absent after a forced recovery.
+	insufficientManifests sync.Map
 }
 
 type openedCheckpoint struct {
@@ -226,7 +229,10 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 		err = w.fillFromStore(objectstore.WithoutStallRetries(ctx), replica, extents)
 		record := w.getRecord()
 		if err != nil && record.Checkpoints.IsSuspended() {
-			w.backing.opened.Store(nil) // A failed read may have made OpenLatestStored go back to a pin.
+			// A failed read may have made OpenLatestStored go back to a pin.
+			if opened := w.backing.opened.Swap(nil); opened != nil && errors.Is(err, replicastore.ErrIncomplete) {
+				w.backing.insufficientManifests.Store(opened.reader.Name, true)
+			}
 		}
 		if err != nil && w.mayFillFromPeers() {
 			err = errors.Join(err, w.fillFromPeers(ctx, replica, record), w.fillFromUnrecordedCopies(ctx, replica, record))

@@ -75,7 +75,10 @@ func (w *replicaWorker) openCheckpointAfterRecovery(ctx context.Context, store *
 			}
 		}
 	}
-	reader, err := checkpoint.OpenLatestMatching(ctx, store, w.disk, func(r *checkpoint.Reader) (bool, error) { return isAccepted(r.Manifest.Stamp), nil }, priority)
+	reader, err := checkpoint.OpenLatestMatching(ctx, store, w.disk, func(r *checkpoint.Reader) (bool, error) {
+		_, isInsufficient := w.backing.insufficientManifests.Load(r.Name)
+		return isAccepted(r.Manifest.Stamp) && !isInsufficient, nil
+	}, priority)
 	if !errors.Is(err, checkpoint.ErrNoneReadable) {
 		return reader, err
 	}

@@ -184,6 +184,30 @@ func TestReplicaThatStaysBackedAcrossTwoRecoveriesUsesLaterCheckpoint(t *testing
 	})
 }
 
+func TestSnapshotOfAbandonedWriteDoesNotHideLaterCheckpoint(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		c.backNewReplicas()
+		backed := subtractHosts(c.readRecord().ListCompleteHosts(), 1, 2, 3)[0]
+		oldFiles := map[hostNumber]*vfs.MemFS{1: c.copyDiskFiles(1), 2: c.copyDiskFiles(2), 3: vfs.NewCrashableMem(), backed: c.copyDiskFiles(backed)}
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.writeBlock(c.attachDisk(controlHosts[1], 2), 9, 4)
+		c.pinCheckpoint("abandoned")
+		c.crashHosts(1, 2, 3, 4, 5, 6, 7)
+		c.crashHosts(controlHosts...)
+		for host, files := range oldFiles {
+			c.hosts[host].diskFS, c.hosts[host].groupFS = files, vfs.NewCrashableMem()
+		}
+		recoverWithoutGroup(c, 1, 2)
+		c.writeBlock(c.attachDisk(1, 1+RecoveryEpochGap), 5, 2)
+		_, err := c.hosts[1].store.PinCheckpoint(c.newContext(time.Minute), testDisk, "later")
+		requireNoError(t, err)
+		c.crashHosts(1, 2)
+		recoverWithoutGroup(c, backed, 3)
+		time.Sleep(2 * time.Minute)
+		c.requireFilledDisk(c.attachDisk(backed, 1+2*RecoveryEpochGap))
+	})
+}
+
 func TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
 		c.writeBlock(device, 5, 6) // The independent recovery keeps this value, and the backed replica has a later one.
