@@ -18,5 +18,7 @@ Such a replica is trusted only if another one, its writer or the disk's final st
 
 **Cost.** One stored field, from cluster version 3. After such damage, the other idle disks of a fleet of one need `evac vm recover` too, unless their VMs were stopped.
 Version 2 cannot store the mark, and takes the first rejected option.
+A lost frame of a replica whose deletion is in the journal has the same effect, because the replay attributes frames only to existing replicas. The marked replicas keep their data.
+This follows from `hasUnattributedLoss`, and has no test.
 
 **Tests.** `TestEveryReplicaThatLostAFrameIsMarked`, `TestReplicaThatMayLackItsLastRecordNeedsConfirmation`.

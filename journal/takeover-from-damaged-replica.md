@@ -22,7 +22,8 @@ that, at the latest before it sends those batches. The loss of the index file or
 **Cost.** Three stored fields, from cluster version 3. Each small write is copied once more in memory, and a manifest has up to 12 MiB more per replica with writes in flight. The speed was not measured.
 
 **Tests.** The first test above was marked as expected to fail for that block. `TestUndoLogRestoresWritesInFlightAfterLossOfTable` is new. The tests of a corrupt
-batch now also destroy the journal key and the slots, because the replica would otherwise repair itself.
+batch now also destroy the journal key and the slots, because the replica would otherwise repair itself. Their variants with `losesOnlyTable`, and the tests in
+`blockstore/table_loss_test.go`, keep the smaller fault and check the content of the disk.
 
 ## Open
 

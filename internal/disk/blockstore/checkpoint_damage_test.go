@@ -229,7 +229,15 @@ func TestBackedReplicasGrowWithinAnAbsentExtent(t *testing.T) {
 
 // The store has lost the blocks, host 1 is the only recorded full replica and has lost them too, and host 2 was removed.
 func TestBackedReplicasFillFromFormerCopyBesideDamagedFullReplica(t *testing.T) {
-	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+	checkFillBesideDamagedFullReplica(t, clusterOptions{})
+}
+
+func TestBackedReplicasFillFromFormerCopyBesideFullReplicaWithoutTable(t *testing.T) {
+	checkFillBesideDamagedFullReplica(t, clusterOptions{losesOnlyTable: true})
+}
+
+func checkFillBesideDamagedFullReplica(t *testing.T, options clusterOptions) {
+	runCheckpointClusterWithOptions(t, options, func(t *testing.T, c *testCluster, device *Device) {
 		c.backNewReplicas()
 		c.crashHosts(2, 3)
 		c.loseTable(1)

@@ -73,6 +73,8 @@ type clusterOptions struct {
 	scrubInterval time.Duration
 	// clusterVersion is the latest one if it is zero.
 	clusterVersion version.Number
+	// losesOnlyTable makes loseTable keep the journal key and the slots, from which the undo log restores the last writes.
+	losesOnlyTable bool
 }
 
 type testCluster struct {

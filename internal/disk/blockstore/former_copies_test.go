@@ -11,10 +11,23 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
-// loseTable restarts host without its stored table, and without the journal key and the slots from which the undo log would
-// restore its last writes. Every block is then corrupt, and its last batch is the only bound on their stamps.
+// runTableLossVariants runs test with both values of options.losesOnlyTable.
+func runTableLossVariants(t *testing.T, options clusterOptions, test func(*testing.T, *testCluster)) {
+	for _, options.losesOnlyTable = range []bool{false, true} {
+		t.Run(fmt.Sprint("losesOnlyTable=", options.losesOnlyTable), func(t *testing.T) { runCluster(t, options, test) })
+	}
+}
+
+// loseTable restarts host without its stored table. Every block is then corrupt, and its last batch is the only bound on their stamps.
 func (c *testCluster) loseTable(host hostNumber) {
-	c.restartAfterDamage(host, c.zeroTable, c.zeroJournalKey, c.zeroSlots)
+	c.restartAfterDamage(host, c.listTableFaults()...)
+}
+
+func (c *testCluster) listTableFaults() []func(hostNumber) {
+	if c.options.losesOnlyTable {
+		return []func(hostNumber){c.zeroTable}
+	}
+	return []func(hostNumber){c.zeroTable, c.zeroJournalKey, c.zeroSlots}
 }
 
 func (c *testCluster) restartAfterDamage(host hostNumber, faults ...func(hostNumber)) {
@@ -53,6 +66,12 @@ func (c *testCluster) isolateHosts(numbers ...hostNumber) {
 // requireIntactDisk waits for three undamaged replicas, which must have value 1 in every block.
 func (c *testCluster) requireIntactDisk() {
 	c.t.Helper()
+	c.waitUntilReplicasAreUndamaged()
+	c.requireValueOnHosts(1, c.readRecord().ListCompleteHosts()...)
+}
+
+func (c *testCluster) waitUntilReplicasAreUndamaged() {
+	c.t.Helper()
 	c.waitUntil("three replicas are undamaged", func() bool {
 		record := c.readRecord()
 		hosts := record.ListCompleteHosts()
@@ -60,7 +79,6 @@ func (c *testCluster) requireIntactDisk() {
 			return c.hosts[host].stop == nil || c.hosts[host].store.GetUsage().DamagedExtents > 0
 		})
 	})
-	c.requireValueOnHosts(1, c.readRecord().ListCompleteHosts()...)
 }
 
 // damageSourceOfIsolatedTailHolder zeroes the slots of host 1 while host 4 has the tail, and starts the former holder 2.
@@ -79,7 +97,7 @@ func damageSourceOfIsolatedTailHolder(c *testCluster) (_ *Device, resumeRebuild 
 
 // damageHost1AndIsolateOthers leaves a write to extent 0 in flight on host 1 alone, which then loses every block.
 func damageHost1AndIsolateOthers(c *testCluster) *Device {
-	return interruptWriteAndDamageHost1(c, c.zeroTable, c.zeroJournalKey, c.zeroSlots)
+	return interruptWriteAndDamageHost1(c, c.listTableFaults()...)
 }
 
 func interruptWriteAndDamageHost1(c *testCluster, faults ...func(hostNumber)) *Device {
@@ -99,7 +117,7 @@ func TestRemovedReplicasRepairBlocksThatTheOnlySourceHasLost(t *testing.T) {
 	for _, outage := range []time.Duration{15 * time.Second, 3 * time.Minute} {
 		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+			runTableLossVariants(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
 				device := damageHost1AndIsolateOthers(c)
 				c.startHost(4)
 				c.setBlocked(controlHosts[1], 4, true) // The rebuild sees the corrupt batch before the writer's.
@@ -143,7 +161,7 @@ func TestLaterReplicasInheritTheBoundsOfCorruptBlocks(t *testing.T) {
 }
 
 func TestTakeoverWaitsForReplicasThatACorruptBatchWouldOverwrite(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+	runTableLossVariants(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
 		damageHost1AndIsolateOthers(c).Close()
 		c.startHost(4)
 		time.AfterFunc(15*time.Second, c.network.Heal)
@@ -156,7 +174,7 @@ func TestTakeoverWaitsForReplicasThatACorruptBatchWouldOverwrite(t *testing.T) {
 func TestDamagedReplicaThatIsAheadIsReplacedInsteadOfTheOthers(t *testing.T) {
 	for _, restarted := range [][]hostNumber{nil, {2, 3}} {
 		t.Run(fmt.Sprint("restarted=", restarted), func(t *testing.T) {
-			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+			runTableLossVariants(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
 				interruptWrite(c, 2)
 				c.crashHosts(restarted...)
 				c.loseTable(1)
@@ -209,20 +227,24 @@ func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) 
 	}
 }
 
+func restartHost1WithCorruptBatch(c *testCluster, faults ...func(hostNumber)) {
+	device := c.attachDisk(1, 1)
+	c.fillDisk(device, 1)
+	c.crashHosts(2, 3)
+	requireError(c.t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(2), 0), context.DeadlineExceeded)
+	c.restartAfterDamage(1, faults...)
+	c.corruptBlock(1, 0)
+	c.startHost(2)
+	time.Sleep((lagTimeout + lossTimeout) / 2)
+	c.crashHost(1)
+	c.startHost(1)
+	time.Sleep(2 * lossTimeout)
+}
+
 // The restart of host 1 resets its DamagedExtentCount after lagTimeout has expired for host 2.
 func TestReplicaBehindCorruptBatchIsKeptWhenDamagedHostRestarts(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
-		device := c.attachDisk(1, 1)
-		c.fillDisk(device, 1)
-		c.crashHosts(2, 3)
-		requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(2), 0), context.DeadlineExceeded)
-		c.restartAfterDamage(1, c.zeroJournalKey) // The undo log would otherwise restore block 0.
-		c.corruptBlock(1, 0)
-		c.startHost(2)
-		time.Sleep((lagTimeout + lossTimeout) / 2)
-		c.crashHost(1)
-		c.startHost(1)
-		time.Sleep(2 * lossTimeout)
+		restartHost1WithCorruptBatch(c, c.zeroJournalKey) // The undo log would otherwise restore block 0.
 		c.requireValueOnHosts(1, 2)
 		c.startHost(3)
 		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })

@@ -116,7 +116,7 @@ func TestWitnessDoesNotConfirmReplicaBehindDamagedOne(t *testing.T) {
 		// The delay lets the controller compare the replicas before the takeover does.
 		for _, delay := range []time.Duration{0, 5 * time.Second} {
 			t.Run(fmt.Sprintf("%+v,delay=%v", test, delay), func(t *testing.T) {
-				runCluster(t, clusterOptions{hostCount: 2, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
+				runTableLossVariants(t, clusterOptions{hostCount: 2, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
 					device := c.attachDisk(1, 1)
 					c.writeBlock(device, 0, 1)
 					time.Sleep(2 * witnessInterval)
@@ -132,7 +132,13 @@ func TestWitnessDoesNotConfirmReplicaBehindDamagedOne(t *testing.T) {
 					}
 					c.startHost(2)
 					time.Sleep(delay)
-					if test.hasOldWitness {
+					if c.options.losesOnlyTable { // The undo log of host 1 restores the last acknowledged write.
+						device = c.attachDisk(2, 2)
+						c.requireBlock(device, 0, 2)
+						for index := int64(1); index < testBlockCount; index++ {
+							c.requireDataOrCorruption(device, index, make([]byte, blockSize))
+						}
+					} else if test.hasOldWitness {
 						c.requireUnavailableDisk(2)
 					} else if device = c.attachDisk(2, 2); test.hasOldReplica {
 						requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrCorrupt)
