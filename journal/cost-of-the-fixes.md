@@ -37,3 +37,37 @@ a9670d8 precedes the [undo log](undo-log.md), and 235ed6d has it. The [benchmark
 | tmpfs | 607; 859; 858 | 832; 904; 847 | -1% |
 
 The sequential writes, which go to new blocks, are within the old range.
+
+## All fixes
+
+Both comparisons were repeated in the same way after the later fixes.
+
+| In the order of the runs | 6ef76d0 | 717fa46 |
+|---|---|---|
+| Verdict (exit status) | passed (0), **failed (1)**, passed (0) | **failed (1)**, **failed (1)**, passed (0) |
+| Median pause, ms | 24.1, 25.5, 26.6 | 27.6, 33.6, 29.2 |
+| Longest pause, ms | 80.6, **320.0**, 62.7 | **112.9**, **115.2**, 57.2 |
+| Evacuation, s | 5.23, 5.57, 4.76 | 6.09, 4.92, 5.35 |
+| Release, s | 16.45, 17.11, 15.00 | 24.23, 20.14, 18.75 |
+| Disk write p99, ms | 243, 298, 295 | 295, 302, 297 |
+| Commit p99 while evacuating, ms | 48.6, 232.1, 299.9 | 90.5, 105.7, 56.8 |
+| CPU time, s | 6,609, 6,173, 6,200 | 6,310, 6,497, 6,311 |
+| Time that the vCPUs waited for their host, s | 30, 72, 66 | 42, 114, 16 |
+
+The three failures are the scenario's pause limit of 100 ms. No run had a violation, and every VM moved live. The median pause and the release were worse in every newer run,
+and elections rose from 124, 129 and 153 to 173, 169 and 185. None of that was traced.
+
+| In the order of the runs | 6ef76d0 | d342cdc | Change of the median |
+|---|---|---|---|
+| Random 4 KiB writes per second, ext4, depth 1 | 683; 897; 1,187 | 718; 974; 894 | 0% |
+| Depth 32 | 5,875; 6,021; 6,370 | 4,238; 3,719; 4,968 | -30% |
+| Depth 256 | 8,244; 8,334; 8,054 | 5,609; 5,529; 5,075 | -33% |
+| tmpfs, depth 1 | 1,813; 2,105; 1,884 | 1,831; 2,311; 2,089 | +11% |
+| Depth 32 | 19,105; 21,358; 21,627 | 13,437; 14,667; 16,233 | -31% |
+| Depth 256 | 33,905; 38,510; 40,066 | 20,867; 19,925; 24,495 | -46% |
+| Sequential 1 MiB writes, MB/s, ext4 | 271; 345; 295 | 323; 340; 327 | +11% |
+| tmpfs | 674; 840; 789 | 725; 834; 870 | +6% |
+| 128 KiB, ext4 | 191; 175; 234 | 220; 204; 196 | +7% |
+| tmpfs | 476; 653; 682 | 510; 647; 617 | -6% |
+
+This machine was 23 to 43% slower with 6ef76d0 than the one above, so only figures within one table are comparable.

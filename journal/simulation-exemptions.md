@@ -61,13 +61,14 @@ None of them found the bugs of [repeated recoveries](checkpoint-of-another-recov
 | f94db57 | 15001893 | 336 | |
 | 49d395c | 15002229 | 239 | |
 | ef0e8a8 | 15002468 | 137 | |
+| d342cdc | 15010000 | 845 | |
 
 ## Remaining
 
 | Exemption or gap | Why |
 |---|---|
 | A recovery may lose writes if every surviving whole copy is stale. | No running host has them. |
-| The second loss of a disk or group waits for the repair of the first (`claimLoss`). | Two such losses exceed what evac promises. The rule sees only applied configurations, so [one case](uncommitted-voter-removal.md) still fails a seed. |
+| The second loss of a disk or group waits for the repair of the first (`claimLoss`). | Two such losses exceed what evac promises. |
 | A revived VM is deleted again. | The known bug `deletion-lost-with-its-hosts` |
 | No recovery runs beside hosts that are only cut off. | The known bug `recovery-beside-running-majority` |
 | Objects are lost only while every replica is full. | Only the tests of `blockstore` lose them beside backed replicas. |
