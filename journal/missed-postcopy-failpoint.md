@@ -7,3 +7,8 @@
 **Fix.** Once the failpoint has seen the guest throttled, any page that is missing at the pause is left to a post-copy. Agents without `--enable-failpoints` are unchanged, and so is the test.
 
 **Test.** `TestForcedPostcopyFollowsAPrecopyThatHasConverged`.
+
+## A second cause
+
+The test failed again on a loaded machine. This time the move was a post-copy, but took 4.6 s, and the scenario's duration of 3 s had ended the wait for its event.
+No promise limits that move to 3 s. The scenario now lasts 20 s, like the other post-copy scenarios, and its assertions are unchanged.

@@ -9,7 +9,7 @@ standby: false
 vms:
   - {name: world, count: 1, memory: 8GiB, dirty_rate: 6GiB/s, working_set: 0.8, dirty_skew: 0, content: {zero: 0, compressible: 0, random: 1}, connections: 5000, disk_used: 64MiB}
 warmup: 3s
-duration: 3s
+duration: 20s
 events:
   - {at: 0s, action: revoke, hosts: {count: 1, role: vm_owner, vm: world-0}, notice: 120s}
   # The failpoint of this event makes a post-copy certain. On a busy machine the guest would only be throttled.
