@@ -239,16 +239,33 @@ func TestGuestThatPowersOffDuringItsMigrationStaysStopped(t *testing.T) {
 	runForEachMover(t, func(t *testing.T, flag string) {
 		f := startFixture(t, gigabit/8, false)
 		vm := f.createGuest("db", "guest_disk=none", flag)
-		startWorkload(t, vm.Address, workload{filled: 64, workingSet: 64, perSecond: 200})
+		dirtier := startWorkload(t, vm.Address, workload{filled: 64, workingSet: 64, perSecond: 200})
 		// QEMU's own stream fails in the pre-copy, and the agent's page installs in the post-copy.
-		state := "grep moved | grep -qv " + sourceHost
-		if strings.HasSuffix(flag, "=qemu") {
-			state = "grep -q move_coming && sleep 1"
+		isStreamed := strings.HasSuffix(flag, "=qemu")
+		holdPostcopy := func(isArmed bool) {
+			_, err := f.cluster.GetClient(sourceHost).SetFailpoint(t.Context(), &evacv1.SetFailpointRequest{Name: "postcopy", Armed: isArmed, MaxHold: durationpb.New(waitTimeout)})
+			requireNoError(t, err)
 		}
-		f.typeLine("db", "echo typed-$((1+1)); until wget -q -O - http://169.254.0.1/v1/state | "+state+"; do sleep 0.2; done; poweroff -f")
+		holdPostcopy(!isStreamed)
+		var output bytes.Buffer
+		migrate := f.newCommand("vm", "migrate", "db")
+		migrate.Stdout, migrate.Stderr = &output, &output
+		requireNoError(t, migrate.Start())
+		waitUntil(t, "the migration has reached its phase", func() error {
+			migrations := f.getHost(sourceHost).GetHost().GetMigrations()
+			return expect(len(migrations) == 1 && (migrations[0].Held || isStreamed && migrations[0].SentBytes > 0), "the migrations are %v", migrations)
+		})
+		// The remaining pages then take about 30 s, and an idle guest needs few of them to power off.
+		_, err := f.testbed.SetLink([]string{sourceHost}, gigabit/64)
+		requireNoError(t, err)
+		dirtier.requireReply("ok", "dirty 0 0")
+		f.typeLine("db", "poweroff --help; echo typed-$((1+1)); read line; poweroff -f")
 		f.waitForConsole("db", `(typed-2)`)
-		if output, err := f.newCommand("vm", "migrate", "db").CombinedOutput(); err == nil {
-			t.Fatalf("the migration ended before the power-off:\n%s", output)
+		holdPostcopy(false)
+		_, err = f.api.WriteConsole(t.Context(), &evacv1.WriteConsoleRequest{Name: "db", Input: []byte("\n")})
+		requireNoError(t, err)
+		if migrate.Wait() == nil {
+			t.Fatalf("the migration ended before the power-off:\n%s", &output)
 		}
 		f.waitForVM("db", "is stopped", func(vm *evacv1.VM) bool { return vm.State == evacv1.VMState_VM_STATE_STOPPED })
 	})
