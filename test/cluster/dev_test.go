@@ -91,7 +91,8 @@ func TestCommandLineLifeCycle(t *testing.T) {
 	requireSubstring(t, c.runClient(exitNoCapacity, "evac", "vm", "create", "oversized", "--memory", "1GiB"), "memory")
 	requireSubstring(t, c.runClient(exitNotFound, "evac", "vm", "show", "oversized"), "oversized")
 
-	c.runClient(0, "evac", "host", "revoke", created.Host, "--notice", "10m")
+	// Hosts that are short of CPU time replace replicas after up to 40% of the notice, which must be less than waitTimeout.
+	c.runClient(0, "evac", "host", "revoke", created.Host, "--notice", "3m")
 	c.waitUntilOutputContains("host_released", "evac", "events")
 	c.waitUntilOutputContains("migrated", "evac", "events", "--vm", "lobby")
 	if moved := c.getVM("lobby"); moved.Host == created.Host || moved.BootId != created.BootId {
