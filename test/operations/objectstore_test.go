@@ -18,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -61,14 +62,19 @@ func (c *cluster) startEmbeddedStore() string {
 	return directory
 }
 
+// startSeaweedFS mounts the server's directory at /tmp in a mount namespace of its own, because SeaweedFS connects
+// its components through sockets with fixed names there. That mount can hide seaweedPath, so it is passed as descriptor 3.
 func (c *cluster) startSeaweedFS() {
 	directory := sandboxtest.CreateTestDirectory(c)
-	configPath := filepath.Join(directory, "s3.json")
-	c.requireNoError(os.WriteFile(configPath, fmt.Appendf(nil,
+	c.requireNoError(os.WriteFile(filepath.Join(directory, "s3.json"), fmt.Appendf(nil,
 		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`, accessKeyID, secretAccessKey), 0o600))
-	server := exec.Command(seaweedPath, "-logtostderr", "server", "-s3", "-s3.config", configPath, "-dir", directory, "-ip", testbed.ListClientAddresses()[0].String(),
-		"-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=100",
-		"-filer.localSocket", filepath.Join(directory, "filer"), "-s3.localSocket", filepath.Join(directory, "s3"))
+	executable, err := os.Open(seaweedPath)
+	c.requireNoError(err)
+	defer executable.Close()
+	server := exec.Command("sh", "-c", `mount --bind "$0" /tmp && cd /tmp && TMPDIR=/tmp exec /proc/self/fd/3 "$@"`, directory,
+		"-logtostderr", "server", "-s3", "-s3.config", "/tmp/s3.json", "-dir", "/tmp", "-ip", testbed.ListClientAddresses()[0].String(),
+		"-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=100")
+	server.ExtraFiles, server.SysProcAttr = []*os.File{executable}, &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	c.requireNoError(server.Start())
 	c.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
 	s3, err := minio.New(storeAddress, &minio.Options{Creds: credentials.NewStaticV4(accessKeyID, secretAccessKey, ""), Region: "us-east-1", MaxRetries: 1, Transport: &http.Transport{}})
