@@ -21,3 +21,6 @@ Only `migrate-recover` could repair that.
 **Cost.** One more copy of each byte, and up to 72 MiB on the source for each such migration. It needs cluster version 3.
 
 **Tests.** `TestPostcopyKeepsEveryByteAcrossBrokenConnectionsAndRelays`, and `TestStreamedPostcopyOutlastsACutLinkAndEndsWithItsAgent` with a Linux guest.
+
+**A race in that test,** found by reading (a model) and not seen in a run. It took any `migrated` event that appeared after its count of them for the end of the second migration.
+The event of the first migration reaches the catalog asynchronously, so a late one could pass for it. The test now requires an event of a later epoch.

@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -145,6 +146,12 @@ func TestGuestThatPowersOffWithoutAnAgentStaysStopped(t *testing.T) {
 	})
 }
 
+// hasMigratedAfter reports whether an event shows a complete migration to an epoch above that of previous.
+func (f *fixture) hasMigratedAfter(previous *evacv1.VM) bool {
+	response, _ := f.api.ListEvents(f.t.Context(), &evacv1.ListEventsRequest{Vm: previous.Spec.Name}) // Callers poll.
+	return slices.ContainsFunc(response.GetEvents(), func(event *evacv1.Event) bool { return event.Type == "migrated" && event.Epoch > previous.Epoch })
+}
+
 // The guest writes faster than the link carries, so each migration is a post-copy of several seconds.
 func TestStreamedPostcopyOutlastsACutLinkAndEndsWithItsAgent(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
@@ -153,15 +160,15 @@ func TestStreamedPostcopyOutlastsACutLinkAndEndsWithItsAgent(t *testing.T) {
 		target := f.startHeldMigration(g.vm.Spec.Name, sourceHost, "postcopy")
 		heal, err := f.testbed.InjectFault([]string{sourceHost}, testbed.PartialFault{Action: scenario.ActionCutPair, Peers: []string{target}})
 		requireNoError(t, err)
-		if host := f.requireSameBoot(g).Host; host != target {
-			t.Fatalf("the VM is on %s after a committed post-copy to %s", host, target)
+		moved := f.requireSameBoot(g)
+		if moved.Host != target {
+			t.Fatalf("the VM is on %s after a committed post-copy to %s", moved.Host, target)
 		}
 		requireNoError(t, heal())
-		migrationCount := strings.Count(f.runEvac(0, "events", "--vm", g.vm.Spec.Name), " migrated ")
 		f.startHeldMigration(g.vm.Spec.Name, target, "postcopy")
 		f.restartAgents(target)
 		vm := f.waitForVM(g.vm.Spec.Name, "runs after its migration", func(vm *evacv1.VM) bool {
-			return isRunning(vm) && (vm.BootId != g.vm.BootId || strings.Count(f.runEvac(0, "events", "--vm", vm.Spec.Name), " migrated ") > migrationCount)
+			return isRunning(vm) && (vm.BootId != g.vm.BootId || f.hasMigratedAfter(moved))
 		})
 		knownbug.ExpectFailure(t, "agent-restart-in-streamed-postcopy", func(t testing.TB) {
 			if vm.BootId != g.vm.BootId {
