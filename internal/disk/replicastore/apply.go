@@ -112,7 +112,7 @@ func (r *Replica) replaceRowLocked(extent int64, value row, undo *undoBatch) {
 	slot := r.table.getRow(extent).Slot
 	delete(r.pages, extent)
 	r.table.setRow(extent, value)
-	if slot != noSlot && !undo.retainSlot(extent, slot) {
+	if slot != noSlot && !undo.retainSlot(extent, slot) && (undo != nil || !r.retainCopiedSlotLocked(extent, slot)) {
 		r.retireSlotLocked(extent, slot)
 	}
 	if value.State == stateDamaged {

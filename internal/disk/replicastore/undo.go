@@ -13,8 +13,8 @@ import (
 // acknowledged. No read of the current content depends on it. It may lack a value that was itself in flight when it was
 // replaced, which the takeover that keeps it sends to every member. See journal/undo-log.md.
 
-// maxUndoExtentCount bounds the extents that the discards of one batch add to the undo log, at 16 GiB of the disk.
-const maxUndoExtentCount = 1 << 15
+// MaxUndoExtentCount bounds the extents that the discards of one batch add to the undo log, at 16 GiB of the disk.
+const MaxUndoExtentCount = 1 << 15
 
 // undoLog is in the order of application. The replica's mu guards the slice, which is replaced but never modified.
 type undoLog []*undoBatch
@@ -143,7 +143,7 @@ func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	}
 	for _, change := range c.Ranges {
 		for first, end := range splitRange(change.First, change.Count) {
-			if len(batch.Extents) >= maxUndoExtentCount {
+			if len(batch.Extents) >= MaxUndoExtentCount {
 				batch.IsTruncated = true
 				break
 			}
@@ -201,6 +201,20 @@ func (b *undoBatch) retainSlot(extent int64, slot slotID) bool {
 	captured.OwnsSlot = true
 	b.Extents[extent] = captured
 	return true
+}
+
+// retainCopiedSlotLocked is retainSlot for a slot that a copy replaces. The last batch that names it keeps it, because a
+// discard of a part of the extent has left the replaced content only there.
+func (r *Replica) retainCopiedSlotLocked(extent int64, slot slotID) bool {
+	for position, batch := range slices.Backward(r.undo) {
+		if batch.Extents[extent].Row.Slot == slot {
+			owner := *batch
+			owner.Extents, r.undo = maps.Clone(batch.Extents), slices.Clone(r.undo)
+			r.undo[position] = &owner
+			return owner.retainSlot(extent, slot)
+		}
+	}
+	return false
 }
 
 // releaseAcknowledgedUndoLocked keeps the batches before a gap, which may have been discarded, until the resync has ended.

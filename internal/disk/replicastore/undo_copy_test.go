@@ -202,3 +202,37 @@ func TestTailSurvivesTakeoverInsideMergedBatch(t *testing.T) {
 		})
 	})
 }
+
+// The rebuild replaces extents while the batches are in flight, and their former slots are used again.
+func TestTailSurvivesTakeoverDuringItsRebuild(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		c := newStalledChain(t, random)
+		holder, source, unsent := c.createLaggingReplica(4), c.createWholeReplica(stalledAcknowledgedCount), c.batches[stalledAcknowledgedCount:]
+		writeBatches(t, holder, c.batches[4:stalledAcknowledgedCount]...)
+		for _, extent := range random.Perm(int(holder.GetExtentCount())) {
+			count := min(random.IntN(5), len(unsent))
+			writeBatches(t, holder, unsent[:count]...)
+			unsent = unsent[count:]
+			requireNoError(t, holder.CommitExtents(t.Context(), stageFrom(t, holder, source, int64(extent), diskrecord.Stamp{}, AcceptNoLoss)))
+			holder = c.drawRestart(holder)
+		}
+		writeBatches(t, holder, unsent...)
+		holder, expected := c.discardBatches(holder)
+		c.requireMergedDisk(holder, 4, expected)
+	})
+}
+
+// The discard leaves the content of block 0 in a slot that the copy replaces. Batch 4 takes the first free slot.
+func TestTailSurvivesTakeoverAfterCopyOfPartlyDiscardedExtent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, holder := openVersion3Replica(t, vfs.NewMem(), State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+		writeBatches(t, source, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
+		writeBatches(t, holder, makeBatch(2, 0), makeDiscard(3, 0, 1))
+		requireNoError(t, holder.CommitExtents(t.Context(), stageFrom(t, holder, source, 0, diskrecord.Stamp{}, AcceptNoLoss)))
+		holder = reopenReplica(t, reopenReplica(t, holder))
+		writeBatches(t, holder, makeBatch(4, listIndexes(0, ExtentBlockCount)...), Batch{Stamp: diskrecord.Stamp{Epoch: 2}, Previous: makeStamp(2)})
+		if base, sequence := getStatus(t, holder).Base, readSequences(t, holder)[0]; base != makeStamp(1) || sequence != 2 {
+			t.Fatalf("the gap ends at %s and block 0 is from batch %d, expected batches 1 and 2", base, sequence)
+		}
+	})
+}
