@@ -12,6 +12,7 @@ The block keeps its stamp, so the rebuild still takes its value if a later read 
 
 **Rejected, not built.** Doing so without a deadline would let a short outage of a device put corrupt blocks into other replicas, although waiting loses nothing.
 
-**Cost.** In the reported case, the next start of the VM waits 30 s for the revoked host, as beside a corrupt batch. No message changes, so the fix also holds at cluster version 2.
+**Cost.** Under a notice, a transient read error is sent as corruption too, unless one immediate second read succeeds. The block is then corrupt on a replica that appends the batch, until a
+later read of the source repairs it. In the reported case, the next start of the VM waits 30 s for the revoked host, as beside a corrupt batch. No message changes, so the fix also holds at cluster version 2.
 
 **Test.** `TestDiskLeavesItsHostAlthoughItsLastWriteIsUnreadable`.

@@ -187,44 +187,57 @@ func TestDamagedReplicaThatIsAheadIsReplacedInsteadOfTheOthers(t *testing.T) {
 	}
 }
 
-// Host 1 is a batch ahead and has lost every block, host 2 has restarted, and host 3 is absent.
-func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) {
-	for _, test := range []struct{ isRemoved, hasSpareHost, isStopped bool }{
-		{true, false, false}, {true, true, false}, {false, false, false}, {false, true, false}, {true, true, true},
-	} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+// host3Absence describes host 3 and the spare host 4. A removed host 3 returns before the test unless it is stopped.
+type host3Absence struct{ isRemoved, hasSpareHost, isStopped bool }
+
+// runBesideDamagedLastBatch runs test while host 1 is a batch ahead and has lost its table, and host 2 has restarted. A removed
+// host 3 has missed a write of value 1. With losesOnlyTable, it has value 3 in that block.
+func runBesideDamagedLastBatch(t *testing.T, losesOnlyTable bool, test func(*testing.T, *testCluster, host3Absence)) {
+	for _, absence := range []host3Absence{{true, false, false}, {true, true, false}, {false, false, false}, {false, true, false}, {true, true, true}} {
+		t.Run(fmt.Sprintf("%+v", absence), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
-				device := c.attachDisk(1, 1)
+			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, hasWitness: true, losesOnlyTable: losesOnlyTable}, func(t *testing.T, c *testCluster) {
+				device, missedIndex := c.attachDisk(1, 1), int64(0)
 				c.fillDisk(device, 1)
-				if c.crashHost(3); test.isRemoved {
-					c.writeBlock(device, 0, 1)
+				if absence.isRemoved && losesOnlyTable {
+					missedIndex = 1
+					c.writeBlock(device, missedIndex, 3)
+				}
+				if c.crashHost(3); absence.isRemoved {
+					c.writeBlock(device, missedIndex, 1)
 				}
 				c.crashHost(2)
 				requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(2), 0), context.DeadlineExceeded)
 				c.loseTable(1)
-				if c.startHost(2); test.hasSpareHost {
+				if c.startHost(2); absence.hasSpareHost {
 					c.startHost(4)
 				}
-				if test.isRemoved && !test.isStopped {
+				if absence.isRemoved && !absence.isStopped {
 					c.startHost(3)
 				}
-				requireError(t, c.hosts[2].store.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext(2*time.Minute)), ErrDiskLost)
-				time.Sleep(time.Minute)
-				if c.requireValueOnHosts(1, 2); test.isRemoved {
-					requireNoError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk))
-				} else {
-					c.startHost(3)
-				}
-				c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
-				if test.isStopped {
-					c.requireIntactDisk() // No takeover drops the corrupt batch.
-				}
-				c.requireBlock(c.attachDisk(2, 3), 0, 1)
-				c.requireIntactDisk()
+				test(t, c, absence)
 			})
 		})
 	}
+}
+
+// Host 1 is a batch ahead and has lost every block, host 2 has restarted, and host 3 is absent.
+func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) {
+	runBesideDamagedLastBatch(t, false, func(t *testing.T, c *testCluster, absence host3Absence) {
+		requireError(t, c.hosts[2].store.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext(2*time.Minute)), ErrDiskLost)
+		time.Sleep(time.Minute)
+		if c.requireValueOnHosts(1, 2); absence.isRemoved {
+			requireNoError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk))
+		} else {
+			c.startHost(3)
+		}
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		if absence.isStopped {
+			c.requireIntactDisk() // No takeover drops the corrupt batch.
+		}
+		c.requireBlock(c.attachDisk(2, 3), 0, 1)
+		c.requireIntactDisk()
+	})
 }
 
 func restartHost1WithCorruptBatch(c *testCluster, faults ...func(hostNumber)) {

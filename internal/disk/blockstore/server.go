@@ -196,12 +196,18 @@ func (s *Store) handleWrite(ctx context.Context, from ids.HostID, payload []byte
 	return nil, s.delayAcknowledgement(ctx, from, request.Disk, blocks)
 }
 
-func (s *Store) handleRead(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
-	request, _, err := replicastore.DecodeMessage[readRequest](payload)
+// decodeReplicaRequest returns a request without blocks, and the local replica of its disk.
+func decodeReplicaRequest[Request any](s *Store, payload []byte, getDisk func(Request) ids.VMID) (Request, *replicastore.Replica, error) {
+	request, _, err := replicastore.DecodeMessage[Request](payload)
 	if err != nil {
-		return nil, err
+		return request, nil, err
 	}
-	replica, err := s.engine.GetReplica(request.Disk)
+	replica, err := s.engine.GetReplica(getDisk(request))
+	return request, replica, err
+}
+
+func (s *Store) handleRead(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
+	request, replica, err := decodeReplicaRequest(s, payload, func(request readRequest) ids.VMID { return request.Disk })
 	if err != nil {
 		return nil, err
 	}
@@ -218,11 +224,7 @@ func (s *Store) handleRead(ctx context.Context, from ids.HostID, payload []byte)
 }
 
 func (s *Store) handleChanges(ctx context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
-	request, _, err := replicastore.DecodeMessage[changesRequest](payload)
-	if err != nil {
-		return nil, err
-	}
-	replica, err := s.engine.GetReplica(request.Disk)
+	request, replica, err := decodeReplicaRequest(s, payload, func(request changesRequest) ids.VMID { return request.Disk })
 	if err != nil {
 		return nil, err
 	}

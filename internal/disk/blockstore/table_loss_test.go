@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 )
@@ -45,40 +44,16 @@ func (c *testCluster) requireRepairedReplicas(device *Device) {
 // Host 1 is a batch ahead and has lost only its table, so its undo log supplies that batch to the restarted host 2.
 // If host 3 is removed, it lacks the acknowledged value of block 1.
 func TestRestartedReplicaReceivesBatchThatUndoLogRestores(t *testing.T) {
-	for _, test := range []struct{ isRemoved, hasSpareHost, isStopped bool }{
-		{true, false, false}, {true, true, false}, {false, false, false}, {false, true, false}, {true, true, true},
-	} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			t.Parallel()
-			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, hasWitness: true, losesOnlyTable: true}, func(t *testing.T, c *testCluster) {
-				device := c.attachDisk(1, 1)
-				c.fillDisk(device, 1)
-				if test.isRemoved {
-					c.writeBlock(device, 1, 3)
-				}
-				if c.crashHost(3); test.isRemoved {
-					c.writeBlock(device, 1, 1)
-				}
-				c.crashHost(2)
-				requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(2), 0), context.DeadlineExceeded)
-				c.loseTable(1)
-				if c.startHost(2); test.hasSpareHost {
-					c.startHost(4)
-				}
-				if test.isRemoved && !test.isStopped {
-					c.startHost(3)
-				}
-				device = c.attachDisk(2, 2)
-				value := c.requireDiskAfterInterruptedWrite(device)
-				if !test.isRemoved {
-					c.startHost(3)
-				}
-				c.requireRepairedReplicas(device)
-				c.requireBlock(device, 0, value)
-				c.requireDiskAfterInterruptedWrite(device)
-			})
-		})
-	}
+	runBesideDamagedLastBatch(t, true, func(_ *testing.T, c *testCluster, absence host3Absence) {
+		device := c.attachDisk(2, 2)
+		value := c.requireDiskAfterInterruptedWrite(device)
+		if !absence.isRemoved {
+			c.startHost(3)
+		}
+		c.requireRepairedReplicas(device)
+		c.requireBlock(device, 0, value)
+		c.requireDiskAfterInterruptedWrite(device)
+	})
 }
 
 // Host 2 returns with files that lack the acknowledged value of block 1, and host 1 has lost its table.

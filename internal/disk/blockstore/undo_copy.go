@@ -21,11 +21,7 @@ type earlierBlocksRequest struct {
 }
 
 func (s *Store) handleEarlierBlocks(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
-	request, _, err := replicastore.DecodeMessage[earlierBlocksRequest](payload)
-	if err != nil {
-		return nil, err
-	}
-	replica, err := s.engine.GetReplica(request.Disk)
+	request, replica, err := decodeReplicaRequest(s, payload, func(request earlierBlocksRequest) ids.VMID { return request.Disk })
 	if err != nil {
 		return nil, err
 	}
