@@ -25,8 +25,17 @@ One record makes that atomic across a crash. It needed two changes to the log:
 ## What remains
 
 The replica opens a second gap as before if the log lacks a value of the tail: at cluster version 2, after damage, or if the takeover's head lies inside a merged batch.
-So it does if discards in flight have replaced more than 128 MiB of data in whole extents, or the batches more than 12 MiB in other blocks. The disk then depends on its complete replica until the rebuild ends.
+The disk then depends on its complete replica until the rebuild ends. [Large discards](discard-beyond-undo-log.md) no longer have that effect.
 `TestTailSurvivesTakeoverInsideMergedBatch` is marked as expected to fail.
+
+A merged batch lacks a value that one of its batches has written and the next has replaced. The takeover's head lies inside it only if the takeover has missed the replica that supplied it.
+A complete one remains a merge source, so the loss of the disk takes that host too.
+
+| Option, not built | Why |
+|---|---|
+| Split the merged batch when the writer sends its parts | The writer does not send a part that was acknowledged before the replica joined. |
+| Acknowledge no batch that the replica has only as such a part | The writer acknowledges in order, so it would never reach the last part. |
+| Fetch the batches one by one | Each rebuild under load would delay writes by up to three more requests, and a takeover sends merged batches too. |
 
 ## Tests
 

@@ -25,7 +25,7 @@ The entry page in the log also describes the blocks that its batch has not chang
 
 ## What remains
 
-The batches are dropped as before if the source fails before that request, or if discards in flight make it exceed 3,072 blocks. A value that the source leaves to a checkpoint stays there.
+The batches are dropped as before if the source fails before that request, or if the replica joined during a [discard](discard-beyond-undo-log.md) of over 3,072 blocks that is still in flight. A value that the source leaves to a checkpoint stays there.
 
 ## Tests
 

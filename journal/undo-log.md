@@ -40,8 +40,7 @@ the block and journals twice the bytes. `BenchmarkRandomWrite` at depth 32 with 
 | tmpfs | 12,384; 16,592; 13,585 | 7,890; 9,837; 10,673 |
 | ext4 | 3,544; 4,025; 4,362 | 2,781; 2,773; 3,335 |
 
-The log omits a block that could not be read, and the discards of one batch beyond 16 GiB. In the
-cases above, such a block still fails to read.
+The log omits a block that could not be read. In the cases above, such a block still fails to read. A device [splits the discards](discard-beyond-undo-log.md) that the log could not cover.
 
 ## Tests
 

@@ -104,7 +104,7 @@ func (p *pipeline) startNextRound() bool {
 	defer d.encodeMu.Unlock()
 	writes, requested, isFull := d.takeRequests(batchLimits{
 		blockCount: min(p.windowBlockCount-inFlightCount, p.getBatchShare(inFlightCount)), minBlockCount: minBlockCount,
-		fitsExtent: p.windowBlockCount >= replicastore.ExtentBlockCount, isBusy: inFlightCount > 0,
+		fitsExtent: p.windowBlockCount >= replicastore.ExtentBlockCount, isBusy: inFlightCount > 0, changeCount: p.getChangeRoom(),
 	})
 	p.isWindowFull = p.isWindowFull || isFull
 	// Takeovers and rebuilds fetch the blocks in flight without pacing.
@@ -115,6 +115,7 @@ func (p *pipeline) startNextRound() bool {
 	r := p.startRound(buildBatch(writes, p.sent))
 	for _, write := range writes {
 		r.waiters, r.blockCount = append(r.waiters, write.done), r.blockCount+write.getWeight()
+		r.changeCount += write.count
 	}
 	if requested != nil {
 		r.waiters = append(r.waiters, requested)
@@ -130,6 +131,19 @@ func (p *pipeline) getBatchShare(inFlightCount int) int {
 	defer d.mu.Unlock()
 	extentCount := (inFlightCount + d.countQueuedBlocksLocked(maxWindowBlockCount)) / maxRoundCount / replicastore.ExtentBlockCount
 	return min(max(extentCount, 1)*replicastore.ExtentBlockCount, maxBatchBlockCount)
+}
+
+// getChangeRoom returns how many blocks the next batch may write or discard, so that every replica can undo the batches in flight.
+func (p *pipeline) getChangeRoom() int64 {
+	if p.countBlocksInFlight() == 0 {
+		record, _ := p.device.getState()
+		return getChangeLimit(record)
+	}
+	room := int64(replicastore.MaxBlockCount)
+	for _, r := range p.rounds {
+		room -= r.changeCount
+	}
+	return room
 }
 
 func (p *pipeline) countBlocksInFlight() (blockCount int) {

@@ -70,6 +70,8 @@ type round struct {
 	encodedBlocks []byte
 	// blockCount counts the blocks and the discards of the batch.
 	blockCount int
+	// changeCount counts the blocks that the batch writes or discards.
+	changeCount int64
 	// waiters are closed when the round is acknowledged.
 	waiters    []chan struct{}
 	startTime  time.Time

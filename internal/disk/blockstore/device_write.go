@@ -19,6 +19,27 @@ type pendingWrite struct {
 	done     chan struct{}
 }
 
+// maxDiscardBlockCount bounds the blocks that one batch changes, at 8 GiB. The undo log of a replica covers that.
+const maxDiscardBlockCount = replicastore.MaxUndoExtentCount / 2 * replicastore.ExtentBlockCount
+
+// getChangeLimit returns how many blocks a batch may write or discard if no other is in flight. A rebuilding replica can
+// undo only MaxBlockCount. One that joins later needs no undo, because two copies have every batch before that one.
+func getChangeLimit(record diskrecord.Record) int64 {
+	if len(listRebuildingHosts(record)) > 0 || len(record.Replicas) < diskrecord.MinCopyCount && len(record.FormerHosts) > 0 {
+		return replicastore.MaxBlockCount
+	}
+	return maxDiscardBlockCount
+}
+
+// splitDiscard cuts the discard w at an extent boundary if it exceeds limit blocks. Only rest reports the completion.
+func (w pendingWrite) splitDiscard(limit int64) (start, rest pendingWrite) {
+	if w.count > limit {
+		start = pendingWrite{first: w.first, count: limit - w.first%replicastore.ExtentBlockCount, canceled: w.canceled, done: make(chan struct{})}
+	}
+	w.first, w.count = w.first+start.count, w.count-start.count
+	return start, w
+}
+
 // getWeight returns the number of blocks of the window that w takes.
 func (w pendingWrite) getWeight() int { return max(len(w.data)/blockSize, 1) }
 
@@ -45,12 +66,23 @@ func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
 }
 
 // DiscardRange returns nil when the range is durably zero on every replica. Its cost does not depend
-// on the data in the range, and whole extents return their space.
+// on the data in the range, and whole extents return their space. It takes one round per getChangeLimit blocks.
 func (d *Device) DiscardRange(ctx context.Context, offset, length int64) error {
 	if err := d.validateRange(offset, length); err != nil {
 		return err
 	}
-	return d.submitWrites(ctx, pendingWrite{first: offset / blockSize, count: length / blockSize})
+	// Other writes would wait for the whole range if it were queued at once.
+	for discard := (pendingWrite{first: offset / blockSize, count: length / blockSize}); ; {
+		record, _ := d.getState()
+		start, rest := discard.splitDiscard(getChangeLimit(record))
+		if start.count == 0 {
+			return d.submitWrites(ctx, rest)
+		}
+		if err := d.submitWrites(ctx, start); err != nil {
+			return err
+		}
+		discard = rest
+	}
 }
 
 func (d *Device) submitWrites(ctx context.Context, writes ...pendingWrite) error {
@@ -97,6 +129,8 @@ type batchLimits struct {
 	fitsExtent bool
 	// isBusy reports that a batch is in flight, so that writes which are left in the queue get another turn.
 	isBusy bool
+	// changeCount bounds the blocks that the batch writes or discards.
+	changeCount int64
 }
 
 // countBatchWrites returns how many of the queued writes form the next batch. Replicas write a whole
@@ -106,6 +140,9 @@ func countBatchWrites(queue []pendingWrite, limits batchLimits) (count int, isFu
 	runStart, runLength := 0, int64(0)
 	for room := limits.blockCount; count < len(queue) && queue[count].getWeight() <= room; count++ {
 		write := queue[count]
+		if limits.changeCount -= write.count; limits.changeCount < 0 {
+			break
+		}
 		room -= write.getWeight()
 		switch {
 		case write.data != nil && write.first%replicastore.ExtentBlockCount == 0:
@@ -139,6 +176,10 @@ func (d *Device) takeRequests(limits batchLimits) (writes []pendingWrite, round 
 		return nil, nil, false
 	}
 	for count := 1; count > 0 && len(writes) == 0 && d.ctx.Err() == nil; {
+		if !limits.isBusy && len(d.writes) > 0 && d.writes[0].count > limits.changeCount {
+			start, rest := d.writes[0].splitDiscard(limits.changeCount)
+			d.writes = slices.Replace(d.writes, 0, 1, start, rest)
+		}
 		count, isFull = countBatchWrites(d.writes, limits)
 		for _, write := range d.writes[:count] {
 			select {

@@ -46,12 +46,12 @@ func TestBatchEndsAtExtentBoundaryUnlessThatDelaysWrites(t *testing.T) {
 		limits        batchLimits
 		expectedCount int
 	}{
-		"idle device":        {newQueue(0, 32, 64, 96, 128), batchLimits{512, 0, true, false}, 5},
-		"batch in flight":    {newQueue(0, 32, 64, 96, 128), batchLimits{512, 0, true, true}, 4},
-		"full batch":         {newQueue(96, 128, 160, 192, 224), batchLimits{128, 0, true, false}, 1},
-		"unrelated write":    {newQueue(0, 32, 416), batchLimits{512, 0, true, true}, 3},
-		"window too small":   {newQueue(0, 32, 64), batchLimits{64, 0, false, true}, 2},
-		"window nearly full": {newQueue(0, 32, 64, 96), batchLimits{64, 0, true, true}, 0},
+		"idle device":        {newQueue(0, 32, 64, 96, 128), batchLimits{512, 0, true, false, 512}, 5},
+		"batch in flight":    {newQueue(0, 32, 64, 96, 128), batchLimits{512, 0, true, true, 512}, 4},
+		"full batch":         {newQueue(96, 128, 160, 192, 224), batchLimits{128, 0, true, false, 512}, 1},
+		"unrelated write":    {newQueue(0, 32, 416), batchLimits{512, 0, true, true, 512}, 3},
+		"window too small":   {newQueue(0, 32, 64), batchLimits{64, 0, false, true, 512}, 2},
+		"window nearly full": {newQueue(0, 32, 64, 96), batchLimits{64, 0, true, true, 512}, 0},
 	} {
 		if count, _ := countBatchWrites(test.queue, test.limits); count != test.expectedCount {
 			t.Errorf("%s: batch has %d writes, expected %d", name, count, test.expectedCount)
