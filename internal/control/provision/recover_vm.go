@@ -113,7 +113,7 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 				commands = [][]byte{wire.Encode(addressrecord.SetOwner(0, summary.Record.LastEpoch+lostCount*lostGenerationEpochGap))}
 			}
 		case ids.KindDisk:
-			commands = [][]byte{wire.Encode(diskrecord.SuspendCheckpoints(time.Now()))}
+			commands = p.Disks.BuildRecoveryCommands(ctx, summary.Record.ID)
 		}
 		if err := p.Groups.ForceRecover(ctx, group, agents, commands...); !errors.Is(err, multiraft.ErrGroupUnknown) {
 			return err

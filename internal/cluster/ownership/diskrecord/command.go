@@ -57,6 +57,9 @@ const (
 	operationReservePin
 )
 
+// The value is part of the disk and wire formats.
+const operationReportAcknowledged Operation = 120
+
 // operationVersions holds the version that introduced each operation. No other can be proposed.
 var operationVersions = map[Operation]version.Number{
 	operationHoldCheckpoint: version.V3,
@@ -84,7 +87,8 @@ var operationVersions = map[Operation]version.Number{
 	operationSuspendCheckpoints:   version.V2,
 	operationGrow:                 version.V2,
 
-	operationAttachUnlessLost: version.V3,
+	operationAttachUnlessLost:   version.V3,
+	operationReportAcknowledged: version.V3,
 }
 
 // GetVersion implements wire.Enum.
@@ -181,6 +185,17 @@ func Grow(expected Version, sizeBytes int64) Command {
 // AdvanceSetVersion changes nothing but the version, after which a seal makes the writer repeat its batches in flight.
 func AdvanceSetVersion(expected Version) Command { return Grow(expected, 0) }
 
+// ReportAcknowledged is part of a forced recovery of the group. It raises Record.Acknowledged, and needs cluster version 3.
+func ReportAcknowledged(acknowledged Stamp) Command {
+	return Command{Operation: operationReportAcknowledged, Acknowledged: acknowledged}
+}
+
+// ReportCopy is ReportAcknowledged for the progress of a whole copy on host. It has no effect on a record that names the
+// copy as complete, or that may have removed it since it received fence.
+func ReportCopy(host ids.HostID, fence Version, progress Stamp) Command {
+	return Command{Operation: operationReportAcknowledged, Hosts: []ids.HostID{host}, Expected: fence, Acknowledged: progress}
+}
+
 // MarkDeleted sets Record.Deleted, after which every other command is rejected.
 func MarkDeleted() Command { return Command{Operation: operationMarkDeleted} }
 
@@ -203,6 +218,9 @@ func (r *Record) applyCommand(command Command) error {
 			r.Deleted = true
 			r.SetVersion++
 		}
+		return nil
+	case command.Operation == operationReportAcknowledged:
+		r.applyRecoveryReport(command)
 		return nil
 	case r.Deleted && command.Operation != operationSuspendCheckpoints:
 		return ErrDeleted
@@ -248,6 +266,19 @@ func (r *Record) applyCommand(command Command) error {
 		return fmt.Errorf("unknown operation %d: %w", command.Operation, ErrInvalidCommand)
 	}
 	return nil
+}
+
+func (r *Record) applyRecoveryReport(command Command) {
+	for _, host := range command.Hosts {
+		isFormer := slices.Contains(r.FormerHosts, host)
+		if slices.Contains(r.ListCompleteHosts(), host) || r.HasRemovalSince(command.Expected) || isFormer && command.Expected.SetVersion <= r.SetVersion {
+			return
+		}
+		r.FormerHosts = slices.DeleteFunc(r.FormerHosts, func(former ids.HostID) bool { return former == host }) // It has joined again.
+	}
+	if r.Acknowledged.IsBefore(command.Acknowledged) {
+		r.Acknowledged, r.Detached = command.Acknowledged, false
+	}
 }
 
 func (r *Record) setOwner(owner ids.HostID, epoch ids.Epoch) error {

@@ -1,0 +1,54 @@
+package blockstore
+
+import (
+	"context"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
+	"evac/internal/format/wire"
+)
+
+// The record from which a forced recovery continues may be older than the copies on other hosts. See journal/outdated-survivor.md.
+
+// BuildRecoveryCommands returns the commands that precede a new generation of the group of disk. They carry the progress
+// of the replicas on all agents, so that no device can attach to an older one.
+func (s *Store) BuildRecoveryCommands(ctx context.Context, disk ids.VMID) [][]byte {
+	commands := [][]byte{wire.Encode(diskrecord.SuspendCheckpoints(time.Now()))}
+	if !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+		return commands
+	}
+	statuses := s.fetchStatuses(ctx, disk, membership.ListAgents(s.config.Members))
+	for host, status := range statuses {
+		if isWholeCopy(status) {
+			commands = append(commands, wire.Encode(diskrecord.ReportCopy(host, status.Fence, status.Progress)))
+		}
+	}
+	return append(commands, wire.Encode(diskrecord.ReportAcknowledged(getCommittedStamp(statuses))))
+}
+
+// findLaterReplica returns an adoptable copy that is ahead of the recorded replicas, unless one of those is trusted.
+func (s *Store) findLaterReplica(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) (ids.HostID, bool) {
+	if len(result.trusted) > 0 || len(result.current) == 0 {
+		return 0, false
+	}
+	return s.findAdoptableReplica(ctx, disk, record, replicastore.GetNextStamp(result.latest))
+}
+
+// trustAndAdoptReplica verifies the copy on host first. Beside an outdated member, it would otherwise be invalid for predating its addition.
+func (s *Store) trustAndAdoptReplica(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) error {
+	status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk})
+	if err == nil && !isWholeCopy(status) {
+		return diskrecord.ErrVersionMismatch // A resync has begun since the choice of host.
+	}
+	if err == nil {
+		_, err = callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: disk, Generation: status.Generation, Version: record.GetVersion()})
+	}
+	if err != nil {
+		return err
+	}
+	return s.adoptReplica(ctx, disk, record, host)
+}

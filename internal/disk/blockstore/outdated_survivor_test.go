@@ -1,0 +1,103 @@
+package blockstore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/version"
+)
+
+// recoverGroupOnControlHost continues the disk's group from the first control host, which has missed later commits. A
+// device that attaches at once must not get ahead of the recovery.
+func (c *testCluster) recoverGroupOnControlHost(hosts ...hostNumber) *Device {
+	for _, host := range append(hosts, controlHosts[0]) {
+		c.startHost(host)
+	}
+	time.Sleep(10 * time.Second)
+	config, ctx := c.getObserver().config, c.newContext(time.Minute)
+	requireNoError(c.t, config.Groups.ForceRecover(ctx, testDisk.GetGroup(ids.KindDisk), c.getIDs(controlHosts[0]), c.getObserver().BuildRecoveryCommands(ctx, testDisk)...))
+	device := c.getObserver().Attach(testDisk, testSizeBytes, RecoveryEpochGap)
+	time.Sleep(5 * time.Second)
+	return device
+}
+
+// bypassHolders writes value 2 to block 0 after the crash of the first control host and of outdatedHosts.
+func (c *testCluster) bypassHolders(device *Device, outdatedHosts ...hostNumber) {
+	c.crashHost(controlHosts[0])
+	c.crashHosts(outdatedHosts...)
+	c.writeBlock(device, 0, 2)
+	time.Sleep(2 * time.Minute)
+	c.crashHosts(1, 2, 3, 4, 5, controlHosts[1], controlHosts[2])
+}
+
+// One write separates the copies, so no replica knows that it was acknowledged.
+func TestRecoveryFromOutdatedRecordTakesLaterCopy(t *testing.T) {
+	for _, test := range []struct {
+		clusterVersion version.Number
+		outdatedHosts  []hostNumber
+	}{{version.V2, []hostNumber{3}}, {version.V3, []hostNumber{3}}, {version.V3, []hostNumber{2, 3}}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true, clusterVersion: test.clusterVersion}, func(t *testing.T, c *testCluster) {
+				device := c.attachDisk(1, 1)
+				c.fillDisk(device, 1)
+				c.bypassHolders(device, test.outdatedHosts...)
+				c.startHostWithFiles(6, c.copyDiskFiles(1))
+				device = c.recoverGroupOnControlHost(test.outdatedHosts...)
+				requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
+				c.startHost(7)
+				device.Close()
+				device = c.attachDisk(6, RecoveryEpochGap+1)
+				c.requireBlock(device, 0, 2)
+				c.writeBlock(device, 1, 3)
+				time.Sleep(2 * time.Minute)
+				c.requireIdenticalReplicas(device)
+			})
+		})
+	}
+}
+
+// The record of the survivor has the later copy as a rebuilding replica, or as a former one.
+func TestRecoveryFromOutdatedRecordTakesCopyThatItNamesAsIncomplete(t *testing.T) {
+	for _, isRebuilding := range []bool{false, true} {
+		runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+			device := c.attachDisk(1, 1)
+			c.fillDisk(device, 1)
+			c.crashHost(2)
+			c.writeBlock(device, 1, 3)
+			time.Sleep(time.Second)
+			if !isRebuilding {
+				c.crashHost(controlHosts[0])
+			}
+			c.startHost(2)
+			release := c.blockRebuilds(2)
+			time.Sleep(time.Minute)
+			c.crashHost(controlHosts[0])
+			release()
+			time.Sleep(time.Minute)
+			c.startHost(4)
+			c.startHost(5)
+			c.bypassHolders(device, 3)
+			c.recoverGroupOnControlHost(2, 3).Close()
+			requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
+			c.requireBlock(c.attachDisk(2, RecoveryEpochGap+1), 0, 2)
+		})
+	}
+}
+
+func TestOperatorPrefersQuarantinedCopyToRolledBackMember(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		oldFiles := c.copyDiskFiles(2)
+		c.writeBlock(device, 0, 2)
+		c.crashHosts(1, 2, 3)
+		c.hosts[2].diskFS = oldFiles
+		c.startHost(2)
+		c.startHostWithFiles(4, c.copyDiskFiles(3))
+		time.Sleep(2 * time.Minute)
+		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
+		c.requireBlock(c.attachDisk(4, 2), 0, 2)
+	})
+}
