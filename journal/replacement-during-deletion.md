@@ -27,9 +27,22 @@ The test above runs at both versions, as does `TestOnlyOneOfTwoEqualReplacements
 
 That costs a deletion one more read, and about 16 s beside the staged entry of a crashed agent.
 
-`replacement-retry-at-version-2` stays open. A replacement whose staged VM has failed creates another, and a `DeleteVM` in between finds no entry. The old VM's group is gone by then, and the catalog
-of version 2 has no field for either call. Omitting the second creation would end the bug, but turn each such failure into a name without a VM, also without any concurrent call. That was not built.
-`TestSecondAttemptOfAReplacementDoesNotFollowADeletionAtVersion2` shows it.
+### The second attempt
+
+A review (a model) found that both calls still succeeded if the staged VM failed, for which one crashed voter is enough. The replacement then creates another VM, and a `DeleteVM` in between found no entry.
+
+The replacement now stages a placeholder, an entry without an address, a disk or groups, before it abandons its first one. The name so has a claimant throughout, and the deletion waits.
+If the shard's leader has ended either entry too early, a deletion may have succeeded, and the replacement fails.
+
+| Option | Verdict |
+|---|---|
+| No second attempt | Turns each crash of a chosen host into a name without a VM |
+| A second attempt only for the request that has deleted the VM | Version 2 does not record which one that is: a repeated deletion succeeds without a change |
+| A placeholder from the start | Costs every replacement two more commits |
+
+**Cost.** At version 2, a replacement that takes over 16 s to delete the old VM fails, and leaves the name free until a `CreateVM` or a repeated `evac apply`.
+
+**Tests.** `TestReplacementOutlastsACrashedVoterAndExcludesADeletionAtVersion2` and `TestSecondAttemptOfAReplacementDoesNotFollowADeletionAtVersion2`.
 
 ## Beside the previous release
 

@@ -32,6 +32,8 @@ type Request struct {
 
 	// replacedVM, unless it is zero, limits the creation to the time in which that VM has a catalog.PendingReplacement.
 	replacedVM ids.VMID
+	// placeholder, unless it is zero, limits the creation to the lifetime of that entry. See registerPlaceholder.
+	placeholder ids.VMID
 }
 
 func (r Request) needsOwner() bool { return !r.IsStopped && !r.AwaitsImport }
@@ -106,7 +108,17 @@ func (p *Provisioner) attemptCreation(ctx context.Context, c *creation) (catalog
 	if err := p.allocateResources(ctx, c); err != nil {
 		return catalog.Entry{}, err
 	}
-	return p.completeCreation(ctx, c)
+	if c.placeholder != 0 {
+		if err := p.requireCreating(ctx, c.Spec.Name, c.placeholder); err != nil {
+			p.cancelCreation(ctx, c, false)
+			return catalog.Entry{}, err
+		}
+	}
+	if err := p.activateCreation(ctx, c); err != nil && p.cancelCreation(ctx, c, true) {
+		return catalog.Entry{}, fmt.Errorf("%w: %w", errRetry, err)
+	}
+	noteEffect(ctx)
+	return c.entry, nil
 }
 
 // allocateResources obtains everything that can be refused: the entry with its address, the memory
@@ -184,8 +196,8 @@ func (p *Provisioner) reserveMemory(ctx context.Context, c *creation) (vmrecord.
 	return owner, err
 }
 
-// completeCreation creates the VM group and activates the entry. After an error it holds nothing.
-func (p *Provisioner) completeCreation(ctx context.Context, c *creation) (catalog.Entry, error) {
+// activateCreation creates the VM group and activates the entry. After an error the caller must call cancelCreation.
+func (p *Provisioner) activateCreation(ctx context.Context, c *creation) error {
 	record := vmrecord.NewRecord(c.vm, c.Spec, c.entry.Record.Address, c.owner, time.Now())
 	record.Creator, record.ImageID = p.Placer.Transport.GetHost(), c.imageID
 	record.AddressGeneration, record.NameGeneration = c.entry.Record.AddressGeneration, c.entry.Record.NameGeneration
@@ -198,11 +210,7 @@ func (p *Provisioner) completeCreation(ctx context.Context, c *creation) (catalo
 	c.entry.Record = record
 	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if err := p.createAndActivateVM(attemptCtx, c.entry); err != nil && p.cancelCreation(ctx, c, true) {
-		return catalog.Entry{}, fmt.Errorf("%w: %w", errRetry, err)
-	}
-	noteEffect(ctx)
-	return c.entry, nil
+	return p.createAndActivateVM(attemptCtx, c.entry)
 }
 
 // cancelCreation returns false if the creation has succeeded after all. The leader of the catalog

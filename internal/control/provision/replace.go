@@ -56,13 +56,26 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	if c.replaced.Replacement != nil {
 		request.replacedVM = replaced.ID
 	}
-	if p.inheritAddress(ctx, c) != nil || p.Catalog.Unstage(ctx, name, vm, request.replacedVM) != nil {
-		p.cancelCreation(ctx, c, false)
-	} else if entry, err := p.completeCreation(ctx, c); err == nil {
-		return entry, nil
+	mayRun := p.inheritAddress(ctx, c) == nil && p.Catalog.Unstage(ctx, name, vm, request.replacedVM) == nil
+	if mayRun && p.activateCreation(ctx, c) == nil {
+		noteEffect(ctx)
+		return c.entry, nil
 	}
 	// A chosen host has failed, or a concurrent request has taken the name.
-	entry, isCreated, err := p.CreateVM(ctx, request)
+	if request.replacedVM == 0 {
+		request.placeholder = ids.New[ids.VMID]()
+		defer p.removePlaceholder(ctx, request)
+		err = p.registerPlaceholder(ctx, c, request.placeholder)
+	}
+	if !p.cancelCreation(ctx, c, mayRun) {
+		noteEffect(ctx)
+		return c.entry, nil
+	}
+	var entry catalog.Entry
+	var isCreated bool
+	if err == nil {
+		entry, isCreated, err = p.CreateVM(ctx, request)
+	}
 	// Without a pending replacement, only another request can have created the VM.
 	if errors.Is(err, vmrecord.ErrConflict) || err == nil && !isCreated && request.replacedVM == 0 {
 		return entry, fmt.Errorf("VM %s was deleted, and another request or a recovery has ended its replacement: %w", name, catalog.ErrNotFound)
@@ -70,6 +83,36 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		return entry, fmt.Errorf("VM %s was deleted, and its replacement does not exist yet; create it again: %w", name, err)
 	}
 	return entry, nil
+}
+
+// registerPlaceholder stands for a catalog.PendingReplacement at cluster version 2. It stages an entry without
+// resources, which makes waitForSuccessor wait between two attempts. It fails if the entry of c has ended before
+// that, because a deletion may then have succeeded.
+func (p *Provisioner) registerPlaceholder(ctx context.Context, c *creation, placeholder ids.VMID) error {
+	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
+	defer cancel()
+	summary := catalog.Summary{Record: vmrecord.Record{ID: placeholder, Spec: c.Spec}, Voters: c.entry.Voters}
+	// The catalog allocates no address for a spec that requests one.
+	summary.Record.Spec.Name, summary.Record.Spec.Address = catalog.GetStagingName(c.Spec.Name, placeholder), c.replaced.Address.String()
+	if _, err := p.Catalog.Register(ctx, summary, 0); err != nil {
+		return err
+	}
+	return p.requireCreating(ctx, c.Spec.Name, c.vm)
+}
+
+func (p *Provisioner) removePlaceholder(ctx context.Context, request Request) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	_ = p.Catalog.Remove(ctx, request.Spec.Name, request.placeholder, nil) // Otherwise the leader of the shard abandons it.
+}
+
+// requireCreating returns vmrecord.ErrConflict unless vm has an entry in catalog.EntryCreating that claims name.
+func (p *Provisioner) requireCreating(ctx context.Context, name string, vm ids.VMID) error {
+	entries, err := p.Catalog.ListClaimants(ctx, name)
+	if err == nil && !slices.ContainsFunc(entries, func(entry catalog.Entry) bool { return entry.Record.ID == vm && entry.State == catalog.EntryCreating }) {
+		return fmt.Errorf("the creation with ID %s has ended: %w", vm, vmrecord.ErrConflict)
+	}
+	return err
 }
 
 // deleteReplacedVM fails if another request has deleted the VM. Unlike a deletion, a replacement is not idempotent:
@@ -90,7 +133,7 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precond
 }
 
 // waitForSuccessor stands for vmrecord.Record.Successor at cluster version 2. Each replacement that may have deleted
-// the VM was staged before that commit, and either takes the name or is abandoned.
+// the VM was staged before that commit, and has an entry until it takes the name or gives up.
 func (p *Provisioner) waitForSuccessor(ctx context.Context, deleted vmrecord.Record) (ids.VMID, error) {
 	for {
 		entries, err := p.Catalog.ListClaimants(ctx, deleted.Spec.Name)
