@@ -140,17 +140,16 @@ func (f linkFlows) predictReceivedBytes(urgent receivedClaim, rate float64, dura
 		flows = slices.DeleteFunc(flows, func(flow linkFlow) bool {
 			return flow.source != urgent.source && (flow.remainingBytes < 1 || flow.maxRate == 0)
 		})
-		rates, freeRate, stepSeconds := make([]float64, len(flows)), rate, seconds
-		for index, flow := range flows {
-			if flow.source != urgent.source || !urgent.isWaiting || len(flows) == 1 {
-				rates[index] = min(flow.maxRate, freeRate/float64(countActiveFlows(flows[index:], urgent)))
-			}
+		active := listActiveFlows(flows, urgent)
+		rates, freeRate, stepSeconds := make([]float64, len(active)), rate, seconds
+		for index, flow := range active {
+			rates[index] = min(flow.maxRate, freeRate/float64(len(active)-index))
 			if freeRate -= rates[index]; flow.source != urgent.source {
 				stepSeconds = min(stepSeconds, flow.remainingBytes/rates[index])
 			}
 		}
-		for index := range flows {
-			if flows[index].remainingBytes -= rates[index] * stepSeconds; flows[index].source == urgent.source {
+		for index, flow := range active {
+			if flow.remainingBytes -= rates[index] * stepSeconds; flow.source == urgent.source {
 				receivedBytes += rates[index] * stepSeconds
 			}
 		}
@@ -159,12 +158,14 @@ func (f linkFlows) predictReceivedBytes(urgent receivedClaim, rate float64, dura
 	return receivedBytes
 }
 
-// countActiveFlows omits urgent while it waits for another flow.
-func countActiveFlows(flows []linkFlow, urgent receivedClaim) int {
-	if urgent.isWaiting && len(flows) > 1 && slices.ContainsFunc(flows, func(flow linkFlow) bool { return flow.source == urgent.source }) {
-		return len(flows) - 1
+// listActiveFlows omits that of urgent while it waits for another flow.
+func listActiveFlows(flows []linkFlow, urgent receivedClaim) (active []*linkFlow) {
+	for index, flow := range flows {
+		if flow.source != urgent.source || !urgent.isWaiting || len(flows) == 1 {
+			active = append(active, &flows[index])
+		}
 	}
-	return len(flows)
+	return active
 }
 
 // assignClaims follows assignLink.
