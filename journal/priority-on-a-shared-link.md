@@ -26,8 +26,15 @@ A move that an operator requests from a host that stays has no lease, and does n
 
 **Tests.** `TestMigrationYieldsOnlyIfThatSavesAHigherPriority`, `TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink`, `TestVMThatHasYieldedALinkMovesAfterwards` and `TestNoMigrationYieldsALinkThatHasTimeForAll`.
 
+## Earlier deadlines
+
+Nothing yielded to an equal or lower priority with an earlier deadline. The same independent test lost two of nine VMs that way, before and after the fix above.
+
+A claim now also says what its source would have to send again. A migration yields to any priority if, after that VM's deadline, its own link and the target's have three times the time
+for every VM to start over from nothing. It waits no longer than that holds. `TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` shows it.
+
 ## What remains
 
-`early-deadline-on-shared-link`: nothing yields to an equal or lower priority with an earlier deadline. The same independent test lost two of nine VMs that way, before and after this fix.
-Its source counts on the target's whole link, so one guest got no `restart_expected`. The prediction would also have to show that the VM which yields can start over in time. No fix was tried.
-`TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` is marked as expected to fail.
+`early-deadline-on-shared-link`: with less than that margin nothing yields to an equal or lower priority, and the source of the earlier deadline counts on the target's whole link, so its guest may get no `restart_expected`.
+A smaller margin would risk a VM that is certain to arrive on an estimate of other hosts' rates. Pausing a migration would need no margin for its resent pages, but neither a sender nor a holder can be paused.
+`TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` is marked as expected to fail.

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
 )
 
 // A source orders only its own transfers, and sources share a target's link evenly. The target therefore
-// tells a migration to yield if a VM of a higher priority on another source would miss its deadline beside it.
+// tells a migration to yield if a VM on another source would miss its deadline beside it. That VM must have a
+// higher priority, or a deadline after which the migration has ample time to start over.
 
 // claimLifetime spans two requests of a migration or of a VM that waits for admission.
 const claimLifetime = 2 * linksched.LeaseLifetime
@@ -25,6 +27,10 @@ type linkClaim struct {
 	// their order. It is empty without a deadline.
 	PlannedBytes []int64       `cbor:"2,keyasint,omitempty"`
 	TimeToStop   time.Duration `cbor:"3,keyasint,omitempty"`
+	// RestartBytes is what the target would receive if all of the source's VMs for it started over.
+	RestartBytes int64 `cbor:"4,keyasint,omitempty" since:"3"`
+	// MaxDelay is how much later the source's own rate lets them start over. It is zero without a deadline.
+	MaxDelay time.Duration `cbor:"5,keyasint,omitempty" since:"3"`
 }
 
 type receivedClaim struct {
@@ -58,7 +64,7 @@ func (c *linkClaims) storeClaim(claim receivedClaim) {
 	}
 }
 
-// mustYield reports whether claim endangers a higher priority on a link of rate.
+// mustYield reports whether claim endangers a VM to which it is subordinate on a link of rate.
 func (c *linkClaims) mustYield(claim receivedClaim, rate float64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -70,11 +76,33 @@ func (c *linkClaims) mustYield(claim receivedClaim, rate float64) bool {
 		return false
 	}
 	for _, urgent := range c.byVM {
-		if urgent.source != claim.source && urgent.Priority > claim.Priority && c.isEndangeredLocked(urgent, claim, rate) {
+		if urgent.source != claim.source && c.isSubordinateLocked(claim, urgent, rate) && c.isEndangeredLocked(urgent, claim, rate) {
 			return true
 		}
 	}
 	return false
+}
+
+// isSubordinateLocked reports whether claim has a lower priority than urgent, or can start over after urgent's
+// deadline even if all other sources do so too.
+func (c *linkClaims) isSubordinateLocked(claim, urgent receivedClaim, rate float64) bool {
+	if claim.Priority < urgent.Priority {
+		return true
+	}
+	if claim.source == urgent.source || urgent.TimeToStop >= claim.MaxDelay {
+		return false
+	}
+	restartBytes := map[ids.HostID]int64{claim.source: claim.RestartBytes}
+	for _, other := range c.byVM {
+		if other.source != urgent.source {
+			restartBytes[other.source] = max(restartBytes[other.source], other.RestartBytes)
+		}
+	}
+	var totalBytes int64
+	for _, byteCount := range restartBytes {
+		totalBytes += byteCount
+	}
+	return urgent.TimeToStop+safetyFactor*EstimateDuration(totalBytes, rate) <= claim.TimeToStop
 }
 
 // isEndangeredLocked reports whether a VM of urgent's source and priority arrives in time without claim, but not
@@ -86,7 +114,7 @@ func (c *linkClaims) isEndangeredLocked(urgent, claim receivedClaim, rate float6
 	}
 	flows, latestClaims := linkFlows{}, map[group]receivedClaim{}
 	for _, other := range c.byVM {
-		if key := (group{other.source, other.Priority}); other.Priority >= urgent.Priority {
+		if key := (group{other.source, other.Priority}); !c.isSubordinateLocked(other, urgent, rate) {
 			if other.requestTime.After(latestClaims[key].requestTime) {
 				latestClaims[key] = other
 			}
@@ -179,11 +207,24 @@ func (d *decider) assignClaims() {
 		key := group{transfer.state.Target.Host, transfer.state.Record.Spec.Priority}
 		plannedBytes[key] = append(plannedBytes[key], d.Assignments[transfer.state.Key].Lease.Bytes)
 	}
+	// An aborted migration may have used up its standby copy.
+	restartBytes, localBytes := map[ids.HostID]int64{}, int64(0)
+	for _, transfer := range d.order {
+		vm, byteCount := transfer.state, transfer.Bytes
+		if d.Assignments[vm.Key].Lease.MaxRate > 0 {
+			byteCount = max(byteCount, migration.EstimateBytes(vm.Profile, d.LinkRate))
+		}
+		restartBytes[vm.Target.Host] += max(byteCount, d.Assignments[vm.Key].Lease.Bytes)
+		localBytes += byteCount
+	}
 	for _, vm := range d.VMs {
 		assigned := d.Assignments[vm.Key]
 		assigned.claim = linkClaim{Priority: drainPriority, TimeToStop: d.TimeToDeadline - StopMargin}
 		if priority := vm.Record.Spec.Priority; d.TimeToDeadline != noDeadline {
 			assigned.claim.Priority, assigned.claim.PlannedBytes = priority, plannedBytes[group{vm.Target.Host, priority}]
+			assigned.claim.RestartBytes = restartBytes[vm.Target.Host]
+			restartTime := max(safetyFactor*EstimateDuration(localBytes, d.rate), EstimateDuration(assigned.claim.RestartBytes, cmp.Or(vm.Target.Rate, d.rate)))
+			assigned.claim.MaxDelay = max(assigned.claim.TimeToStop-restartTime, 0)
 		}
 		d.Assignments[vm.Key] = assigned
 	}

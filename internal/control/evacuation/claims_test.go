@@ -20,6 +20,11 @@ func TestMigrationYieldsOnlyIfThatSavesAHigherPriority(t *testing.T) {
 		return claim
 	}
 	batch, slowBatch := newClaim(1, 0, 10, 60, 50), newClaim(1, 0, 3, 60, 50)
+	allowDelay := func(claim receivedClaim, seconds int) receivedClaim {
+		claim.RestartBytes, claim.MaxDelay = claim.lease.Bytes, time.Duration(seconds)*time.Second
+		return claim
+	}
+	lateBatch := allowDelay(batch, 45)
 	for name, test := range map[string]struct {
 		claim    receivedClaim
 		others   []receivedClaim
@@ -34,6 +39,13 @@ func TestMigrationYieldsOnlyIfThatSavesAHigherPriority(t *testing.T) {
 		"second VM never fits": {batch, []receivedClaim{newClaim(2, 1, 40, 20, 100, 200)}, false},
 		"larger of two yields": {batch, []receivedClaim{newClaim(2, 1, 10, 18, 100), newClaim(3, 0, 10, 60, 40)}, true},
 		"smaller of two stays": {batch, []receivedClaim{newClaim(2, 1, 10, 18, 100), newClaim(3, 0, 10, 60, 60)}, false},
+
+		"earlier deadline":                {lateBatch, []receivedClaim{newClaim(2, 0, 10, 12, 100)}, true},
+		"earlier deadline, low priority":  {lateBatch, []receivedClaim{newClaim(2, -1, 10, 12, 100)}, true},
+		"earlier deadline, both fit":      {lateBatch, []receivedClaim{newClaim(2, 0, 10, 20, 100)}, false},
+		"earlier deadline, misses anyway": {lateBatch, []receivedClaim{newClaim(2, 0, 10, 8, 100)}, false},
+		"source is too slow to restart":   {allowDelay(batch, 10), []receivedClaim{newClaim(2, 0, 10, 12, 100)}, false},
+		"target is too busy to restart":   {lateBatch, []receivedClaim{newClaim(2, 0, 10, 12, 100), allowDelay(newClaim(3, -1, 10, 60, 200), 45)}, false},
 	} {
 		claims := linkClaims{byVM: map[ids.VMID]receivedClaim{}}
 		for _, other := range test.others {

@@ -14,7 +14,7 @@ import (
 
 var (
 	errPreempted     = errors.New("the link is needed for VMs that can still be saved")
-	errLinkPreempted = errors.New("the target's link is needed for a VM of a higher priority")
+	errLinkPreempted = errors.New("the target's link is needed for a VM of a higher priority or with an earlier deadline")
 	errUrgentCopy    = errors.New("an urgent disk copy")
 	errTargetLeaving = errors.New("is leaving")
 )

@@ -74,7 +74,7 @@ type Target struct {
 	IsDegraded, IsLeaving bool
 	// IsRefusingLoads is set while the loads that the target has admitted need its link.
 	IsRefusingLoads bool
-	// IsLinkClaimed is set while a VM of a higher priority on another source needs the target's link.
+	// IsLinkClaimed is set while a more urgent VM on another source needs the target's link.
 	IsLinkClaimed bool
 	// TimeToDeadline is that of a leaving target. Slack is what remains of it if the target is full of its own VMs.
 	TimeToDeadline, Slack time.Duration

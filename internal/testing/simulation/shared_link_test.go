@@ -79,14 +79,30 @@ func TestNoMigrationYieldsALinkThatHasTimeForAll(t *testing.T) {
 }
 
 func TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
+	t.Parallel()
+	// A standby load starts later than a transfer.
+	for hasStandby, notice := range map[bool]time.Duration{false: 5 * time.Second, true: 5500*time.Millisecond + evacuation.StopMargin} {
+		t.Run(fmt.Sprint("standby=", hasStandby), func(t *testing.T) {
+			runSharedLinkCluster(t, hasStandby, func(c *Cluster, batchHost, importantHost *Host) {
+				c.RequireNoError(importantHost.Revoke(time.Minute))
+				c.RequireNoError(batchHost.Revoke(notice))
+				time.Sleep(time.Minute + restartLimit)
+				requireBootCount(c, "important", 1)
+				requireBootCount(c, "batch", 1)
+			})
+		})
+	}
+}
+
+// Both VMs would fit in turn, but the later deadline leaves less than the margin for starting over.
+func TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
 	runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
 		c.AllowRestart("batch")
-		c.RequireNoError(importantHost.Revoke(time.Minute))
+		c.RequireNoError(importantHost.Revoke(12 * time.Second))
 		c.RequireNoError(batchHost.Revoke(5 * time.Second))
-		time.Sleep(10*time.Second + restartLimit)
+		time.Sleep(12*time.Second + restartLimit)
 		requireBootCount(c, "important", 1)
-		t := c.t
-		knownbug.ExpectFailure(t, "early-deadline-on-shared-link", func(t testing.TB) {
+		knownbug.ExpectFailure(c.t, "early-deadline-on-shared-link", func(t testing.TB) {
 			if bootCount := c.GetVMStats("batch").BootCount; bootCount != 1 {
 				t.Errorf("batch has booted %d times, expected 1", bootCount)
 			}
