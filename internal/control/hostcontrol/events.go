@@ -111,9 +111,9 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 		return false
 	}
 	isReleased, deadline := inputs.Reported.IsReleased || c.buildStatus(StatusRequest{}).Released, inputs.getState().Deadline
-	// The drain of a shutdown sets neither field: that host is expected back.
+	// The drain of a shutdown sets none of these fields: that host is expected back.
 	isEnding := time.Until(deadline) < discardLeadTime && time.Since(deadline) < discardLagTime
-	isDiscarded := isReleased && inputs.Draining || !deadline.IsZero() && (isReleased || isEnding)
+	isDiscarded := isReleased && (inputs.Draining || inputs.isRevokedByCloud) || !deadline.IsZero() && (isReleased || isEnding)
 	c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.SetDiscarded(isDiscarded) })
 	if !isReleased {
 		return true

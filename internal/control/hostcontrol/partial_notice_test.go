@@ -15,3 +15,16 @@ func TestPartialNoticeWithdrawsNothing(t *testing.T) {
 		t.Errorf("the state is %+v, expected the cordon beside the stored drain and deadline", state)
 	}
 }
+
+func TestStartedRevocationKeepsItsDeadlineUntilItEnds(t *testing.T) {
+	now := time.Now()
+	for _, deadline := range []time.Time{now.Add(time.Second), now.Add(-time.Second)} {
+		inputs := stateInputs{CloudDeadline: deadline}.applyChange(Change{Cloud: &notice.Notice{Drain: true, IsUntimed: true}}, now)
+		if actual := inputs.getState().Deadline; !actual.Equal(deadline) {
+			t.Errorf("the deadline is %v, expected %v", actual, deadline)
+		}
+		if inputs = inputs.applyChange(Change{Cloud: &notice.Notice{}}, now); inputs != (stateInputs{}) {
+			t.Errorf("the inputs are %+v after the end of the revocation, expected none", inputs)
+		}
+	}
+}

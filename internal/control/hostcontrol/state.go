@@ -81,7 +81,9 @@ type stateInputs struct {
 
 	// stateFile stores the first two.
 	isCordonedByCloud, isDrainedByCloud bool
-	exitDeadline                        time.Time
+	// isRevokedByCloud is notice.Notice.IsUntimed.
+	isRevokedByCloud bool
+	exitDeadline     time.Time
 	// lacksIdentity is set from the end of a release until the host has an identity again. A restart of the agent would lose its guests.
 	lacksIdentity bool
 	// The health monitor sets these. They are no part of State, because the host neither closes nor is released.
@@ -121,11 +123,12 @@ func (s stateInputs) applyChange(change Change, now time.Time) stateInputs {
 		s.InjectedDeadline = selectEarlier(s.InjectedDeadline, now.Add(change.Notice))
 	}
 	if cloud := change.Cloud; cloud != nil {
-		if !cloud.IsEstimate && !cloud.IsPartial {
+		if !cloud.IsEstimate && !cloud.IsPartial && !cloud.IsUntimed {
 			s.CloudDeadline = time.Time{}
 		}
 		s.isCordonedByCloud = cloud.Cordon || cloud.IsPartial && s.isCordonedByCloud
 		s.isDrainedByCloud = cloud.Drain || cloud.IsPartial && s.isDrainedByCloud
+		s.isRevokedByCloud = cloud.IsUntimed || cloud.IsPartial && s.isRevokedByCloud
 		s.CloudDeadline = selectEarlier(s.CloudDeadline, cloud.Deadline)
 	}
 	s.exitDeadline = selectEarlier(s.exitDeadline, change.exitDeadline)

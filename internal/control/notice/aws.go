@@ -68,7 +68,7 @@ func parseAWSInterruption(body []byte) observation {
 		Time time.Time `json:"time"`
 	}
 	if json.Unmarshal(body, &item) != nil || item.Time.Unix() <= 0 {
-		return observation{action: ActionDrain}
+		return untimedRevocation
 	}
 	return observation{deadlineSeconds: item.Time.Unix()}
 }

@@ -32,8 +32,10 @@ func parseAWSEvents(body []byte, now time.Time) (observation, error) {
 		switch {
 		case slices.Contains([]string{"completed", "canceled", "cancelled"}, strings.ToLower(event.State)):
 		// Guests that stay may survive a system-maintenance.
-		case err != nil, notBefore.Unix() <= 0, isDue && event.Code == "system-maintenance", !isDue && isHardwareFailing:
+		case isDue && event.Code == "system-maintenance", !isDue && isHardwareFailing:
 			current.action = ActionDrain
+		case err != nil, notBefore.Unix() <= 0:
+			current = untimedRevocation
 		case isDue:
 			current.deadlineSeconds = notBefore.Unix()
 		default:
@@ -61,5 +63,6 @@ func mergeObservations(first, second observation) observation {
 	if first.deadlineSeconds == 0 || second.deadlineSeconds != 0 && second.deadlineSeconds < first.deadlineSeconds {
 		first.deadlineSeconds = second.deadlineSeconds
 	}
+	first.isUntimed = first.isUntimed || second.isUntimed
 	return first
 }

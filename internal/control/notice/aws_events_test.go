@@ -26,7 +26,7 @@ func TestParseAWSEvents(t *testing.T) {
 		formatEvent("instance-retirement", "active", distant): {action: ActionDrain},
 		formatEvent("system-reboot", "active", distant):       {action: ActionCordon},
 		formatEvent("system-maintenance", "active", early):    {action: ActionDrain},
-		formatEvent("instance-reboot", "active", "invalid"):   {action: ActionDrain},
+		formatEvent("instance-reboot", "active", "invalid"):   untimedRevocation,
 
 		formatEvent("instance-stop", "active", early) + "," + formatEvent("system-reboot", "active", "4 Jan 2027 09:00:00 GMT"): {action: ActionDrain, deadlineSeconds: earlyTime.Unix()},
 
@@ -58,7 +58,7 @@ func TestScheduledStopCombinesWithSpotInterruption(t *testing.T) {
 
 	// An overdue event must not hide the deadline of an interruption.
 	scheduleStop(time.Now().Add(-time.Hour))
-	f.expectNotice(Notice{Drain: true})
+	f.expectNotice(Notice{Drain: true, IsUntimed: true})
 	f.setDeadline(interruptionTime)
 	f.expectDeadline(interruptionTime)
 }

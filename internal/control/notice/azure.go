@@ -77,9 +77,11 @@ func parseAzureEvents(body []byte, vmName string, now time.Time) (observation, e
 		switch isFreeze := event.EventType == "Freeze"; {
 		case isFreeze && event.DurationInSeconds >= 0 && event.DurationInSeconds <= liveness.FailureTimeout.Seconds()/2:
 		// A longer freeze would look like a failure, but guests that stay may survive it.
-		// NotBefore is empty once an event has started.
-		case isFreeze || err != nil:
+		case isFreeze:
 			result.action = ActionDrain
+		// NotBefore is empty once an event has started.
+		case err != nil:
+			result = mergeObservations(result, untimedRevocation)
 		default:
 			result = mergeEvents(result, observation{deadlineSeconds: notBefore.Unix()}, now)
 		}

@@ -61,6 +61,9 @@ type Notice struct {
 	Cordon bool
 	// Drain asks for an evacuation without a deadline.
 	Drain bool
+	// IsUntimed accompanies a Drain that stands for a revocation which has started, is late or has an unreadable
+	// time. It withdraws no deadline.
+	IsUntimed bool
 	// Deadline is on the local clock, or zero.
 	Deadline time.Time
 	// IsEstimate is true if Deadline counts from the first observation, so that a deadline from
@@ -110,19 +113,23 @@ type observation struct {
 	estimatedNotice time.Duration
 	// isPartial marks an observation that comes with an error.
 	isPartial bool
+	isUntimed bool
 }
+
+// untimedRevocation is a revocation whose time is missing or unreadable.
+var untimedRevocation = observation{action: ActionDrain, isUntimed: true}
 
 // convertToNotice turns a deadline that has already passed into a drain. The host evidently still
 // runs, and a deadline would make it stop guests that might yet be migrated.
 func (o observation) convertToNotice(now time.Time, clockOffset time.Duration) Notice {
-	notice := Notice{Cordon: o.action == ActionCordon, Drain: o.action == ActionDrain, IsPartial: o.isPartial}
+	notice := Notice{Cordon: o.action == ActionCordon, Drain: o.action == ActionDrain, IsUntimed: o.isUntimed, IsPartial: o.isPartial}
 	if o.estimatedNotice > 0 {
 		notice.Deadline, notice.IsEstimate = now.Add(o.estimatedNotice), true
 	} else if o.deadlineSeconds != 0 {
 		if remaining := time.Unix(o.deadlineSeconds, 0).Sub(now.Add(clockOffset)); remaining >= minUsefulNotice {
 			notice.Deadline = now.Add(remaining)
 		} else {
-			notice.Drain = true
+			notice.Drain, notice.IsUntimed = true, true
 		}
 	}
 	return notice

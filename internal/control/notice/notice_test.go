@@ -110,7 +110,7 @@ func TestLateNoticeDrainsWithoutDeadline(t *testing.T) {
 	for _, source := range []string{SourceAWS, SourceAzure} {
 		f := startFixture(t, source, ActionCordon)
 		f.setDeadline(time.Now().Add(-time.Minute))
-		f.expectNotice(Notice{Drain: true})
+		f.expectNotice(Notice{Drain: true, IsUntimed: true})
 	}
 }
 
@@ -229,7 +229,7 @@ func TestParseAzureEvents(t *testing.T) {
 	for events, expected := range map[string]observation{
 		formatEvent("Preempt", "set_10", early, -1):  {},
 		formatEvent("Terminate", "_Set_1", early, 0): {deadlineSeconds: earlySeconds},
-		formatEvent("Reboot", "set_1", "", -1):       {action: ActionDrain},
+		formatEvent("Reboot", "set_1", "", -1):       untimedRevocation,
 		formatEvent("Freeze", "set_1", early, 2):     {},
 		formatEvent("Freeze", "set_1", early, 9):     {action: ActionDrain},
 		formatEvent("Freeze", "set_1", early, -1):    {action: ActionDrain},

@@ -36,3 +36,17 @@ func TestUnreleasedHostRegainsIdentityWhenItOutlivesDeadline(t *testing.T) {
 		requireDiscarded(time.Minute, "long after the deadline", false)
 	})
 }
+
+func TestHostThatIsReleasedAfterALateNoticeDiscardsItsIdentity(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		host := c.ListHosts()[0]
+		for _, cloud := range []notice.Notice{{Drain: true}, {Drain: true, IsUntimed: true}, {}} {
+			host.GetNode().Controller.ApplyChange(hostcontrol.Change{Cloud: &cloud})
+			if time.Sleep(time.Minute); isReleased(host) != cloud.Drain {
+				t.Fatalf("isReleased is %t after notice %+v, expected %t", !cloud.Drain, cloud, cloud.Drain)
+			} else if actual := c.network.GetAuthority().IsDiscarded(); actual != cloud.IsUntimed {
+				t.Errorf("IsDiscarded is %t after notice %+v, expected %t", actual, cloud, cloud.IsUntimed)
+			}
+		}
+	})
+}
