@@ -26,6 +26,11 @@ A move that an operator requests from a host that stays has no lease, and does n
 
 **Tests.** `TestMigrationYieldsOnlyIfThatSavesAHigherPriority`, `TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink`, `TestVMThatHasYieldedALinkMovesAfterwards` and `TestNoMigrationYieldsALinkThatHasTimeForAll`.
 
+## A priority that had no lease yet
+
+An independent test of client histories (a model) put a VM of priority 5 behind eight of priority 9. It restarted, and another source's VM of priority 1 moved live. A claim listed only its own priority,
+and at most four transfers run, so the target learned of priority 5 too late. Each claim now carries the source's whole plan for that target. `TestPriorityThatWaitsBehindOtherVMsClaimsTheTargetsLink` shows it.
+
 ## Earlier deadlines
 
 Nothing yielded to an equal or lower priority with an earlier deadline. The same independent test lost two of nine VMs that way, before and after the fix above.

@@ -31,6 +31,8 @@ type linkClaim struct {
 	RestartBytes int64 `cbor:"4,keyasint,omitempty" since:"3"`
 	// MaxDelay is how much later the source's own rate lets them start over. It is zero without a deadline.
 	MaxDelay time.Duration `cbor:"5,keyasint,omitempty" since:"3"`
+	// OtherPriorities holds the PlannedBytes of the source's other priorities, whose VMs may have no lease yet.
+	OtherPriorities map[int32][]int64 `cbor:"6,keyasint,omitempty" since:"3"`
 }
 
 type receivedClaim struct {
@@ -75,12 +77,28 @@ func (c *linkClaims) mustYield(claim receivedClaim, rate float64) bool {
 	if !claim.isWaiting && (!claim.isUsingLink() || computeLinkTime(claim.lease.Bytes, rate) < minSetupTime) {
 		return false
 	}
-	for _, urgent := range c.byVM {
-		if urgent.source != claim.source && c.isSubordinateLocked(claim, urgent, rate) && c.isEndangeredLocked(urgent, claim, rate) {
-			return true
+	claims := c.listClaimsLocked()
+	return slices.ContainsFunc(claims, func(urgent receivedClaim) bool {
+		return urgent.source != claim.source && c.isSubordinateLocked(claim, urgent, rate) && c.isEndangeredLocked(urgent, claim, claims, rate)
+	})
+}
+
+// listClaimsLocked adds a claim without bytes of its own for each planned priority of a source that has sent none.
+func (c *linkClaims) listClaimsLocked() []receivedClaim {
+	claims := slices.SortedFunc(maps.Values(c.byVM), func(a, b receivedClaim) int {
+		return cmp.Or(b.requestTime.Compare(a.requestTime), cmp.Compare(a.lease.VM, b.lease.VM))
+	})
+	for _, implied := range claims {
+		implied.lease.Bytes = 0
+		for implied.Priority, implied.PlannedBytes = range implied.OtherPriorities {
+			if !slices.ContainsFunc(claims, func(other receivedClaim) bool {
+				return other.source == implied.source && other.Priority == implied.Priority
+			}) {
+				claims = append(claims, implied)
+			}
 		}
 	}
-	return false
+	return claims
 }
 
 // isSubordinateLocked reports whether claim has a lower priority than urgent, or can start over after urgent's
@@ -107,13 +125,13 @@ func (c *linkClaims) isSubordinateLocked(claim, urgent receivedClaim, rate float
 
 // isEndangeredLocked reports whether a VM of urgent's source and priority arrives in time without claim, but not
 // beside it. Both predictions include the leases that precede claim, and no later one.
-func (c *linkClaims) isEndangeredLocked(urgent, claim receivedClaim, rate float64) bool {
+func (c *linkClaims) isEndangeredLocked(urgent, claim receivedClaim, claims []receivedClaim, rate float64) bool {
 	type group struct {
 		source   ids.HostID
 		priority int32
 	}
 	flows, latestClaims := linkFlows{}, map[group]receivedClaim{}
-	for _, other := range c.byVM {
+	for _, other := range claims {
 		if key := (group{other.source, other.Priority}); !c.isSubordinateLocked(other, urgent, rate) {
 			if other.requestTime.After(latestClaims[key].requestTime) {
 				latestClaims[key] = other
@@ -198,14 +216,13 @@ func listActiveFlows(flows []linkFlow, urgent receivedClaim) (active []*linkFlow
 
 // assignClaims follows assignLink.
 func (d *decider) assignClaims() {
-	type group struct {
-		target   ids.HostID
-		priority int32
-	}
-	plannedBytes := map[group][]int64{}
+	plannedBytes := map[ids.HostID]map[int32][]int64{}
 	for _, transfer := range d.order[:len(d.Plan.Saved)] {
-		key := group{transfer.state.Target.Host, transfer.state.Record.Spec.Priority}
-		plannedBytes[key] = append(plannedBytes[key], d.Assignments[transfer.state.Key].Lease.Bytes)
+		target, priority := transfer.state.Target.Host, transfer.state.Record.Spec.Priority
+		if plannedBytes[target] == nil {
+			plannedBytes[target] = map[int32][]int64{}
+		}
+		plannedBytes[target][priority] = append(plannedBytes[target][priority], d.Assignments[transfer.state.Key].Lease.Bytes)
 	}
 	// An aborted migration may have used up its standby copy.
 	restartBytes, localBytes := map[ids.HostID]int64{}, int64(0)
@@ -221,7 +238,9 @@ func (d *decider) assignClaims() {
 		assigned := d.Assignments[vm.Key]
 		assigned.claim = linkClaim{Priority: drainPriority, TimeToStop: d.TimeToDeadline - StopMargin}
 		if priority := vm.Record.Spec.Priority; d.TimeToDeadline != noDeadline {
-			assigned.claim.Priority, assigned.claim.PlannedBytes = priority, plannedBytes[group{vm.Target.Host, priority}]
+			assigned.claim.Priority, assigned.claim.PlannedBytes = priority, plannedBytes[vm.Target.Host][priority]
+			assigned.claim.OtherPriorities = maps.Clone(plannedBytes[vm.Target.Host])
+			delete(assigned.claim.OtherPriorities, priority)
 			assigned.claim.RestartBytes = restartBytes[vm.Target.Host]
 			restartTime := max(safetyFactor*EstimateDuration(localBytes, d.rate), EstimateDuration(assigned.claim.RestartBytes, cmp.Or(vm.Target.Rate, d.rate)))
 			assigned.claim.MaxDelay = max(assigned.claim.TimeToStop-restartTime, 0)

@@ -24,6 +24,10 @@ func TestMigrationYieldsOnlyIfThatSavesAHigherPriority(t *testing.T) {
 		claim.RestartBytes, claim.MaxDelay = claim.lease.Bytes, time.Duration(seconds)*time.Second
 		return claim
 	}
+	addPriority := func(claim receivedClaim, priority int32, plannedMegabytes int64) receivedClaim {
+		claim.OtherPriorities = map[int32][]int64{priority: {plannedMegabytes * megabyte}}
+		return claim
+	}
 	lateBatch := allowDelay(batch, 45)
 	for name, test := range map[string]struct {
 		claim    receivedClaim
@@ -39,6 +43,9 @@ func TestMigrationYieldsOnlyIfThatSavesAHigherPriority(t *testing.T) {
 		"second VM never fits": {batch, []receivedClaim{newClaim(2, 1, 40, 20, 100, 200)}, false},
 		"larger of two yields": {batch, []receivedClaim{newClaim(2, 1, 10, 18, 100), newClaim(3, 0, 10, 60, 40)}, true},
 		"smaller of two stays": {batch, []receivedClaim{newClaim(2, 1, 10, 18, 100), newClaim(3, 0, 10, 60, 60)}, false},
+
+		"priority without a lease":       {batch, []receivedClaim{addPriority(newClaim(2, 9, 10, 12, 10), 5, 90)}, true},
+		"lower priority without a lease": {batch, []receivedClaim{addPriority(newClaim(2, 9, 10, 12, 10), -1, 90)}, false},
 
 		"earlier deadline":                {lateBatch, []receivedClaim{newClaim(2, 0, 10, 12, 100)}, true},
 		"earlier deadline, low priority":  {lateBatch, []receivedClaim{newClaim(2, -1, 10, 12, 100)}, true},

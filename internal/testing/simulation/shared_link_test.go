@@ -109,3 +109,22 @@ func TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) 
 		})
 	})
 }
+
+func TestPriorityThatWaitsBehindOtherVMsClaimsTheTargetsLink(t *testing.T) {
+	runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
+		var specs []*evacv1.VMSpec
+		for index := range 10 {
+			specs = append(specs, &evacv1.VMSpec{Name: fmt.Sprint("first-", index), MemoryBytes: 3 * DefaultMemoryBytes, Priority: 2})
+		}
+		createVMsOn(c, importantHost, specs...)
+		setCordoned(c, true, importantHost)
+		setCordoned(c, false, c.ListHosts()[len(c.ListHosts())-1])
+		time.Sleep(30 * time.Second)
+		const notice = 13 * time.Second
+		c.AllowRestart("batch")
+		c.RequireNoError(batchHost.Revoke(notice))
+		c.RequireNoError(importantHost.Revoke(notice))
+		time.Sleep(notice + restartLimit)
+		requireBootCount(c, "important", 1)
+	})
+}
