@@ -75,6 +75,7 @@ func (s *Snapshot) buildPlan() Plan {
 	for _, vm := range s.VMs {
 		transfer := Transfer{
 			VM: vm.Key.VM, Priority: vm.Record.Spec.Priority, Bytes: vm.estimateWireBytes(s.LinkRate), Started: vm.isTransferring() && !vm.IsEarly, state: vm,
+			isLate: vm.IsBlocking,
 		}
 		if vm.IsShuttingDown || vm.IsUnplaced {
 			// The link would probably not save its memory, so it must not displace another VM.
@@ -92,6 +93,23 @@ func (s *Snapshot) buildPlan() Plan {
 	}
 	addReclaimedBytes(transfers, loads, s.getBestRate())
 	return BuildPlan(transfers, s.getBestRate(), s.TimeToDeadline)
+}
+
+// markBlockingVMs marks the late VMs that plan would let take a target's link from a VM that fits, and reports
+// whether there are any. A VM counts only after a pre-copy has measured it, and before its cutover.
+func (p Plan) markBlockingVMs(lateVMs map[*VM]bool) (hasMarked bool) {
+	for _, transfer := range p.Saved {
+		vm := transfer.state
+		isMeasured := vm.PreemptedBytes > 0
+		if vm.Outgoing != nil {
+			isMeasured = vm.Outgoing.Phase == supervisor.PhasePrecopy || isMeasured && vm.Outgoing.Phase == supervisor.PhasePreparing
+		}
+		vm.IsBlocking = lateVMs[vm] && isMeasured && vm.Target.Host != 0 && slices.ContainsFunc(p.Saved, func(other Transfer) bool {
+			return !lateVMs[other.state] && other.state.Target.Host == vm.Target.Host && (other.state.isWaiting() || other.state.isTransferring())
+		})
+		hasMarked = hasMarked || vm.IsBlocking
+	}
+	return hasMarked
 }
 
 // pendingLoad is the part of a VM that its standby holder has yet to supply.

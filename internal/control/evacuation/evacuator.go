@@ -227,8 +227,12 @@ func (e *Evacuator) advanceEvacuation() bool {
 	}
 	snapshot := e.takeSnapshot(instances, timeToDeadline)
 	e.measureLink(snapshot)
-	decision := Decide(snapshot)
-	lateVMs := snapshot.findLateVMs(decision.Plan, e.Placer.Members.ListMembers())
+	decision, members := Decide(snapshot), e.Placer.Members.ListMembers()
+	lateVMs := snapshot.findLateVMs(decision.Plan, members)
+	if decision.Plan.markBlockingVMs(lateVMs) {
+		decision = Decide(snapshot)
+		lateVMs = snapshot.findLateVMs(decision.Plan, members)
+	}
 	decision.retainLateGuests(lateVMs)
 	e.warnGuests(snapshot, lateVMs, deadline, noticeTime)
 	e.executeDecision(snapshot, decision, deadline)

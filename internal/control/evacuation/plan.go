@@ -16,6 +16,8 @@ type Transfer struct {
 	Bytes int64
 	// Started transfers keep their position within their priority.
 	Started bool
+	// isLate keeps the transfer out of Plan.Saved, although it may fit the local link.
+	isLate bool
 
 	state *VM
 }
@@ -59,7 +61,7 @@ func BuildPlan(transfers []Transfer, rate float64, timeToDeadline time.Duration)
 	var savedBytes int64
 	for _, transfer := range ordered {
 		plan.Bytes += transfer.Bytes
-		if EstimateDuration(savedBytes+transfer.Bytes, rate) <= timeToDeadline-StopMargin {
+		if !transfer.isLate && EstimateDuration(savedBytes+transfer.Bytes, rate) <= timeToDeadline-StopMargin {
 			savedBytes += transfer.Bytes
 			plan.Saved = append(plan.Saved, transfer)
 		} else {

@@ -38,6 +38,8 @@ type VM struct {
 	IsEarly bool
 	// IsUnplaced is set once a search has found no room.
 	IsUnplaced bool
+	// IsBlocking is set by markBlockingVMs.
+	IsBlocking bool
 	// Target is zero for a VM with neither a migration nor a reservation.
 	Target Target
 	// PacketRate is the guest's output in packets per second.

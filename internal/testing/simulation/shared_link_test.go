@@ -6,6 +6,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/evacuation"
 	"evac/internal/testing/knownbug"
@@ -126,5 +127,27 @@ func TestPriorityThatWaitsBehindOtherVMsClaimsTheTargetsLink(t *testing.T) {
 		c.RequireNoError(importantHost.Revoke(notice))
 		time.Sleep(notice + restartLimit)
 		requireBootCount(c, "important", 1)
+	})
+}
+
+func TestVMThatCannotFitItsTargetsLinkLeavesItToOneThatFits(t *testing.T) {
+	options := slowMoveOptions
+	options.LinkBytesPerSecond = 16 * DefaultMemoryBytes
+	var memberCount int
+	options.ConfigureMember = func(member *membership.Member) {
+		if memberCount++; memberCount > options.HostCount {
+			member.LinkBytesPerSecond /= 16
+		}
+	}
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		const notice = 10 * time.Second
+		source := c.ListHosts()[0]
+		createVMsOn(c, source, &evacv1.VMSpec{Name: "large", MemoryBytes: 20 * DefaultMemoryBytes, Priority: 1}, &evacv1.VMSpec{Name: "small", MemoryBytes: 4 * DefaultMemoryBytes})
+		c.AddHost()
+		time.Sleep(30 * time.Second)
+		c.AllowRestart("large")
+		c.RequireNoError(source.Revoke(notice))
+		time.Sleep(notice + restartLimit)
+		requireBootCount(c, "small", 1)
 	})
 }
