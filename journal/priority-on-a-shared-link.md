@@ -22,7 +22,6 @@ But slow sources may not fill the link, two VMs of equal priority may both miss 
 On real agents with a target link of 100 Mbit/s, the higher priority restarted in two of two runs before the fix. After it, both VMs stayed live in three of three.
 
 **Cost.** A VM that yields sends its pages again. The rule has a margin of up to 15%, so it can abort a move although both would barely have fitted. It needs cluster version 3.
-A move that an operator requests from a host that stays has no lease, and does not yield.
 
 **Tests.** `TestMigrationYieldsOnlyIfThatSavesAHigherPriority`, `TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink`, `TestVMThatHasYieldedALinkMovesAfterwards` and `TestNoMigrationYieldsALinkThatHasTimeForAll`.
 
@@ -30,6 +29,12 @@ A move that an operator requests from a host that stays has no lease, and does n
 
 An independent test of client histories (a model) put a VM of priority 5 behind eight of priority 9. It restarted, and another source's VM of priority 1 moved live. A claim listed only its own priority,
 and at most four transfers run, so the target learned of priority 5 too late. Each claim now carries the source's whole plan for that target. `TestPriorityThatWaitsBehindOtherVMsClaimsTheTargetsLink` shows it.
+
+## Moves without a deadline
+
+The same test lost a revoked VM beside `evac vm migrate` from a host that stays. Only a leaving host took leases, so the target could not tell that move to yield. Requested moves, rebalancing and
+the repair of anti-affinity now claim the link as a drain does, and are aborted if that saves a VM. A move that makes room for a displaced VM does not yield, because that VM waits for it and would request it again.
+`TestRequestedMoveYieldsTheTargetsLinkOnlyIfADeadlineNeedsIt` shows it.
 
 ## Earlier deadlines
 

@@ -38,6 +38,7 @@ func (e *Evacuator) announceAndMove(instance supervisor.InstanceStatus, target v
 		e.announcedMoves = slices.Delete(e.announcedMoves, index, index+1)
 	}()
 	if workqueue.Sleep(e.ctx, announcementPeriod) == nil && isAllowed() {
+		defer e.YieldLinkToDeadlines(instance.Key, target)()
 		return e.moveQuietly(instance.Key, target)
 	}
 	// An evacuation may have reserved the same target meanwhile.

@@ -8,7 +8,9 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/supervisor"
 	"evac/internal/format/version"
+	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -184,4 +186,32 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target v
 	}
 	request.Lease.Bytes = 0
 	_, _ = e.requestLease(target, request, linksched.LeaseLifetime) // It also expires.
+}
+
+// YieldLinkToDeadlines makes the migration of key to target, which no deadline needs, yield that host's link as
+// a drain does. The caller must call stop when the migration has ended.
+func (e *Evacuator) YieldLinkToDeadlines(key migration.Key, target vmrecord.Owner) (stop func()) {
+	ctx, stop := context.WithCancel(e.ctx)
+	e.startTask(func() {
+		var request leaseRequest
+		// A move that ends within minSetupTime endangers nothing. A deadline adopts the migration, and its lease.
+		for workqueue.Sleep(ctx, minSetupTime) == nil {
+			status, err := e.Supervisor.GetInstanceStatus(key)
+			if err != nil || status.Outgoing == nil || e.hasDeadline() || !e.Transport.GetVersions().IsEnabled(version.V3) {
+				continue
+			}
+			snapshot := e.takeSnapshot([]supervisor.InstanceStatus{status}, noDeadline)
+			assigned := Decide(snapshot).Assignments[key]
+			request = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}
+			request.Lease.RequiredRate = 0
+			if reply, err := e.requestLease(target, request, linksched.LeaseLifetime); err == nil && reply.MustYield && !e.hasDeadline() {
+				e.cancelObservedMigration(snapshot.VMs[0], errLinkPreempted)
+			}
+		}
+		if request.Lease.Bytes > 0 {
+			request.Lease.Bytes = 0
+			_, _ = e.requestLease(target, request, linksched.LeaseLifetime) // It also expires.
+		}
+	})
+	return stop
 }

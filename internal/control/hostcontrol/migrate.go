@@ -48,6 +48,7 @@ func (c *Controller) handleMigrate(ctx context.Context, _ ids.HostID, request Mi
 	if err != nil {
 		return supervisor.MigrationResult{}, err
 	}
+	defer c.Evacuator.YieldLinkToDeadlines(request.Key, target)()
 	result, err := c.Supervisor.Migrate(c.ctx, supervisor.MigrationRequest{Key: request.Key, Target: target})
 	if err != nil {
 		c.Placer.CancelReservation(ctx, target.Host, request.Key.VM)

@@ -151,3 +151,23 @@ func TestVMThatCannotFitItsTargetsLinkLeavesItToOneThatFits(t *testing.T) {
 		requireBootCount(c, "small", 1)
 	})
 }
+
+func TestRequestedMoveYieldsTheTargetsLinkOnlyIfADeadlineNeedsIt(t *testing.T) {
+	t.Parallel()
+	for notice, expectedAbortCount := range map[time.Duration]int{5500 * time.Millisecond: 1, 12 * time.Second: 0} {
+		t.Run(fmt.Sprint("notice=", notice), func(t *testing.T) {
+			runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
+				target := c.ListHosts()[len(c.ListHosts())-1]
+				c.tasks.Go(func() { _ = batchHost.MigrateVM("batch", target) }) // The events show its outcome.
+				time.Sleep(500 * time.Millisecond)
+				c.RequireNoError(importantHost.Revoke(notice))
+				time.Sleep(notice + restartLimit)
+				requireBootCount(c, "important", 1)
+				requireBootCount(c, "batch", 1)
+				if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != expectedAbortCount {
+					c.t.Errorf("batch has %d aborted migrations, expected %d", count, expectedAbortCount)
+				}
+			})
+		})
+	}
+}
