@@ -41,7 +41,7 @@ the repair of anti-affinity now claim the link as a drain does, and are aborted 
 Nothing yielded to an equal or lower priority with an earlier deadline. The same independent test lost two of nine VMs that way, before and after the fix above.
 
 A claim now also says what its source would have to send again. A migration yields to any priority if, after that VM's deadline, its own link and the target's have three times the time
-for every VM to start over from nothing. It waits no longer than that holds. `TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` shows it.
+for every VM to start over from nothing. It waits no longer than that holds. A standby load that the target has refused still loses up to a second before it asks again. `TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` shows it.
 
 ## What remains
 

@@ -81,8 +81,8 @@ func TestNoMigrationYieldsALinkThatHasTimeForAll(t *testing.T) {
 
 func TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
 	t.Parallel()
-	// A standby load starts later than a transfer.
-	for hasStandby, notice := range map[bool]time.Duration{false: 5 * time.Second, true: 5500*time.Millisecond + evacuation.StopMargin} {
+	// A standby load that its target has refused asks again after a second.
+	for hasStandby, notice := range map[bool]time.Duration{false: 5 * time.Second, true: 7 * time.Second} {
 		t.Run(fmt.Sprint("standby=", hasStandby), func(t *testing.T) {
 			runSharedLinkCluster(t, hasStandby, func(c *Cluster, batchHost, importantHost *Host) {
 				c.RequireNoError(importantHost.Revoke(time.Minute))
