@@ -43,6 +43,9 @@ Nothing yielded to an equal or lower priority with an earlier deadline. The same
 A claim now also says what its source would have to send again. A migration yields to any priority if, after that VM's deadline, its own link and the target's have three times the time
 for every VM to start over from nothing. It waits no longer than that holds. A standby load that the target has refused still loses up to a second before it asks again. `TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` shows it.
 
+My first version let that migration start again as soon as the prediction allowed. The earlier VM still restarted in 2 of 24 runs with standby copies, because a load has several streams and takes more than an even share.
+A migration that has not started and has that much time therefore waits until the other VM needs only a third of its predicted share.
+
 ## What remains
 
 `early-deadline-on-shared-link`: with less than that margin nothing yields to an equal or lower priority, and the source of the earlier deadline counts on the target's whole link, so its guest may get no `restart_expected`.

@@ -101,12 +101,12 @@ func (c *linkClaims) listClaimsLocked() []receivedClaim {
 	return claims
 }
 
-// isSubordinateLocked reports whether claim has a lower priority than urgent, or can start over after urgent's
-// deadline even if all other sources do so too.
 func (c *linkClaims) isSubordinateLocked(claim, urgent receivedClaim, rate float64) bool {
-	if claim.Priority < urgent.Priority {
-		return true
-	}
+	return claim.Priority < urgent.Priority || c.canRestartLaterLocked(claim, urgent, rate)
+}
+
+// canRestartLaterLocked reports whether claim can start over after urgent's deadline, even if all other sources do so too.
+func (c *linkClaims) canRestartLaterLocked(claim, urgent receivedClaim, rate float64) bool {
 	if claim.source == urgent.source || urgent.TimeToStop >= claim.MaxDelay {
 		return false
 	}
@@ -153,8 +153,12 @@ func (c *linkClaims) isEndangeredLocked(urgent, claim receivedClaim, claims []re
 	bytesWithoutClaim := flows.predictReceivedBytes(urgent, rate, duration)
 	flows.addBytes(claim, claim.lease.Bytes)
 	bytesWithClaim := flows.predictReceivedBytes(urgent, rate, duration)
-	// The margin for errors never exceeds the predicted harm.
-	bytesWithClaim -= min(bytesWithoutClaim-bytesWithClaim, (1-sufficientFraction)*bytesWithClaim)
+	// The margin for errors never exceeds the predicted harm. It is wide if waiting costs claim nothing.
+	margin := 1 - sufficientFraction
+	if claim.isWaiting && c.canRestartLaterLocked(claim, urgent, rate) {
+		margin = 1 - 1.0/safetyFactor
+	}
+	bytesWithClaim -= min(bytesWithoutClaim-bytesWithClaim, margin*bytesWithClaim)
 	return slices.ContainsFunc(urgent.PlannedBytes, func(byteCount int64) bool {
 		requiredBytes += float64(byteCount)
 		return bytesWithClaim < requiredBytes && requiredBytes <= bytesWithoutClaim

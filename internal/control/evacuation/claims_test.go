@@ -29,6 +29,8 @@ func TestMigrationYieldsOnlyIfThatSavesAHigherPriority(t *testing.T) {
 		return claim
 	}
 	lateBatch := allowDelay(batch, 45)
+	waitingBatch := lateBatch
+	waitingBatch.isWaiting = true
 	for name, test := range map[string]struct {
 		claim    receivedClaim
 		others   []receivedClaim
@@ -51,6 +53,8 @@ func TestMigrationYieldsOnlyIfThatSavesAHigherPriority(t *testing.T) {
 		"earlier deadline, low priority":  {lateBatch, []receivedClaim{newClaim(2, -1, 10, 12, 100)}, true},
 		"earlier deadline, both fit":      {lateBatch, []receivedClaim{newClaim(2, 0, 10, 20, 100)}, false},
 		"earlier deadline, misses anyway": {lateBatch, []receivedClaim{newClaim(2, 0, 10, 8, 100)}, false},
+		"waiting, both barely fit":        {waitingBatch, []receivedClaim{newClaim(2, 0, 10, 20, 100)}, true},
+		"waiting, both fit easily":        {waitingBatch, []receivedClaim{newClaim(2, 0, 10, 20, 20)}, false},
 		"source is too slow to restart":   {allowDelay(batch, 10), []receivedClaim{newClaim(2, 0, 10, 12, 100)}, false},
 		"target is too busy to restart":   {lateBatch, []receivedClaim{newClaim(2, 0, 10, 12, 100), allowDelay(newClaim(3, -1, 10, 60, 200), 45)}, false},
 	} {
