@@ -46,7 +46,7 @@ type Evacuator struct {
 	reservations  *reservations
 	claims        linkClaims
 	reports       *workqueue.Queue[migration.Key]
-	warningEvents *workqueue.Queue[warningEvent]
+	warningEvents *workqueue.Queue[ids.VMID]
 	// instancesChanged wakes repairAntiAffinity.
 	instancesChanged    workqueue.Signal
 	isMakingRoom        atomic.Bool
@@ -69,6 +69,8 @@ type Evacuator struct {
 	attempts       map[migration.Key]Attempts
 	// loadRetryTimes holds the targets that have refused a load under the current notice.
 	loadRetryTimes map[ids.HostID]time.Time
+	// pendingWarnings holds the events that warningEvents has yet to store.
+	pendingWarnings map[ids.VMID][]warningEvent
 
 	// Only the run goroutine uses the rest.
 	lastLoadTime, lastStartTime time.Time
@@ -86,7 +88,8 @@ func Start(config Config) *Evacuator {
 		held: map[ids.VMID]reservation{}, failures: targetFailures{}, startFailures: map[ids.VMID]targetFailures{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)
-	e.warnings, e.warningEvents = map[migration.Key]guestWarning{}, workqueue.New(e.Logger, e.storeWarningEvent)
+	e.warnings, e.warningEvents = map[migration.Key]guestWarning{}, workqueue.New(e.Logger, e.storeWarningEvents)
+	e.pendingWarnings = map[ids.VMID][]warningEvent{}
 	leaseMethod.Handle(e.Transport, e.handleLease)
 	placement.MakeRoomMethod.Handle(e.Transport, e.handleMakeRoom)
 	placement.PreemptionMethod.Handle(e.Transport, e.handlePreemption)

@@ -39,7 +39,6 @@ type guestWarning struct {
 	isPressing bool
 }
 
-// warningEvent is comparable. Equal values give one event.
 type warningEvent struct {
 	key               migration.Key
 	name              string
@@ -140,7 +139,29 @@ func (e *Evacuator) withdrawWarnings() {
 
 func (e *Evacuator) warnGuest(instance supervisor.InstanceStatus, warning supervisor.Warning) {
 	e.Supervisor.WarnGuest(instance.Key, warning)
-	e.warningEvents.Add(warningEvent{instance.Key, instance.Record.Spec.Name, time.Now(), warning.RestartTime})
+	vm := instance.Key.VM
+	e.mu.Lock()
+	e.pendingWarnings[vm] = append(e.pendingWarnings[vm], warningEvent{instance.Key, instance.Record.Spec.Name, time.Now(), warning.RestartTime})
+	e.mu.Unlock()
+	e.warningEvents.Add(vm)
+}
+
+// storeWarningEvents stores the events of vm in their order, because each one supersedes those before it.
+func (e *Evacuator) storeWarningEvents(ctx context.Context, vm ids.VMID) error {
+	e.mu.Lock()
+	pending := e.pendingWarnings[vm]
+	e.mu.Unlock()
+	for _, warning := range pending {
+		if err := e.storeWarningEvent(ctx, warning); err != nil {
+			return err
+		}
+		e.mu.Lock()
+		if e.pendingWarnings[vm] = e.pendingWarnings[vm][1:]; len(e.pendingWarnings[vm]) == 0 {
+			delete(e.pendingWarnings, vm)
+		}
+		e.mu.Unlock()
+	}
+	return nil
 }
 
 func (e *Evacuator) storeWarningEvent(ctx context.Context, warning warningEvent) error {

@@ -1,0 +1,40 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/ownership/vmrecord"
+)
+
+func TestWarningsKeepTheirOrderWhileTheCatalogElectsALeader(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 5, MemoryBytes: 16 * DefaultMemoryBytes}, func(t *testing.T, c *Cluster) {
+		source := c.ListHosts()[0]
+		var specs []*evacv1.VMSpec
+		for index := range 12 {
+			specs = append(specs, &evacv1.VMSpec{Name: fmt.Sprint("vm-", index)})
+		}
+		createVMsOn(c, source, specs...)
+		time.Sleep(5 * time.Second)
+		c.ListHosts()[1].Crash()
+		c.ListHosts()[2].Crash()
+		c.RequireNoError(source.Revoke(5 * time.Minute))
+		time.Sleep(30 * time.Second)
+		for _, spec := range specs {
+			events, err := source.ListEvents(spec.Name)
+			c.RequireNoError(err)
+			var types []vmrecord.EventType
+			for _, event := range events {
+				if eventType := vmrecord.EventType(event.Type); eventType == vmrecord.EventMoveComing || eventType == vmrecord.EventRestartExpected {
+					types = append(types, eventType)
+				}
+			}
+			if expected := []vmrecord.EventType{vmrecord.EventMoveComing, vmrecord.EventRestartExpected}; !slices.Equal(types, expected) {
+				t.Errorf("the warnings of %s are %v, expected %v", spec.Name, types, expected)
+			}
+		}
+	})
+}
