@@ -31,7 +31,7 @@ func (s *awsSource) pollSource(ctx context.Context) (observation, error) {
 	}
 	now := time.Now().Add(s.client.clockOffset)
 	// An interruption waits for no further request.
-	if exists && s.scheduled.deadlineSeconds > now.Add(2*minUsefulNotice).Unix() {
+	if exists && s.scheduled.deadlineSeconds >= now.Unix() {
 		return mergeObservations(parseAWSInterruption(body), s.scheduled), nil
 	} else if exists {
 		return parseAWSInterruption(body), nil

@@ -87,3 +87,16 @@ func TestRecommendationDoesNotHideUnreadableEvents(t *testing.T) {
 		t.Fatalf("the notice is %+v with error %v, expected a partial cordon and an error", applied, pollErr)
 	}
 }
+
+func TestInterruptionDoesNotReplaceAnImminentScheduledDeadline(t *testing.T) {
+	var mock noticemock.Server
+	server := httptest.NewServer(&mock)
+	defer server.Close()
+	mock.Update(func(state *noticemock.State) { state.Deadline = time.Now().Add(time.Hour) })
+	scheduled := observation{deadlineSeconds: time.Now().Unix() + 2}
+	source := &awsSource{client: &metadataClient{endpoint: server.URL, transport: &http.Transport{}}, scheduled: scheduled}
+	// A slow poll can fail or outlast the deadline.
+	if current, err := source.pollSource(t.Context()); err == nil && time.Now().Unix() <= scheduled.deadlineSeconds && current != scheduled {
+		t.Errorf("the observation is %+v, expected %+v", current, scheduled)
+	}
+}

@@ -231,12 +231,14 @@ func (c *metadataClient) fetchMetadata(ctx context.Context, request metadataRequ
 // estimateClockOffset takes the Date header minus the time of its arrival. It assumes that the header was set at
 // the start of roundTrip, which errs toward an earlier deadline.
 func estimateClockOffset(difference, roundTrip time.Duration) time.Duration {
+	// The header is truncated, so a positive difference proves a slow clock and can be a second below its offset.
+	isSlow := difference > 0
 	// A longer round trip, such as Azure's first, passes before the service sets the header.
 	difference += min(roundTrip, requestTimeout)
-	if difference.Abs() <= maxClockOffset {
+	if difference.Abs() <= maxClockOffset && (!isSlow || difference <= maxClockOffset-time.Second) {
 		return 0
 	}
-	// The header is truncated to seconds. Rounding it up errs toward an earlier deadline.
+	// Rounding the header up errs toward an earlier deadline.
 	return difference + time.Second
 }
 

@@ -147,6 +147,18 @@ func TestDelayNeverLowersAClockOffset(t *testing.T) {
 	}
 }
 
+func TestTruncatedDateHidesNoSlowClock(t *testing.T) {
+	const offset = maxClockOffset + 10*time.Millisecond
+	for truncation := time.Duration(0); truncation < time.Second; truncation += 111 * time.Millisecond {
+		if estimate := estimateClockOffset(offset-truncation, 0); estimate < offset || estimate > offset+time.Second {
+			t.Errorf("the estimate is %v with a truncation of %v, expected up to 1s above %v", estimate, truncation, offset)
+		}
+		if estimate := estimateClockOffset(-truncation, 0); estimate != 0 {
+			t.Errorf("the estimate for a correct clock is %v with a truncation of %v, expected 0", estimate, truncation)
+		}
+	}
+}
+
 func TestRebalanceRecommendationFollowsAction(t *testing.T) {
 	for action, expected := range map[Action]Notice{ActionIgnore: {}, ActionCordon: {Cordon: true}, ActionDrain: {Drain: true}} {
 		f := startFixture(t, SourceAWS, action)
