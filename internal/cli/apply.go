@@ -105,9 +105,16 @@ func (o applyOptions) getMissingFlag(change manifest.Change) string {
 }
 
 func (s *session) applyManifest(ctx context.Context, options applyOptions) error {
-	desired, err := s.readManifest(options.path)
+	// The manifest may come from a pipe or a terminal, whose reads ignore ctx.
+	desired, err := callUntilDone(ctx, func() ([]manifest.VM, error) {
+		vms, err := s.readManifest(options.path)
+		if err != nil {
+			return nil, exitError{err, exitUsage}
+		}
+		return vms, nil
+	})
 	if err != nil {
-		return exitError{err, exitUsage}
+		return err
 	}
 	existing, err := s.ListVMs(ctx, &evacv1.ListVMsRequest{})
 	if err != nil {

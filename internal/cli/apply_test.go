@@ -3,7 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -137,4 +140,14 @@ func TestPruningWaitsForTheEndOfARestart(t *testing.T) {
 	service.vms[0] = &evacv1.VM{Id: service.vm.Id, Spec: service.vm.Spec, State: evacv1.VMState_VM_STATE_STOPPING, Restarting: true}
 	runCommand(t, exitFailed, "apply", "--prune", "app=db", "-f", writeManifest(t, ""))
 	service.requireChanges(t)
+}
+
+func TestApplyTimesOutWhileItsManifestStalls(t *testing.T) {
+	startFakeCluster(t)
+	path := filepath.Join(t.TempDir(), "manifest")
+	requireNoError(t, syscall.Mkfifo(path, 0o600))
+	writer, err := os.OpenFile(path, os.O_RDWR, 0)
+	requireNoError(t, err)
+	defer writer.Close()
+	runCommand(t, exitUnavailable, "apply", "-f", path, "--timeout", "50ms")
 }

@@ -86,18 +86,29 @@ func openClient(command *cobra.Command) (*client.Client, error) {
 // askConfirmation returns nil if the user types "yes".
 func (s *session) askConfirmation(ctx context.Context, warning string) error {
 	fmt.Fprintf(s.messages, "%s\nType yes to continue: ", warning)
-	answers := make(chan string, 1)
-	go func() {
+	answer, err := callUntilDone(ctx, func() (string, error) {
 		answer, _ := bufio.NewReader(s.input).ReadString('\n') // The end of the input declines.
-		answers <- answer
+		return answer, nil
+	})
+	if err == nil && !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+		return newExitError(exitConflict, "not confirmed; nothing was changed")
+	}
+	return err
+}
+
+// callUntilDone returns the result of call, or abandons it when ctx ends.
+func callUntilDone[Result any](ctx context.Context, call func() (Result, error)) (result Result, _ error) {
+	var value Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = call()
+		done <- err
 	}()
 	select {
-	case answer := <-answers:
-		if strings.EqualFold(strings.TrimSpace(answer), "yes") {
-			return nil
-		}
-		return newExitError(exitConflict, "not confirmed; nothing was changed")
+	case err := <-done:
+		return value, err
 	case <-ctx.Done():
-		return ctx.Err()
+		return result, ctx.Err()
 	}
 }
