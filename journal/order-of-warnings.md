@@ -6,4 +6,4 @@
 
 **Fix.** An agent stores the warnings of one VM in turn. They are still not ordered against the events of the VM's own group, such as `capacity_needed`, which only their times compare with.
 
-**Test.** `TestWarningsKeepTheirOrderWhileTheCatalogElectsALeader`.
+**Test.** `TestWarningsKeepTheirOrderWhileTheCatalogIsUnreachable`.

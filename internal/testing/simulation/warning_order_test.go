@@ -8,9 +8,10 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/hostcontrol"
 )
 
-func TestWarningsKeepTheirOrderWhileTheCatalogElectsALeader(t *testing.T) {
+func TestWarningsKeepTheirOrderWhileTheCatalogIsUnreachable(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 5, HostCount: 5, MemoryBytes: 16 * DefaultMemoryBytes}, func(t *testing.T, c *Cluster) {
 		source := c.ListHosts()[0]
 		var specs []*evacv1.VMSpec
@@ -19,9 +20,10 @@ func TestWarningsKeepTheirOrderWhileTheCatalogElectsALeader(t *testing.T) {
 		}
 		createVMsOn(c, source, specs...)
 		time.Sleep(5 * time.Second)
-		c.ListHosts()[1].Crash()
-		c.ListHosts()[2].Crash()
-		c.RequireNoError(source.Revoke(5 * time.Minute))
+		source.Isolate()
+		source.GetNode().Controller.ApplyChange(hostcontrol.Change{Revoke: true, Notice: 5 * time.Minute})
+		time.Sleep(2500 * time.Millisecond)
+		c.Heal()
 		time.Sleep(30 * time.Second)
 		for _, spec := range specs {
 			events, err := source.ListEvents(spec.Name)
