@@ -31,13 +31,15 @@ const (
 	signalSpreadTime = time.Second
 	// clusterStopTimeout is the longest wait for the second signal of a cluster that is being stopped.
 	clusterStopTimeout = 30 * time.Second
+	// releaseTimeout is the longest wait of a drained host for its release.
+	releaseTimeout = 20 * time.Second
 )
 
 // DrainForShutdown drains the host, without persisting that, and returns nil when the agent can exit
 // unnoticed: no guest runs here, no gateway sends here, no group has a voter here, and no disk waits for this host before
 // it acknowledges a write. The disk controllers release a replica only when two other copies are
 // complete. This does not wait for the third copy: the host keeps its files, and needs only the
-// changed blocks when it returns.
+// changed blocks when it returns. A revoked host does not return, and waits for its release.
 //
 // timeout acts like a notice: guests that have not left by then are stopped, so that they restart
 // elsewhere without waiting for failure detection. The error then says what remained.
@@ -55,7 +57,9 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 		return fmt.Errorf("the drain ended before it began: %w", err)
 	}
 	earlierShutdownCount := c.Supervisor.CountDeadlineShutdowns()
-	c.Disks.ExpectReturn()
+	if !c.getInputs().isRevoked() {
+		c.Disks.ExpectReturn()
+	}
 	c.ApplyChange(Change{exitDeadline: deadline})
 	defer c.outbox.waitUntilReplicated(ctx)
 	defer c.reportRelease(ctx)
@@ -71,6 +75,7 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 		} else if guestCount+voterCount+diskCount == 0 {
 			for c.IsForwarding() && workqueue.SleepWhileActive(ctx, releasePollInterval) {
 			}
+			c.waitUntilDiscarded(ctx)
 			return nil
 		}
 		if guestCount+diskCount == 0 {
@@ -83,6 +88,19 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 		}
 		if err := workqueue.Sleep(ctx, releasePollInterval); err != nil {
 			return fmt.Errorf("the drain ended with %d guests, %d Raft voters and %d disk replicas on this host: %w", guestCount, voterCount, diskCount, err)
+		}
+	}
+}
+
+// waitUntilDiscarded lets a revoked host that has drained be released, and store and spread the revocation of its
+// identity. Its data directory will be abandoned.
+func (c *Controller) waitUntilDiscarded(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	for c.getInputs().isRevoked() && workqueue.Sleep(ctx, releasePollInterval) == nil {
+		if c.isReleaseReported.Load() {
+			_ = workqueue.Sleep(ctx, discardLeadTime) // The agent exits in either case.
+			return
 		}
 	}
 }

@@ -110,6 +110,8 @@ func (s stateInputs) getState() State {
 	}
 }
 
+func (s stateInputs) isRevoked() bool { return s.isRevokedByCloud || !s.getState().Deadline.IsZero() }
+
 func (s stateInputs) applyChange(change Change, now time.Time) stateInputs {
 	if change.Uncordon {
 		s = s.dropPastDeadlines(now)

@@ -50,3 +50,22 @@ func TestHostThatIsReleasedAfterALateNoticeDiscardsItsIdentity(t *testing.T) {
 		}
 	})
 }
+
+func TestShutdownDiscardsTheIdentityOnlyUnderANotice(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 3)
+		for _, isRevoked := range []bool{false, true} {
+			c.WaitUntilConverged()
+			host := getVMHosts(c, subjectVM).replicas[0]
+			if isRevoked {
+				c.RequireNoError(host.Revoke(time.Minute))
+			}
+			c.RequireNoError(host.GetNode().Controller.DrainForShutdown(t.Context(), 10*time.Minute))
+			if actual := c.network.GetAuthority().IsDiscarded(); actual != isRevoked {
+				t.Errorf("IsDiscarded is %t at the exit, expected %t", actual, isRevoked)
+			}
+			host.Crash()
+			host.Start()
+		}
+	})
+}
