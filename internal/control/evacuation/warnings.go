@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -27,6 +28,9 @@ const (
 	shutdownDivisor = 3
 	// warningEventLifetime is how long an agent tries to store the event of a warning.
 	warningEventLifetime = time.Minute
+	// arrivalTimeout is how long that event waits for the catalog to list the guest.
+	arrivalTimeout      = 10 * time.Second
+	arrivalPollInterval = 50 * time.Millisecond
 )
 
 // guestWarning is what one guest has been told about the current notice or drain.
@@ -43,6 +47,7 @@ type warningEvent struct {
 	key               migration.Key
 	name              string
 	time, restartTime time.Time
+	isArriving        bool
 }
 
 // retainLateGuests keeps the guests of lateVMs on the host that can shut them down, until they fit after all.
@@ -141,7 +146,7 @@ func (e *Evacuator) warnGuest(instance supervisor.InstanceStatus, warning superv
 	e.Supervisor.WarnGuest(instance.Key, warning)
 	vm := instance.Key.VM
 	e.mu.Lock()
-	e.pendingWarnings[vm] = append(e.pendingWarnings[vm], warningEvent{instance.Key, instance.Record.Spec.Name, time.Now(), warning.RestartTime})
+	e.pendingWarnings[vm] = append(e.pendingWarnings[vm], warningEvent{instance.Key, instance.Record.Spec.Name, time.Now(), warning.RestartTime, instance.Incoming != nil})
 	e.mu.Unlock()
 	e.warningEvents.Add(vm)
 }
@@ -171,8 +176,24 @@ func (e *Evacuator) storeWarningEvent(ctx context.Context, warning warningEvent)
 	if event.ID = catalog.DeriveEventID(fmt.Sprint(warning.key, warning.time.UnixNano())); !warning.restartTime.IsZero() {
 		event.Type, event.Message = vmrecord.EventRestartExpected, "cannot leave before "+warning.restartTime.UTC().Format(time.RFC3339)
 	}
+	e.waitUntilArrivalListed(ctx, warning)
 	if err := e.Catalog.AppendEvent(ctx, event); !multiraft.IsRejected(err) && time.Since(warning.time) < warningEventLifetime {
 		return err
 	}
 	return nil
+}
+
+// waitUntilArrivalListed lets the events of the guest's start or arrival, which its group publishes in batches, precede warning.
+func (e *Evacuator) waitUntilArrivalListed(ctx context.Context, warning warningEvent) {
+	ctx, cancel := context.WithDeadline(ctx, warning.time.Add(arrivalTimeout))
+	defer cancel()
+	for ctx.Err() == nil {
+		entry, err := e.Catalog.GetEntry(ctx, warning.name)
+		record := entry.Record
+		isBehind := record.HasOwner() && (!record.Booted || record.PageSource.Host != 0 && !warning.isArriving)
+		if err != nil || record.ID != warning.key.VM || record.Epoch > warning.key.Epoch || record.Epoch == warning.key.Epoch && !isBehind {
+			return
+		}
+		_ = workqueue.Sleep(ctx, arrivalPollInterval) // The loop's condition checks the context.
+	}
 }

@@ -40,3 +40,33 @@ func TestWarningsKeepTheirOrderWhileTheCatalogIsUnreachable(t *testing.T) {
 		}
 	})
 }
+
+func TestWarningFollowsTheArrivalOfItsGuest(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, LinkBytesPerSecond: 100e6}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		source := getVMHosts(c, subjectVM).owner
+		c.RequireNoError(source.Revoke(5 * time.Minute))
+		var target *Host
+		for ; target == nil; time.Sleep(time.Millisecond) {
+			for _, host := range listOtherHosts(c, source) {
+				if instances := host.GetNode().Supervisor.ListInstances(); len(instances) > 0 && instances[0].Running && instances[0].Incoming == nil {
+					target = host
+				}
+			}
+		}
+		// The guest stays, so its warning is not dropped.
+		for _, host := range listOtherHosts(c, source, target) {
+			host.GetNode().Controller.ApplyChange(hostcontrol.Change{Cordon: true})
+		}
+		target.GetNode().Controller.ApplyChange(hostcontrol.Change{Revoke: true, Notice: 5 * time.Minute})
+		time.Sleep(15 * time.Second)
+		events, err := target.ListEvents(subjectVM)
+		c.RequireNoError(err)
+		findEvent := func(eventType vmrecord.EventType) int {
+			return slices.IndexFunc(events, func(event *evacv1.Event) bool { return event.Type == string(eventType) && event.Host == target.Name })
+		}
+		if arrivalIndex := findEvent(vmrecord.EventMigrated); arrivalIndex < 0 || findEvent(vmrecord.EventMoveComing) < arrivalIndex {
+			t.Errorf("the events are %v, expected the arrival on %s before its warning", events, target.Name)
+		}
+	})
+}
