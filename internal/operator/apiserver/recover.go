@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +19,8 @@ import (
 const (
 	recoveryTimeout     = 2 * time.Minute
 	fullRecoveryTimeout = 15 * time.Minute
+	// backupComparisonTimeout bounds the delay of a recovery by an outage of the object store.
+	backupComparisonTimeout = 15 * time.Second
 )
 
 // RecoverGroups implements the API call of the same name.
@@ -34,6 +38,11 @@ func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroup
 		ctx, cancel := context.WithTimeout(ctx, fullRecoveryTimeout)
 		defer cancel()
 		recovery = s.Provisioner.RecoverAll(ctx)
+		if slices.ContainsFunc(recovery.Groups, func(group ids.GroupID) bool { return slices.Contains(catalog.ListGroups(), group) }) {
+			if err := s.compareWithBackups(ctx); err != nil {
+				recovery.Failures = append(recovery.Failures, err)
+			}
+		}
 	default:
 		recovery.Groups, formerCopyHost, err = s.recoverSelectedGroups(ctx, request)
 	}
@@ -45,6 +54,19 @@ func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroup
 		response.Failures = append(response.Failures, failure.Error())
 	}
 	return response, err
+}
+
+// compareWithBackups follows a recovery of the catalog, whose survivors may have missed the creation of a VM.
+func (s *Server) compareWithBackups(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, backupComparisonTimeout)
+	defer cancel()
+	vms, err := s.Backups.FindUnlistedVMs(ctx)
+	if err != nil {
+		return fmt.Errorf("the recovered catalog was not compared with the object store; compare evac vm list with the VMs that you expect: %w", err)
+	} else if len(vms) > 0 {
+		return fmt.Errorf("the object store has the VMs with IDs %v, which the recovered catalog does not list; start their hosts, or name them to evac cluster restore", vms)
+	}
+	return nil
 }
 
 func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (groups []ids.GroupID, formerCopyHost string, err error) {

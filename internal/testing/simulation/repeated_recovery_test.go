@@ -75,6 +75,28 @@ func TestRecoveryFailsIfCatalogHasNoSurvivor(t *testing.T) {
 	})
 }
 
+func TestRecoveryNamesAVMThatOnlyTheObjectStoreHas(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 4, GroupSize: 5, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
+		outdated := c.ListHosts()[3]
+		time.Sleep(gossipTimeout)
+		outdated.Crash()
+		time.Sleep(gossipTimeout)
+		createVMs(c, 1)
+		vm := getSubjectID(c)
+		time.Sleep(gossipTimeout)
+		for _, host := range c.ListRunningHosts() {
+			host.Crash()
+		}
+		outdated.Start()
+		time.Sleep(gossipTimeout)
+		c.AllowLostChanges()
+		if response := recoverAll(c); !hasFailure(response, vm.String()) {
+			t.Errorf("the recovery returned %v, expected a failure for VM %s", response, vm)
+		}
+		restoreCluster(c)
+	})
+}
+
 // deleteVMWithoutVoter deletes the VM while one of its voters is down, and erases the other voters with their tombstones.
 func deleteVMWithoutVoter(c *Cluster) (voter *Host, vm ids.VMID) {
 	createVMs(c, 1)
