@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,20 +54,23 @@ func TestHostThatIsReleasedAfterALateNoticeDiscardsItsIdentity(t *testing.T) {
 }
 
 func TestShutdownDiscardsTheIdentityOnlyUnderANotice(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
-		createVMs(c, 3)
-		for _, isRevoked := range []bool{false, true} {
-			c.WaitUntilConverged()
-			host := getVMHosts(c, subjectVM).replicas[0]
-			if isRevoked {
-				c.RequireNoError(host.Revoke(time.Minute))
-			}
-			c.RequireNoError(host.GetNode().Controller.DrainForShutdown(t.Context(), 10*time.Minute))
-			if actual := c.network.GetAuthority().IsDiscarded(); actual != isRevoked {
-				t.Errorf("IsDiscarded is %t at the exit, expected %t", actual, isRevoked)
-			}
-			host.Crash()
-			host.Start()
-		}
-	})
+	t.Parallel()
+	for _, isRevoked := range []bool{false, true} {
+		t.Run(fmt.Sprint("revoked=", isRevoked), func(t *testing.T) {
+			runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+				createVMs(c, 1)
+				hosts := getVMHosts(c, subjectVM)
+				host := hosts.replicas[slices.IndexFunc(hosts.replicas, func(host *Host) bool { return host != hosts.owner })]
+				// Without a third copy, a host that returns keeps its files.
+				setCordoned(c, true, listOtherHosts(c, hosts.replicas...)...)
+				if isRevoked {
+					host.GetNode().Controller.ApplyChange(hostcontrol.Change{Cloud: &notice.Notice{Deadline: time.Now().Add(time.Minute)}})
+				}
+				c.RequireNoError(host.GetNode().Controller.DrainForShutdown(t.Context(), 10*time.Minute))
+				if actual := c.network.GetAuthority().IsDiscarded(); actual != isRevoked {
+					t.Errorf("IsDiscarded is %t at the exit, expected %t", actual, isRevoked)
+				}
+			})
+		})
+	}
 }
