@@ -31,6 +31,11 @@ func (r *reportedState) deriveEvents(state State, isReleased bool, now time.Time
 	if !r.IsDraining && r.Deadline.IsZero() {
 		r.LeavingSince = now
 	}
+	// The catalog forgets the release of a host that is neither revoked nor draining, so a drain precedes the end of a notice.
+	if state.Draining && !r.IsDraining && state.Deadline.IsZero() {
+		r.IsDraining = true
+		addEvent(vmrecord.EventHostDraining, "", nil)
+	}
 	switch notice := state.Deadline.Sub(now).Round(time.Millisecond); {
 	case state.Deadline.Sub(r.Deadline).Abs() < minReportedDeadlineChange:
 	case r.Deadline.IsZero():

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/notice"
 )
 
@@ -26,5 +27,14 @@ func TestStartedRevocationKeepsItsDeadlineUntilItEnds(t *testing.T) {
 		if inputs = inputs.applyChange(Change{Cloud: &notice.Notice{}}, now); inputs != (stateInputs{}) {
 			t.Errorf("the inputs are %+v after the end of the revocation, expected none", inputs)
 		}
+	}
+}
+
+func TestDrainIsReportedBeforeTheNoticeThatItReplacesEnds(t *testing.T) {
+	now := time.Now()
+	reported := reportedState{Deadline: now.Add(time.Hour), IsReleased: true}
+	events := reported.deriveEvents(State{Draining: true}, true, now)
+	if len(events) != 2 || events[0].Type != vmrecord.EventHostDraining || events[1].Type != vmrecord.EventHostNoticeEnded {
+		t.Errorf("the events are %v, expected host_draining and then host_notice_ended", events)
 	}
 }
