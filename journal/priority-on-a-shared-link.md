@@ -46,6 +46,9 @@ for every VM to start over from nothing. It waits no longer than that holds. A s
 My first version let that migration start again as soon as the prediction allowed. The earlier VM still restarted in 2 of 24 runs with standby copies, because a load has several streams and takes more than an even share.
 A migration that has not started and has that much time therefore waits until the other VM needs only a third of its predicted share.
 
+An independent test of this fix (a model) found a regression: the abort freed the VM's memory on the target, a pending VM of a lower priority took it within 0.2 s, and the VM that had yielded was stopped at its deadline.
+I had wrongly assumed that its source would reserve again first. The target now turns that memory into a reservation of 2 s. `TestVMThatYieldsToAnEarlierDeadlineKeepsItsRoom` shows it.
+
 ## What remains
 
 `early-deadline-on-shared-link`: with less than that margin nothing yields to an equal or lower priority, and the source of the earlier deadline counts on the target's whole link, so its guest may get no `restart_expected`.

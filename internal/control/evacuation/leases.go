@@ -62,6 +62,9 @@ func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request le
 	claim := receivedClaim{linkClaim: request.Claim, lease: request.Lease, source: source, requestTime: time.Now(), isWaiting: request.IsAdmission}
 	hasClaim := request.Claim.TimeToStop > 0
 	reply.MustYield = hasClaim && e.claims.mustYield(claim, computeBestRate(e.Link.GetBudget(linksched.Ingress)))
+	if reply.MustYield && !request.IsAdmission && request.Claim.MaxDelay > 0 {
+		e.Supervisor.Ledger.ExpectRetry(request.Lease.VM)
+	}
 	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool {
 		return request.isAcceptable(offer) && (!request.IsAdmission || !reply.MustYield)
 	})

@@ -12,9 +12,11 @@ import (
 	"evac/internal/testing/knownbug"
 )
 
+const sharedLinkMemoryBytes = 16 * DefaultMemoryBytes
+
 // runSharedLinkCluster puts the VMs batch and important on two hosts, and adds their only target. Each VM needs about 3.5 s of its link.
 func runSharedLinkCluster(t *testing.T, hasStandby bool, test func(c *Cluster, batchHost, importantHost *Host)) {
-	const memoryBytes, linkRate = 16 * DefaultMemoryBytes, 4e6
+	const memoryBytes, linkRate = sharedLinkMemoryBytes, 4e6
 	options := Options{GroupSize: 3, HostCount: 6, MemoryBytes: 8 * memoryBytes, DiskBytes: 256 << 20, LinkBytesPerSecond: linkRate}
 	if !hasStandby {
 		options.ConfigureNode = disableStandby
@@ -170,4 +172,24 @@ func TestRequestedMoveYieldsTheTargetsLinkOnlyIfADeadlineNeedsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVMThatYieldsToAnEarlierDeadlineKeepsItsRoom(t *testing.T) {
+	runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
+		ledger := c.ListHosts()[len(c.ListHosts())-1].GetNode().Supervisor.Ledger
+		c.RequireNoError(importantHost.Revoke(time.Minute))
+		time.Sleep(500 * time.Millisecond)
+		c.RequireNoError(batchHost.Revoke(5500 * time.Millisecond))
+		var peakBytes int64
+		for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Microsecond) {
+			usedBytes := ledger.GetMemoryLoad().UsedBytes
+			if peakBytes = max(peakBytes, min(usedBytes, 2*sharedLinkMemoryBytes)); usedBytes < peakBytes {
+				c.t.Fatalf("the target holds %d bytes, expected still %d", usedBytes, peakBytes)
+			}
+		}
+		time.Sleep(restartLimit)
+		if count := countEvents(c, "important", vmrecord.EventMigrationAborted); count == 0 {
+			c.t.Error("important has no aborted migration, expected it to yield")
+		}
+	})
 }
