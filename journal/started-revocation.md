@@ -8,6 +8,7 @@ A host whose notice was late from the start never erased its identity.
 
 **Fix.** Such a drain is marked as a revocation. It keeps a known deadline, and its release erases the identity.
 
-**Cost.** While it lasts, the cloud cannot withdraw or postpone the deadline of another event.
+**Cost.** While it lasts, the cloud cannot withdraw or postpone the deadline of another event. A spot host that Azure only reboots or redeploys now needs a valid join token to return,
+as it already did after a reboot that AWS schedules. A second independent test (a model) showed that with an expired token. The spare identity had hidden it by accident.
 
 **Tests.** `TestStartedRevocationKeepsItsDeadlineUntilItEnds`, `TestHostThatIsReleasedAfterALateNoticeDiscardsItsIdentity`, and the tables of both parsers.
