@@ -24,3 +24,16 @@ Only `migrate-recover` could repair that.
 
 **A race in that test,** found by reading (a model) and not seen in a run. It took any `migrated` event that appeared after its count of them for the end of the second migration.
 The event of the first migration reaches the catalog asynchronously, so a late one could pass for it. The test now requires an event of a later epoch.
+
+## An attempt at `agent-restart-in-streamed-postcopy`
+
+A prototype with two bare QEMU 10.0 processes, in evac's seccomp sandbox, shows that QEMU can do its part. The relay between them was closed in a post-copy, and both went to `postcopy-paused`.
+`migrate-recover` and `migrate` with `resume`, on new descriptors from `getfd`, completed the migration, and 64 MiB of random memory compared equal. That was one run, without a guest system.
+
+It was not built into the agents, because no part of it works alone:
+
+- The driver takes `postcopy-paused` for the end of a migration.
+- An adopted source completes its migration in the name of the target, so that it can resume a guest whose move was never committed. It would have to read the record first.
+- Adoption has no streamed sender or receiver for either role, and the agent that stays has to tell a restart of its peer from a broken connection, after which it repeats bytes.
+
+A mistake in the second point loses guests that survive today, in every streamed migration. The default mode continues such a post-copy.
