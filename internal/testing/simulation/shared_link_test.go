@@ -105,7 +105,8 @@ func TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) 
 		c.RequireNoError(batchHost.Revoke(5 * time.Second))
 		time.Sleep(12*time.Second + restartLimit)
 		requireBootCount(c, "important", 1)
-		knownbug.ExpectFailure(c.t, "early-deadline-on-shared-link", func(t testing.TB) {
+		t := c.t
+		knownbug.ExpectFailure(t, "early-deadline-on-shared-link", func(t testing.TB) {
 			if bootCount := c.GetVMStats("batch").BootCount; bootCount != 1 {
 				t.Errorf("batch has booted %d times, expected 1", bootCount)
 			}
