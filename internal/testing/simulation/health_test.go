@@ -97,17 +97,19 @@ func listHostConditions(c *Cluster, observer *Host) []*evacv1.HostCondition {
 	return status.HostConditions
 }
 
+func checkCondition(c *Cluster, observer, host *Host, kind health.Kind) error {
+	conditions := listHostConditions(c, observer)
+	if !slices.ContainsFunc(conditions, func(condition *evacv1.HostCondition) bool {
+		return condition.Host == host.Name && condition.Kind == kind.String()
+	}) {
+		return fmt.Errorf("the status has the conditions %v, expected %s of %s", conditions, kind, host.Name)
+	}
+	return nil
+}
+
 func waitUntilCondition(c *Cluster, observer, host *Host, kind health.Kind) {
 	c.t.Helper()
-	c.WaitUntil(detectionLimit, func() error {
-		conditions := listHostConditions(c, observer)
-		if !slices.ContainsFunc(conditions, func(condition *evacv1.HostCondition) bool {
-			return condition.Host == host.Name && condition.Kind == kind.String()
-		}) {
-			return fmt.Errorf("the status has the conditions %v, expected %s of %s", conditions, kind, host.Name)
-		}
-		return nil
-	})
+	c.WaitUntil(detectionLimit, func() error { return checkCondition(c, observer, host, kind) })
 }
 
 func waitUntilHealthy(c *Cluster) {
@@ -263,7 +265,13 @@ func TestFaultOfMostHostsIsReportedAndMovesNothing(t *testing.T) {
 				host, _ := createVMsOnOpenHost(c)
 				faultTime := time.Now()
 				test.injectFault(c)
-				waitUntilCondition(c, host, host, test.kind)
+				if test.kind != health.KindPeersUnreachable {
+					waitUntilCondition(c, host, host, test.kind)
+				} else if checkCondition(c, host, host, test.kind) != nil {
+					// Without TCP a call takes up to 6 s and reports the state at its start, so a poll could skip the limit.
+					time.Sleep(time.Until(faultTime.Add(detectionLimit)))
+					c.RequireNoError(checkCondition(c, host, host, test.kind))
+				}
 				time.Sleep(outageLimit)
 				c.Heal()
 				waitUntilHealthy(c)
