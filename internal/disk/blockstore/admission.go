@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/replicastore"
@@ -20,6 +21,9 @@ import (
 // minStorageBackoff is how long a host refuses third copies after its storage has failed. The time
 // doubles with each failure that follows within maxBackoff.
 const minStorageBackoff = 5 * time.Second
+
+// demandLifetime exceeds the time until a controller repeats an urgent request.
+const demandLifetime = 10 * time.Second
 
 var errHoldsCopy = wire.NewError("blockstore.holds_copy", "host holds a copy that a rebuild would overwrite")
 
@@ -56,6 +60,8 @@ type admission struct {
 	// pending holds the admitted replicas whose creation has not returned, and the reserved growths.
 	pending        []*pendingReplica
 	storageBackoff backoff
+	// demands holds the refused urgent replicas for demandLifetime.
+	demands map[ids.VMID]*pendingReplica
 }
 
 type pendingReplica struct {
@@ -270,10 +276,49 @@ func (s *Store) createRebuildingReplica(ctx context.Context, request prepareRequ
 // retryWithDisplacement deletes third copies for an urgent request while allocate returns ErrNoCapacity.
 func (s *Store) retryWithDisplacement(ctx context.Context, request prepareRequest, allocate func() error) error {
 	for {
-		if err := allocate(); !request.IsUrgent || !errors.Is(err, ErrNoCapacity) || !s.displaceThirdCopy(ctx, request) {
+		err := allocate()
+		if !request.IsUrgent || !errors.Is(err, ErrNoCapacity) {
+			return err
+		}
+		if !s.displaceThirdCopy(ctx, request) {
+			s.recordDemand(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes})
 			return err
 		}
 	}
+}
+
+// recordDemand asks the holders of reservations to release them, if that would make room for refused.
+func (s *Store) recordDemand(refused *pendingReplica) {
+	if s.sumAvailableBytes(s.listThirdCopies())+s.engine.GetReservedBytes() < s.getMissingBytes(refused) {
+		return
+	}
+	a := &s.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.demands == nil {
+		a.demands = make(map[ids.VMID]*pendingReplica)
+	}
+	a.demands[refused.disk] = refused
+	s.demanded.Notify()
+	time.AfterFunc(demandLifetime, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.demands[refused.disk] == refused {
+			delete(a.demands, refused.disk)
+		}
+	})
+}
+
+// GetDemandSignal returns a signal for one receiver, which is notified when Usage.DemandedBytes may have risen.
+func (s *Store) GetDemandSignal() workqueue.Signal { return s.demanded }
+
+func (s *Store) sumDemandedBytes() (demandedBytes int64) {
+	s.admission.mu.Lock()
+	defer s.admission.mu.Unlock()
+	for _, refused := range s.admission.demands {
+		demandedBytes += s.getMissingBytes(refused)
+	}
+	return demandedBytes
 }
 
 func (s *Store) createReplica(ctx context.Context, disk ids.VMID, sizeBytes int64, state replicastore.State,

@@ -108,13 +108,19 @@ func (s *Store) listThirdCopies() (copies []thirdCopy) {
 	return copies
 }
 
-// displaceThirdCopy deletes one third copy, provided that all of them together would make room for request.
-func (s *Store) displaceThirdCopy(ctx context.Context, request prepareRequest) bool {
-	copies, availableBytes := s.listThirdCopies(), s.config.CapacityBytes-s.engine.GetUsedBytes()
+// sumAvailableBytes returns the free space after the deletion of copies.
+func (s *Store) sumAvailableBytes(copies []thirdCopy) int64 {
+	availableBytes := s.config.CapacityBytes - s.engine.GetUsedBytes()
 	for _, candidate := range copies {
 		availableBytes += candidate.sizeBytes
 	}
-	return availableBytes >= request.SizeBytes && slices.ContainsFunc(copies, func(candidate thirdCopy) bool {
+	return availableBytes
+}
+
+// displaceThirdCopy deletes one third copy, provided that all of them together would make room for request.
+func (s *Store) displaceThirdCopy(ctx context.Context, request prepareRequest) bool {
+	copies := s.listThirdCopies()
+	return s.sumAvailableBytes(copies) >= request.SizeBytes && slices.ContainsFunc(copies, func(candidate thirdCopy) bool {
 		err := s.deleteThirdCopy(ctx, candidate.disk)
 		if err == nil {
 			s.config.Logger.Warn("displaced the third copy of a disk; add hosts", "disk", candidate.disk, "for_disk", request.Disk)

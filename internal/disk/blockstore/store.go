@@ -96,6 +96,8 @@ type Config struct {
 type Usage struct {
 	// UsedBytes counts every replica at its full size, and every reservation.
 	CapacityBytes, UsedBytes int64
+	// DemandedBytes is the size of the first and second copies that reservations have lately kept from this host.
+	DemandedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order. It omits unneeded files that the storage fails to delete.
 	Replicas []ids.VMID
 	// Quarantined has the disk of each copy that is kept but not served: no record or no manifest names
@@ -121,6 +123,8 @@ type Store struct {
 	engine *replicastore.Engine
 	// isReturning is set by ExpectReturn.
 	isReturning atomic.Bool
+	// demanded is notified by recordDemand.
+	demanded workqueue.Signal
 
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -157,7 +161,8 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		config: config, host: config.Transport.GetHost(), engine: engine,
+		demanded: workqueue.NewSignal(),
+		config:   config, host: config.Transport.GetHost(), engine: engine,
 		incomingCopies: newIncomingLimiter(), outgoingCopies: newOutgoingLimiter(),
 		damage:      damageMonitor{scrubLock: make(chan struct{}, 1)},
 		devices:     make(map[*Device]struct{}),
@@ -206,6 +211,7 @@ func (s *Store) GetUsage() Usage {
 	usage := Usage{
 		CapacityBytes:         s.config.CapacityBytes,
 		UsedBytes:             s.engine.GetUsedBytes(),
+		DemandedBytes:         s.sumDemandedBytes(),
 		StaleWritesRejected:   s.staleWriteCount.Load(),
 		CorruptBlocksRepaired: s.repairedBlockCount.Load(),
 		Quarantined:           s.listQuarantinedDisks(),

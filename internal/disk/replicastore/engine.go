@@ -218,6 +218,13 @@ func (e *Engine) ReserveSpace(sizeBytes int64) (release func(), err error) {
 	}), nil
 }
 
+// GetReservedBytes returns the sum of all reservations.
+func (e *Engine) GetReservedBytes() int64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.reservedBytes
+}
+
 // GetUsedBytes returns the sum of the full sizes of all replicas, of all reservations and of all orphans.
 func (e *Engine) GetUsedBytes() int64 {
 	e.mu.Lock()

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
@@ -45,13 +46,15 @@ func requireSuccess(t testing.TB, err error) {
 }
 
 // testDisk is a Disk whose capacity is 20 guests.
-type testDisk struct{ usedBytes, syncLatency, usageCallCount atomic.Int64 }
+type testDisk struct{ usedBytes, demandedBytes, syncLatency, usageCallCount atomic.Int64 }
 
 func (d *testDisk) GetSyncLatency() time.Duration { return time.Duration(d.syncLatency.Load()) }
 
+func (d *testDisk) GetDemandSignal() workqueue.Signal { return nil }
+
 func (d *testDisk) GetUsage() blockstore.Usage {
 	d.usageCallCount.Add(1)
-	return blockstore.Usage{CapacityBytes: 20 * testSizeBytes, UsedBytes: d.usedBytes.Load()}
+	return blockstore.Usage{CapacityBytes: 20 * testSizeBytes, UsedBytes: d.usedBytes.Load(), DemandedBytes: d.demandedBytes.Load()}
 }
 
 func (d *testDisk) ReserveSpace(sizeBytes int64) (func(), error) {

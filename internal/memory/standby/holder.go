@@ -109,7 +109,7 @@ func (m *Manager) sumHeldBytes() (heldBytes int64) {
 
 // hasDiskRoom reports whether a disk whose usage includes copies of heldBytes has room for one of sizeBytes.
 func hasDiskRoom(usage blockstore.Usage, heldBytes, sizeBytes int64) bool {
-	usedBytes, capacityBytes := float64(usage.UsedBytes+sizeBytes), float64(usage.CapacityBytes)
+	usedBytes, capacityBytes := float64(usage.UsedBytes+usage.DemandedBytes+sizeBytes), float64(usage.CapacityBytes)
 	return usedBytes <= admissionDiskFraction*capacityBytes || float64(heldBytes+sizeBytes) <= evictionDiskFraction*capacityBytes-usedBytes
 }
 
@@ -239,7 +239,7 @@ func (m *Manager) expireCopies() {
 	}
 	dropAbove := func(diskFraction float64, isNeeded bool) {
 		for _, held := range slices.Backward(byShare) {
-			isFull := float64(usage.UsedBytes-m.removingBytes) > diskFraction*float64(usage.CapacityBytes)
+			isFull := float64(usage.UsedBytes+usage.DemandedBytes-m.removingBytes) > diskFraction*float64(usage.CapacityBytes)
 			if isFull && m.held[held.ID] == held && m.isCopyNeededLocked(held) == isNeeded {
 				m.config.Logger.Info("dropping a standby copy from a nearly full disk", "vm", held.Name, "used_bytes", usage.UsedBytes, "capacity_bytes", usage.CapacityBytes)
 				m.dropCopyLocked(held, "the disk is nearly full")
@@ -248,6 +248,13 @@ func (m *Manager) expireCopies() {
 	}
 	dropAbove(evictionDiskFraction, false)
 	dropAbove(neededEvictionDiskFraction, true)
+}
+
+// runEvictions makes room for a refused disk replica without waiting for the next maintenance.
+func (m *Manager) runEvictions() {
+	for m.config.Disks.GetDemandSignal().Wait(m.ctx, 0) {
+		m.expireCopies()
+	}
 }
 
 // isCopyNeededLocked reports whether the VM of held is migrating to this host or its owner is leaving.

@@ -47,6 +47,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
@@ -103,6 +104,7 @@ type Options struct {
 type Disk interface {
 	GetSyncLatency() time.Duration
 	GetUsage() blockstore.Usage
+	GetDemandSignal() workqueue.Signal
 	ReserveSpace(sizeBytes int64) (release func(), err error)
 }
 
@@ -192,6 +194,7 @@ func Start(config Config) (*Manager, error) {
 	if !config.Disabled {
 		m.startTask(m.runWriteback)
 		m.startTask(m.runMaintenance)
+		m.startTask(m.runEvictions)
 	}
 	return m, nil
 }

@@ -255,6 +255,7 @@ func TestFileIsRemoved(t *testing.T) {
 		"guest ends":       {func(g *testGuest, _ *testHost) { g.copy.Close(false) }, time.Second},
 		"owner crashes":    {func(g *testGuest, _ *testHost) { g.network.Crash(g.host.id) }, leaseDuration + maintenanceInterval + time.Second},
 		"holder leaves":    {func(_ *testGuest, holder *testHost) { holder.startLeaving() }, renewInterval + time.Second},
+		"replica refused":  {func(_ *testGuest, holder *testHost) { holder.disk.demandedBytes.Add(20 * testSizeBytes) }, maintenanceInterval + time.Second},
 		"disk nearly full": {func(_ *testGuest, holder *testHost) { holder.disk.usedBytes.Add(18 * testSizeBytes) }, maintenanceInterval + time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
