@@ -146,7 +146,7 @@ func (w *replicaWorker) getCopyPriority(rank int, source ids.HostID) copyPriorit
 		priority.class = linksched.ClassUrgentRepair
 	case rank > 0 && isLeaving:
 		priority.class = linksched.ClassRepair
-	case rank == 0 && isLeaving:
+	case rank == 0 && isLeaving && len(w.store.listLastCopies().listEarlier(w)) == 0:
 		priority.order |= tierLeavingSource
 	case rank == 0:
 		priority.order |= tierStayingSource
