@@ -106,7 +106,8 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 		switch group.Kind {
 		case ids.KindVM:
 			summary.Record.LastEpoch += ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)) * lostGenerationEpochGap
-			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(vmrecord.ReportRecovery(computeRecoveryEpoch(summary)))}
+			report := vmrecord.ReportRecovery(computeRecoveryEpoch(summary)).WithDiskBytes(p.Disks.FetchLargestSize(ctx, summary.Record.ID))
+			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(report)}
 		case ids.KindAddress:
 			// The owner of a superseded generation may be running, and must not get the route under its old epoch.
 			if lostCount := ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)); lostCount > 0 {
@@ -172,7 +173,7 @@ func (p *Provisioner) recreateGroup(ctx context.Context, kind ids.GroupKind, age
 		address := addressrecord.Record{Address: record.Address, AddressGeneration: record.AddressGeneration}
 		return addressrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, address)
 	}
-	if err := vmrecord.Apply(&record, vmrecord.ReportRecovery(max(record.LastEpoch, disk.Epoch)+recoveryEpochGap)); err != nil {
+	if err := vmrecord.Apply(&record, vmrecord.ReportRecovery(max(record.LastEpoch, disk.Epoch)+recoveryEpochGap).WithDiskBytes(disk.SizeBytes)); err != nil {
 		return err
 	}
 	// The new generation numbers its events from 1, and gets the first from reportRecovery.

@@ -30,6 +30,11 @@ func (s *Store) BuildRecoveryCommands(ctx context.Context, disk ids.VMID) [][]by
 	return append(commands, wire.Encode(diskrecord.ReportAcknowledged(getCommittedStamp(statuses))))
 }
 
+// FetchLargestSize returns the largest size of a replica of disk on any agent, or zero.
+func (s *Store) FetchLargestSize(ctx context.Context, disk ids.VMID) int64 {
+	return getLargestSize(0, s.fetchStatuses(ctx, disk, membership.ListAgents(s.config.Members)))
+}
+
 // findLaterReplica returns an adoptable copy that is ahead of the recorded replicas, unless one of those is trusted.
 func (s *Store) findLaterReplica(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) (ids.HostID, bool) {
 	if len(result.trusted) > 0 || len(result.current) == 0 {

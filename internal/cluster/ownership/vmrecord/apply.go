@@ -304,6 +304,13 @@ func (r *Record) reportRecovery(command Command) error {
 	}
 	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
 	r.startEpoch(command.Epoch, Owner{})
+	if command.Spec != nil {
+		desired := r.GetDesiredSpec()
+		r.Spec.DiskBytes, desired.DiskBytes = max(r.Spec.DiskBytes, command.Spec.DiskBytes), max(desired.DiskBytes, command.Spec.DiskBytes)
+		if r.NextSpec = nil; !r.Spec.HasEqualResources(desired) {
+			r.NextSpec = new(Spec{}.WithResources(desired))
+		}
+	}
 	if command.IsCounted {
 		r.ChangeCount += recoveryChangeGap
 	}

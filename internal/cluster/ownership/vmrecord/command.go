@@ -218,6 +218,13 @@ func ReportRecovery(newEpoch ids.Epoch) Command {
 	return Command{Operation: operationReportRecovery, Time: time.Now(), Epoch: newEpoch, IsCounted: true}
 }
 
+// WithDiskBytes makes a result of ReportRecovery raise the size of the disk, whose growth the group may have lost.
+// It is only for a command that one host applies before a new generation begins, because the previous release ignores it.
+func (c Command) WithDiskBytes(diskBytes int64) Command {
+	c.Spec = &Spec{DiskBytes: diskBytes}
+	return c
+}
+
 // ClaimDisk gives a VM that is stopped at epoch a new epoch without an owner, under which the
 // proposer may read the disk. A repetition succeeds, so two proposers can get the same epoch; of
 // their devices, the later attachment fences the earlier.

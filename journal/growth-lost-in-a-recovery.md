@@ -1,0 +1,19 @@
+# A recovery booted a VM on a truncated disk
+
+**Found by** an independent test of the runbook (a model), on real processes.
+
+**Symptom.** A voter was off while a disk grew from 16 to 32 MiB. `evac recover` continued from that voter, adopted the current replica, and the guest saw only its first 16 MiB.
+
+**Cause.** The size came from the VM's outdated record.
+
+**Fix.** The recovery of a VM's group asks every agent for the size of its replica, and raises the spec before the new generation can start the VM. The attachment then raises the disk's record.
+
+**Cost.** One more request to every agent per recovered VM. A survivor that runs the previous release ignores the size.
+
+**Tests.** `TestRecoveryKeepsGrowthThatItsSurvivorHasMissed`, `TestRecoveryRaisesDiskSize`.
+
+## What remains
+
+The same test showed that the survivor can also miss an unfinished import. The VM then boots on a part of the image. A replica does not store whether its last writer was an import.
+Leaving every VM stopped whose replica has an epoch that the survivor lacks would also stop those that have only moved or restarted, so that was not built.
+`TestRecoveryKeepsUnfinishedImportThatItsSurvivorHasMissed` is marked as expected to fail.
