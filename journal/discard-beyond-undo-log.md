@@ -19,4 +19,6 @@ While all replicas are complete, one batch may change 8 GiB if no other is in fl
 **Cost.** While a replica is rebuilding, a discard takes one round trip per 12 MiB, and other writes take turns with its parts. Otherwise, a discard of over 12 MiB waits for the
 writes in flight, and later ones wait for it. No format changes.
 
-**Tests.** `TestTailSurvivesTakeoverThatDiscardsLargeDiscards`, `TestRebuildCopiesValuesThatLargeDiscardInFlightHasReplaced`, `TestQueuedDiscardIsSplitOnlyBesideRebuildingReplica`.
+An independent test (a model) then found that an import sent a hole of 4,000 GiB as one request, which timed out beside a rebuild. It now sends 256 MiB per request.
+
+**Tests.** `TestTailSurvivesTakeoverThatDiscardsLargeDiscards`, `TestImportSplitsLargeHole`, `TestRebuildCopiesValuesThatLargeDiscardInFlightHasReplaced`, `TestQueuedDiscardIsSplitOnlyBesideRebuildingReplica`.

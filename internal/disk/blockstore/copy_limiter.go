@@ -42,6 +42,11 @@ type copySlot struct {
 // tryAcquire takes a free slot, or that of the copy with the highest rank above rank. The
 // returned context ends if the slot is taken in turn.
 func (l *copyLimiter) tryAcquire(ctx context.Context, rank int) (slotContext context.Context, release func(), ok bool) {
+	return l.tryAcquireBeyondLimit(ctx, rank, 0)
+}
+
+// tryAcquireBeyondLimit is tryAcquire with extraCount more slots.
+func (l *copyLimiter) tryAcquireBeyondLimit(ctx context.Context, rank, extraCount int) (slotContext context.Context, release func(), ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if rank > l.maxRankBesideLastCopy && len(l.slots) > 0 && l.slots[0].rank == 0 {
@@ -50,7 +55,7 @@ func (l *copyLimiter) tryAcquire(ctx context.Context, rank int) (slotContext con
 	for rank == 0 && len(l.slots) > 0 && l.slots[len(l.slots)-1].rank > l.maxRankBesideLastCopy {
 		l.preemptLastSlotLocked()
 	}
-	if len(l.slots) == l.limit {
+	if len(l.slots) >= l.limit+extraCount {
 		if l.slots[len(l.slots)-1].rank <= rank {
 			return nil, nil, false
 		}

@@ -36,7 +36,8 @@
 //
 // A copy's rank is the number of copies that precede it: complete replicas on hosts that are not
 // leaving, and earlier rebuilding ones. A host receives two copies and serves eight at a time, and
-// a lower rank preempts a higher one. The copy of a tail is outside those limits.
+// a lower rank preempts a higher one. The copy of a tail is outside those limits, and last copies
+// with different deadlines have separate ones.
 //
 // A copy reads from all its sources at once, over as many streams as the link needs; see extentCopy.
 // Copies that share a link are ordered by selectCopyPriority. Rank 0 outranks guest memory, and so

@@ -18,6 +18,13 @@ type lastCopy struct {
 	timeToDeadline, neededTime time.Duration
 }
 
+func (c lastCopy) isEarlierThan(other lastCopy) bool {
+	return c.timeToDeadline < other.timeToDeadline-urgencyMargin
+}
+
+// maxExtraSlotCount bounds the incoming copies beyond maxIncomingCopies.
+const maxExtraSlotCount = 3 * maxIncomingCopies
+
 type lastCopyList []lastCopy
 
 func (s *Store) listLastCopies() (copies lastCopyList) {
@@ -45,7 +52,7 @@ func (l lastCopyList) listEarlier(worker *replicaWorker) (earlier []*replicaWork
 	}
 	later := l[index]
 	for _, other := range l {
-		if other.neededTime < other.timeToDeadline && other.timeToDeadline < later.timeToDeadline-urgencyMargin {
+		if other.neededTime < other.timeToDeadline && other.isEarlierThan(later) {
 			earlier, later.neededTime = append(earlier, other.worker), later.neededTime+other.neededTime
 		}
 	}
@@ -55,15 +62,16 @@ func (l lastCopyList) listEarlier(worker *replicaWorker) (earlier []*replicaWork
 	return earlier
 }
 
-// preemptLaterLastCopy reports whether it has freed the slot of a copy that yields to that of w.
-func (w *replicaWorker) preemptLaterLastCopy() bool {
+// countExtraSlots returns the number of running last copies whose deadline clearly differs from that of w. They take no slot
+// from it, so that only the link's order yields, which wastes no time and is reevaluated.
+func (w *replicaWorker) countExtraSlots() (slotCount int) {
 	copies := w.store.listLastCopies()
-	slices.SortFunc(copies, func(a, b lastCopy) int { return b.worker.getPreparationTime().Compare(a.worker.getPreparationTime()) })
-	for _, other := range copies { // The youngest has the least of the link.
-		if release := other.worker.releaseSlot.Load(); release != nil && slices.Contains(copies.listEarlier(other.worker), w) {
-			(*release)()
-			return true
+	for _, local := range copies {
+		for _, other := range copies {
+			if local.worker == w && other.worker.hasSlot.Load() && (local.isEarlierThan(other) || other.isEarlierThan(local)) {
+				slotCount++
+			}
 		}
 	}
-	return false
+	return min(slotCount, maxExtraSlotCount)
 }

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,5 +108,23 @@ func TestLastCopyDisplacesSecondCopy(t *testing.T) {
 		c.giveNotice(time.Now().Add(30*time.Second), 1, 2, 3)
 		time.Sleep(30 * time.Second)
 		knownbug.ExpectFailure(t, "last-copy-behind-second-copies", func(t testing.TB) { c.checkCopyAtDeadline(t, 4, 5) })
+	})
+}
+
+// The copies from hosts 1 to 3 have the earlier deadline, and neither they nor that of disk 3 may lose a slot.
+func TestLastCopyKeepsItsSlotBesideEarlierOnes(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6, pinsGroups: true, linkRate: lastCopyLinkRate, directory: t.TempDir()}, func(t *testing.T, c *testCluster) {
+		requireNoError(t, c.getObserver().DeleteDisk(t.Context(), testDisk))
+		c.createFilledDisk(1, 1, 2, 3)
+		c.createFilledDisk(2, 1, 2, 3)
+		c.createFilledDisk(3, 4, 5, 6)
+		time.Sleep(30 * time.Second)
+		c.giveNotice(time.Now().Add(3*lastCopyLinkTime), 1, 2, 3)
+		c.giveNotice(time.Now().Add(5*lastCopyLinkTime), 4, 5, 6)
+		c.startHost(7)
+		c.waitUntil("three last copies have a slot", func() bool {
+			copies := c.hosts[7].store.listLastCopies()
+			return len(copies) == 3 && !slices.ContainsFunc(copies, func(listed lastCopy) bool { return !listed.worker.hasSlot.Load() })
+		})
 	})
 }

@@ -51,10 +51,8 @@ var (
 
 // pendingRebuild is the state of a local rebuilding replica.
 type pendingRebuild struct {
-	disk ids.VMID
-	rank int
-	// earlierCount is the number of last copies to which this one yields.
-	earlierCount   int
+	disk           ids.VMID
+	rank           int
 	since          time.Time
 	copiedBytes    int64
 	sizeBytes      int64
@@ -64,18 +62,17 @@ type pendingRebuild struct {
 // listPendingRebuilds returns the local rebuilds in the order in which they get the link.
 func (s *Store) listPendingRebuilds() []pendingRebuild {
 	var rebuilds []pendingRebuild
-	lastCopies := s.listLastCopies()
 	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
 		if plan := worker.planRebuild(record); plan.joinVersion != 0 {
 			rebuilds = append(rebuilds, pendingRebuild{
-				disk: worker.disk, rank: plan.rank, earlierCount: len(lastCopies.listEarlier(worker)), since: worker.getPreparationTime(),
+				disk: worker.disk, rank: plan.rank, since: worker.getPreparationTime(),
 				copiedBytes: worker.copiedBytes.Load(), sizeBytes: record.SizeBytes, remainingBytes: worker.remainingBytes.Load(),
 			})
 		}
 	}
 	slices.SortFunc(rebuilds, func(a, b pendingRebuild) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), a.earlierCount-b.earlierCount, a.since.Compare(b.since), cmp.Compare(a.disk, b.disk))
+		return cmp.Or(cmp.Compare(a.rank, b.rank), a.since.Compare(b.since), cmp.Compare(a.disk, b.disk))
 	})
 	return rebuilds
 }

@@ -192,7 +192,7 @@ func writeImage[Message any, Pointer importMessage[Message]](ctx context.Context
 	return err
 }
 
-// imageWriter turns consecutive bytes into concurrent writes of whole extents, and one discard for
+// imageWriter turns consecutive bytes into concurrent writes of whole extents, and discards for
 // each run of zero extents.
 type imageWriter struct {
 	ctx      context.Context
@@ -241,10 +241,13 @@ func (w *imageWriter) flushExtent() {
 }
 
 func (w *imageWriter) flushHole() {
-	if offset, length := w.offset-w.holeBytes, w.holeBytes; length > 0 {
+	// A discard takes a round trip per 12 MiB while a replica is rebuilding, and each request has diskRequestTimeout.
+	const maxDiscardBytes = 256 << 20
+	for w.holeBytes > 0 {
+		offset, length := w.offset-w.holeBytes, min(w.holeBytes, maxDiscardBytes)
 		w.startRequest(func(ctx context.Context) error { return w.device.DiscardRange(ctx, offset, length) })
+		w.holeBytes -= length
 	}
-	w.holeBytes = 0
 }
 
 func (w *imageWriter) startRequest(request func(context.Context) error) {
