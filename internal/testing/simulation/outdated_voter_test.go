@@ -47,7 +47,8 @@ func TestRecoveryKeepsUnfinishedImportThatItsSurvivorHasMissed(t *testing.T) {
 	t.Parallel()
 	runBackupClusterWithOptions(t, Options{HostCount: 5}, nil, func(b *backupCluster) {
 		vm := b.recoverFromOutdatedVoter(func() { b.startHalfImport(2) })
-		knownbug.ExpectFailure(b.t, "import-unknown-to-the-survivor", func(t testing.TB) {
+		t := b.t
+		knownbug.ExpectFailure(t, "import-unknown-to-the-survivor", func(t testing.TB) {
 			if vm.ImportState != evacv1.ImportState_IMPORT_STATE_INCOMPLETE {
 				t.Errorf("the import state is %v, expected an incomplete import", vm.ImportState)
 			}
