@@ -8,21 +8,33 @@ The guest then read an outdated block beside current ones, which is no state tha
 **Cause.** After a recovery, a backed replica took the latest checkpoint in the bucket. A source with a later stamp than a block's bound counts as having every batch up to that bound.
 A recovery raises the epoch by 1,024, whatever batches its copy lacks.
 
-**Fix.** A checkpoint is preferred if its epoch is at most 512 above that of the bound, or of the record's latest checkpoint. The replica falls back to the last checkpoint before the
-other recovery, which does not delete earlier objects. If the bound itself follows a recovery, the checkpoints of several recoveries can qualify. One is then preferred only if it has the stamp of the record's
-latest checkpoint, or alone has that of the bound or of the next batch.
-Without a preferred one, the replica takes the latest that lacks none of its own writes in a sample of 16 extents.
+**Fix.** The chains of a disk form a tree, and each replica and manifest stores its path in it (`replicastore/lineage.go`, cluster version 3). A device begins a branch with a random ID
+when it attaches after a recovery, and notes where the previous one ended. Each batch carries the result, so it reaches new replicas and is durable with the progress that it describes.
+One rule remains: a checkpoint or an unrecorded copy counts as a source at the last stamp that it shares with the replica. The bound of each block then decides, also for a repair.
+Values with later stamps are dropped first, because two recoveries can give one stamp to different writes of a block, and an equal stamp otherwise counts as proof.
 
-**A first fix refused all others.** The same independent test recovered one chain twice while a replica stayed backed. That replica refused its only checkpoint, and the disk stayed unreadable.
+Among the proven checkpoints, one without foreign batches comes first, and the others take turns. That affects only how soon the blocks arrive.
 
-**The preference could then stick.** Another independent test (a model) left a snapshot of abandoned writes in the bucket. It was preferred at every attempt, and the blocks of those writes stayed unreadable.
-A checkpoint that has left blocks absent is therefore no longer preferred.
+| Tried before | Why it failed |
+|---|---|
+| Accepting only epochs within 512 of the bound | An independent test (a model) recovered one chain twice while a replica stayed backed, which refused its only checkpoint. Independent recoveries also share epochs. |
+| Preferring those, and else comparing 16 extents with the replica's own writes | The sample cannot see an absent block, nor tell two chains that end at one stamp. The preference also stuck to a snapshot of abandoned writes. |
 
-**Cost.** After a recovery, one more listing, and up to 8 MiB of reads for each checkpoint that is compared.
+| Considered | Why not |
+|---|---|
+| The lineage in the record | The recoveries in question have lost the record. |
+| A branch for each attachment | It would also cover old data directories, but a crash loop would push the bound's branch out of a bounded list. |
+| Random epochs after a recovery | Stamps would be unique, but a manifest would still not show where its chain left another. |
 
-**Tests.** `TestSnapshotOfAbandonedWriteDoesNotHideLaterCheckpoint`, `TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock`, `TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite`, `TestReplicaThatStaysBackedAcrossTwoRecoveriesUsesLaterCheckpoint`.
+**Cost.** Each batch and journal record of a disk that was ever recovered, or has had 1,024 epochs, grows by about 70 bytes, and by about 20 for each further recovery. Other disks pay nothing.
+A checkpoint that is more than 8 recoveries away from the replica is refused. So is one without a lineage that the former rules would have guessed right; see below.
+
+**Tests.** `TestOnlyCheckpointIsNotUsedIfItLacksAbsentWrite`, `TestEqualStampsOfIndependentRecoverySupplyNoBlock`, `TestCommonStampCoversOnlySharedBatches`, `TestSurvivingRecordProvesCheckpointWithoutLineage`,
+and the earlier ones in `unrecorded_copy_test.go`.
 
 ## What remains
 
-`checkpoint-of-another-recovery`: the other chain's checkpoint is still used if none is preferred and the sample shows no difference, or if both chains end at the same stamp.
-`TestOnlyCheckpointIsNotUsedIfItLacksAbsentWrite` is marked as expected to fail. An exact rule needs the lineage in every manifest and replica, which is a new format.
+`second-recovery-at-version-2`: data of version 2 has no lineage. It is proven only by an epoch below 1,024, which no recovery precedes, or by a surviving record. Otherwise the checkpoint is refused,
+the reads wait, and `evac status` says why. The objects stay, so `evac cluster restore` into another cluster still gets them. `TestBackedReplicaUsesItsCheckpointAfterSecondRecovery` is marked as expected to fail at version 2.
+
+Hosts that all start from [old data directories](../docs/data-directory.md#copies) continue a chain without a recovery, and so without a new branch.

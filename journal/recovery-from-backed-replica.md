@@ -8,7 +8,7 @@ The bucket loses a disk's manifest, a new replica becomes complete without its b
 **Cause.** A fill asked only the members and `Record.FormerHosts`, which is empty in a reconstructed record.
 
 **Fix.** If those and the bucket fail after a recovery or the loss of an object, the fill asks every agent (`blockstore/unrecorded_copy.go`). The stamps prove each block current, as for a former host.
-That proof assumes one chain, so only a copy whose last epoch is below 1,024 is used. No recovery precedes its writes.
+That proof assumes one chain, so a copy without a lineage is used only if its last epoch is below 1,024. No recovery precedes its writes.
 
 **A first fix served outdated blocks.** It accepted any copy within 512 epochs of the block's bound. An independent test (a model) showed on real processes that two independent recoveries
 allocate the same epochs. After a third, a replica took blocks from the abandoned chain. `TestCopyOfIndependentRecoverySuppliesNoOutdatedBlock` covers that.
@@ -19,7 +19,6 @@ allocate the same epochs. After a third, a replica took blocks from the abandone
 
 **Tests.** `TestFullCopySuppliesLostObjectsAfterRecoveryFromBackedReplica` and `TestUnrecordedFullCopiesSupplyLostObjects`. The seed passes with the fix, but its schedule then differs and misses the case.
 
-## What remains
+## After a second recovery
 
-`backed-replica-after-two-recoveries`: a copy with a later epoch is kept but not used, even if it is on the replica's chain. `TestFullCopySuppliesLostObjectsAfterSecondRecovery` is marked as expected to fail.
-Telling the chains apart needs their lineage in every replica and manifest, which is a new format.
+A copy with a later epoch was kept but not used, even if it was on the replica's chain. The [lineage](checkpoint-of-another-recovery.md) now decides that: `TestFullCopySuppliesLostObjectsAfterSecondRecovery`.

@@ -66,15 +66,27 @@ func getTailStart(record diskrecord.Record) diskrecord.Stamp {
 	return record.Checkpoints.Latest.Stamp
 }
 
+// openCheckpoint returns a reader whose stamp is the one up to which it has every batch of the local chain.
 func (w *replicaWorker) openCheckpoint(ctx context.Context, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (reader *checkpoint.Reader, err error) {
+	var local replicastore.Status
+	if checkpoints.IsSuspended() {
+		replica, err := w.store.engine.GetReplica(w.disk)
+		if err == nil {
+			local, err = replica.GetStatus()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	store, previous := w.store.getObjectStore(), w.backing.opened.Load()
+	isOpen := previous != nil && previous.name == checkpoints.Latest.Manifest
 	switch {
-	case previous != nil && previous.name == checkpoints.Latest.Manifest:
-		return previous.reader.WithPriority(priority), nil
+	case isOpen:
+		reader = previous.reader.WithPriority(priority)
 	case store == nil:
 		return nil, fmt.Errorf("%w: %w", objectstore.ErrUnavailable, ErrNoObjectStore)
 	case checkpoints.IsSuspended():
-		reader, err = w.openCheckpointAfterRecovery(ctx, store, checkpoints, priority)
+		reader, err = w.openCheckpointAfterRecovery(ctx, store, local.State, checkpoints, priority)
 	case checkpoints.Latest.Version == 0:
 		return nil, diskrecord.ErrNoCheckpoint
 	default:
@@ -83,10 +95,15 @@ func (w *replicaWorker) openCheckpoint(ctx context.Context, checkpoints diskreco
 	if err != nil {
 		return nil, err
 	}
-	if previous != nil {
-		reader.AdoptCache(previous.reader)
+	if !isOpen {
+		if previous != nil {
+			reader.AdoptCache(previous.reader)
+		}
+		w.backing.opened.Store(&openedCheckpoint{checkpoints.Latest.Manifest, reader})
 	}
-	w.backing.opened.Store(&openedCheckpoint{checkpoints.Latest.Manifest, reader})
+	if checkpoints.IsSuspended() {
+		return reader.WithStamp(findProvenStamp(local.State, checkpoints, reader)), nil
+	}
 	return reader, nil
 }
 
@@ -148,7 +165,7 @@ func (s *Store) mustAwaitFullCopy(host ids.HostID, statuses map[ids.HostID]repli
 		(deadline.IsZero() || time.Until(deadline) > releaseTime || s.estimateLinkTime(absentCount*extentBytes) <= maxAwaitedFillTime)
 }
 
-// fetchedBlocks are all the blocks of some consecutive extents in the checkpoint at stamp.
+// fetchedBlocks are all the blocks of some consecutive extents in a checkpoint that has the local chain up to stamp.
 type fetchedBlocks struct {
 	stamp  diskrecord.Stamp
 	blocks []replicastore.Block
@@ -162,6 +179,7 @@ func (w *replicaWorker) fetchExtents(ctx context.Context, first, end int64, prio
 	err = w.readCheckpoint(ctx, priority, func(reader *checkpoint.Reader) (err error) {
 		fetched.stamp = reader.Manifest.Stamp
 		fetched.blocks, err = reader.WithSize(replica.GetSizeBytes()).ReadExtents(ctx, first, end)
+		omitValuesAfter(fetched.blocks, fetched.stamp)
 		return err
 	})
 	return fetched, err
@@ -229,7 +247,7 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 		err = w.fillFromStore(objectstore.WithoutStallRetries(ctx), replica, extents)
 		record := w.getRecord()
 		if err != nil && record.Checkpoints.IsSuspended() {
-			// A failed read may have made OpenLatestStored go back to a pin.
+			// A failed read may have made openCheckpointAfterRecovery go back to a pin.
 			if opened := w.backing.opened.Swap(nil); opened != nil && errors.Is(err, replicastore.ErrIncomplete) {
 				w.backing.insufficientManifests.Store(opened.reader.Name, true)
 			}

@@ -231,6 +231,10 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 			usage.BackedReplicaCount, usage.AbsentBytes = usage.BackedReplicaCount+1, usage.AbsentBytes+local.status.AbsentExtentCount*extentBytes
 			failure = cmp.Or(failure, s.getTaskFailure(&local.worker.backing.fill))
 		}
+		// A reconstructed record lists a backed replica as full, whose upload then fails only because its fill does.
+		if local.record.Checkpoints.IsSuspended() && local.status.AbsentExtentCount > 0 && s.HasObjectStore() {
+			failure = cmp.Or(s.getTaskFailure(&local.worker.backing.fill), failure)
+		}
 		// A leaving host repeats no task, so its last failure says nothing about the store.
 		if failure != nil && !s.isLeaving(s.host) {
 			if usage.FailingDisks = append(usage.FailingDisks, local.worker.disk); time.Since(failure.since) >= usage.FailureDuration {

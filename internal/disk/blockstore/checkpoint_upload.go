@@ -353,6 +353,7 @@ func (a *upload) runPass(ctx context.Context, plan checkpoint.Plan, minStamp dis
 	pin.Release()
 	objects, err := a.writer.Flush()
 	a.manifest = a.manifest.Extend(plan, objects, replicastore.GetLaterStamp(pin.GetStamp(), replicastore.GetLaterStamp(a.manifest.Stamp, minStamp)))
+	a.manifest.Lineage = status.Lineage
 	return err
 }
 

@@ -224,7 +224,9 @@ func (c *testCluster) startHost(number hostNumber) {
 		config.GetObjectStore, config.CheckpointInterval = func() *objectstore.Store { return objects }, time.Second
 	}
 	if c.options.clusterVersion == version.V2 { // An upload then requires that the VM has issued the writer's epoch.
-		config.ReadVM = func(context.Context, ids.VMID) (vmrecord.Record, error) { return vmrecord.Record{LastEpoch: 100}, nil }
+		config.ReadVM = func(context.Context, ids.VMID) (vmrecord.Record, error) {
+			return vmrecord.Record{LastEpoch: 1 << 20}, nil
+		}
 	}
 	if c.options.hasWitness {
 		config.FS, config.WitnessPath = witnessFS{config.FS, host.groupFS}, witnessDirectory+"/progress"

@@ -54,6 +54,8 @@ type extentCopy struct {
 	firstStamp diskrecord.Stamp
 	// progressLimits is a result of computeProgressLimits for the sources that may be off the local chain.
 	progressLimits map[ids.HostID]diskrecord.Stamp
+	// commonStamps has the results of FindCommonStamp for the sources that may be of another recovery.
+	commonStamps map[ids.HostID]diskrecord.Stamp
 	// getLossPolicy applies to the blocks that no source can supply. Nil accepts no loss.
 	getLossPolicy func() replicastore.LossPolicy
 

@@ -182,6 +182,9 @@ func (f *copyFlow) receiveExtent() error {
 	if limit, isLimited := f.progressLimits[f.sources[f.sourceIndex].host]; isLimited {
 		sourceProgress = limit
 	}
+	if common, isUnrecorded := f.commonStamps[f.sources[f.sourceIndex].host]; isUnrecorded {
+		omitValuesAfter(blocks, common)
+	}
 	staged, err := f.replica.StageExtent(inventory, blocks, sourceProgress, f.selectLossPolicy(claim))
 	if err != nil {
 		f.queue.completeTask(claim, []replicastore.Block{{Unavailable: true}})

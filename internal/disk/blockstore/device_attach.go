@@ -46,6 +46,10 @@ func (d *Device) attemptAttachment(batches *pipeline) error {
 	record, _ := d.getState()
 	stamp := diskrecord.Stamp{Epoch: d.epoch, Sequence: record.AttachCount << replicastore.WriterShift}
 	batches.acknowledged = head
+	// A lineage also proves version 3 to a host that has not learned it yet.
+	if batches.lineage != (replicastore.Lineage{}) || d.store.config.Transport.GetVersions().IsEnabled(version.V3) {
+		batches.lineage = batches.lineage.ContinueChain(head, record)
+	}
 	if err := batches.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head}); err != nil {
 		return err
 	}
@@ -113,6 +117,7 @@ func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, er
 			batches.surveyTickCounts[host] = int(min(time.Since(start), callTimeout) / roundTickInterval)
 		}
 		if batch, ok := d.selectHead(record, result); ok {
+			batches.lineage = batch.Lineage
 			if err := d.validateHead(record, batch.Stamp); err != nil || isEveryReplicaAt(record, result, batch.Stamp) {
 				return batch.Stamp, err
 			}
@@ -147,7 +152,7 @@ func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected
 		}
 		head := result.statuses[source].Progress
 		if isEveryReplicaAt(record, surveyed, head) {
-			return replicastore.Batch{Stamp: head}, true
+			return replicastore.Batch{Stamp: head, Lineage: result.statuses[source].Lineage}, true
 		}
 		batch, _, err := d.store.fetchChanges(d.ctx, source, changesRequest{Disk: d.disk})
 		switch {

@@ -39,6 +39,8 @@ type pipeline struct {
 	// sent is the stamp of the last batch that was started.
 	acknowledged, sent diskrecord.Stamp
 	needsRefresh       bool
+	// lineage is that of the device's batches. Until the first one, it is that of the attachment's head.
+	lineage replicastore.Lineage
 	// headRejectionCount counts the rounds that ended with errHeadRejected.
 	headRejectionCount int
 	// surveyedVersion is the set version of the attachment's last survey.
@@ -158,7 +160,7 @@ func (p *pipeline) startRound(batch replicastore.Batch) *round {
 	r := &round{pipeline: p, request: writeRequest{Disk: p.device.disk, Batch: batch, SizeBytes: p.device.sizeBytes}, startTime: time.Now(), deliveries: make(map[replicaKey]*delivery)}
 	r.ctx, r.cancel = context.WithCancel(p.device.ctx)
 	if !batch.IsProbe() {
-		p.sent = batch.Stamp
+		p.sent, r.request.Batch.Lineage = batch.Stamp, p.lineage
 	}
 	record, _ := p.device.getState()
 	r.request = r.describeRequest(record)

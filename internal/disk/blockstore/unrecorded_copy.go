@@ -1,10 +1,9 @@
 package blockstore
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -18,10 +17,10 @@ import (
 // This file fills a backed replica from copies and checkpoints that the record does not name. See journal/recovery-from-backed-replica.md.
 
 // RecoveryEpochGap is the least amount by which a forced recovery raises the highest epoch that it knows.
-const RecoveryEpochGap = 1024
+const RecoveryEpochGap = replicastore.RecoveryEpochGap
 
-// maxComparedExtentCount bounds the reads of hasLocalWrites.
-const maxComparedExtentCount = 16
+// errForeignCheckpoints reports that the bucket has checkpoints of the disk, which may all lack a write of the local chain.
+var errForeignCheckpoints = errors.New("no readable checkpoint is known to belong to the recovered history; start a host that has a full copy of the disk")
 
 // fillFromUnrecordedCopies asks every agent for the blocks that are still absent, because a reconstructed record has no former hosts.
 func (w *replicaWorker) fillFromUnrecordedCopies(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) error {
@@ -34,88 +33,72 @@ func (w *replicaWorker) fillFromUnrecordedCopies(ctx context.Context, replica *r
 	defer cancel()
 	hosts := subtractHosts(membership.ListAgents(s.config.Members), slices.Concat(record.ListHosts(), record.FormerHosts, []ids.HostID{s.host})...)
 	statuses := s.fetchStatuses(ctx, w.disk, filterHosts(hosts, s.isAlive))
-	// Stamps prove a block current only on one chain. Independent recoveries allocate the same epochs, from RecoveryEpochGap on.
-	maps.DeleteFunc(statuses, func(_ ids.HostID, status replicastore.Status) bool {
-		return !canSupplyBlocks(status) || status.Progress.Epoch >= RecoveryEpochGap
-	})
+	limits, commonStamps := computeProgressLimits(statuses, local), map[ids.HostID]diskrecord.Stamp{}
+	for host, source := range statuses {
+		if !source.First.IsZero() {
+			source.Lineage = replicastore.Lineage{} // The blocks before the gap may be of another chain.
+		}
+		limit, isLimited := limits[host]
+		if !isLimited {
+			limit = source.GetWholeProgress()
+		}
+		common, isRelated := local.FindCommonStamp(source.Lineage, source.Progress)
+		limits[host], commonStamps[host] = replicastore.GetEarlierStamp(limit, common), common
+		if !isRelated || !canSupplyBlocks(source) {
+			delete(statuses, host)
+		}
+	}
 	if len(statuses) == 0 {
 		return nil
 	}
-	copier := &extentCopy{worker: w, replica: replica, progressLimits: computeProgressLimits(statuses, local)}
-	return w.copyAbsentExtents(ctx, copier, record, statuses)
+	return w.copyAbsentExtents(ctx, &extentCopy{worker: w, replica: replica, progressLimits: limits, commonStamps: commonStamps}, record, statuses)
 }
 
-// openCheckpointAfterRecovery prefers a checkpoint that no recovery separates from the absent blocks. Stamps cannot
-// tell whether any other is on the local chain, so its content is compared.
-func (w *replicaWorker) openCheckpointAfterRecovery(ctx context.Context, store *objectstore.Store, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (*checkpoint.Reader, error) {
+// omitValuesAfter makes the blocks that were written after common unavailable. Their stamps can equal those of other local writes.
+func omitValuesAfter(blocks []replicastore.Block, common diskrecord.Stamp) {
+	for position, block := range blocks {
+		if block.IsIntact() && common.IsBefore(block.Stamp) {
+			blocks[position] = replicastore.Block{Index: block.Index, Stamp: block.Stamp, Unavailable: true}
+		}
+	}
+}
+
+// findProvenStamp returns the stamp up to which the checkpoint of reader has every batch of the local chain. It supplies no
+// block with a later bound. checkpoints is from the record of the local replica.
+func findProvenStamp(local replicastore.State, checkpoints diskrecord.Checkpoints, reader *checkpoint.Reader) diskrecord.Stamp {
+	common, isRelated := local.FindCommonStamp(reader.Manifest.Lineage, reader.Manifest.Stamp)
+	// Data of cluster version 2 has no lineage, but a surviving record names the checkpoints that precede its recovery.
+	version, recordedVersion := checkpoint.GetVersion(reader.Name), checkpoints.Latest.Version
+	if !isRelated && recordedVersion > 0 && version >= recordedVersion && !checkpoint.FollowsRecovery(version, recordedVersion) {
+		return reader.Manifest.Stamp
+	}
+	return common
+}
+
+// openCheckpointAfterRecovery returns a checkpoint whose findProvenStamp reaches the bound of the absent blocks. It prefers
+// one without a batch of another chain, which may have overwritten some of them.
+func (w *replicaWorker) openCheckpointAfterRecovery(ctx context.Context, store *objectstore.Store, local replicastore.State, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (reader *checkpoint.Reader, err error) {
 	bound, err := w.findAbsentBound()
 	if err != nil {
 		return nil, err
 	}
-	if bound.IsZero() {
-		return checkpoint.OpenLatestStored(ctx, store, w.disk, priority)
-	}
-	recorded := checkpoints.Latest.Stamp
-	// Another recovery may have continued from a copy with a lower epoch, so only half of the gap counts.
-	maxEpoch := max(bound.Epoch, recorded.Epoch) + RecoveryEpochGap/2
-	isAccepted := func(stamp diskrecord.Stamp) bool { return !stamp.IsBefore(bound) && stamp.Epoch <= maxEpoch }
-	if maxEpoch >= RecoveryEpochGap {
-		stamps, err := checkpoint.ListGenerationStamps(ctx, store, w.disk, priority)
-		if err != nil {
-			return nil, err
-		}
-		stamps = slices.DeleteFunc(stamps, func(stamp diskrecord.Stamp) bool { return !isAccepted(stamp) })
-		if stamps = slices.Compact(stamps); len(stamps) > 1 { // Several recoveries have used these epochs.
-			// A rebuild copies the last batch, so the bound can precede the checkpoint that gave it.
-			stamps = slices.DeleteFunc(stamps, func(stamp diskrecord.Stamp) bool {
-				return stamp != recorded && stamp != bound && stamp != replicastore.GetNextStamp(bound)
-			})
-			isAccepted = func(stamp diskrecord.Stamp) bool {
-				return slices.Contains(stamps, stamp) && (len(stamps) == 1 || stamp == recorded)
-			}
+	hasForeignCheckpoint := false
+	for _, acceptsOtherBatches := range []bool{false, true} {
+		reader, err = checkpoint.OpenLatestMatching(ctx, store, w.disk, func(r *checkpoint.Reader) bool {
+			proven := findProvenStamp(local, checkpoints, r)
+			hasForeignCheckpoint = hasForeignCheckpoint || proven.IsBefore(bound) && !r.Manifest.Stamp.IsBefore(bound)
+			_, isInsufficient := w.backing.insufficientManifests.Load(r.Name)
+			return !proven.IsBefore(bound) && !isInsufficient && (acceptsOtherBatches || proven == r.Manifest.Stamp)
+		}, priority)
+		if !errors.Is(err, checkpoint.ErrNoneReadable) {
+			return reader, err
 		}
 	}
-	reader, err := checkpoint.OpenLatestMatching(ctx, store, w.disk, func(r *checkpoint.Reader) (bool, error) {
-		_, isInsufficient := w.backing.insufficientManifests.Load(r.Name)
-		return isAccepted(r.Manifest.Stamp) && !isInsufficient, nil
-	}, priority)
-	if !errors.Is(err, checkpoint.ErrNoneReadable) {
-		return reader, err
+	w.backing.insufficientManifests.Clear() // Each has had its turn.
+	if hasForeignCheckpoint {
+		err = fmt.Errorf("blocks up to batch %s are absent: %w: %w", bound, errForeignCheckpoints, err)
 	}
-	return checkpoint.OpenLatestMatching(ctx, store, w.disk, func(r *checkpoint.Reader) (bool, error) { return w.hasLocalWrites(ctx, r, bound) }, priority)
-}
-
-// hasLocalWrites returns false if reader lacks a local write from after bound that precedes its stamp. It compares a sample.
-func (w *replicaWorker) hasLocalWrites(ctx context.Context, reader *checkpoint.Reader, bound diskrecord.Stamp) (bool, error) {
-	replica, err := w.store.engine.GetReplica(w.disk)
-	if err != nil {
-		return false, err
-	}
-	summary, err := replica.SummarizeExtents(0, int(replica.GetExtentCount()))
-	if err != nil {
-		return false, err
-	}
-	written := slices.DeleteFunc(summary.Extents, func(extent replicastore.ExtentSummary) bool { return !bound.IsBefore(extent.Stamp) })
-	for _, extent := range written[:min(len(written), maxComparedExtentCount)] {
-		storedBlocks, err := reader.WithSize(replica.GetSizeBytes()).ReadExtents(ctx, extent.Extent, extent.Extent+1)
-		if isObjectLost(err) {
-			continue
-		} else if err != nil {
-			return false, err
-		}
-		localBlocks, _, err := replica.ReadBlocks(storedBlocks[0].Index, int64(len(storedBlocks)))
-		if err != nil {
-			return false, err
-		}
-		for position, local := range localBlocks {
-			stored := storedBlocks[position]
-			isComparable := local.IsIntact() && stored.IsIntact() && !reader.Manifest.Stamp.IsBefore(local.Stamp) && !local.Stamp.IsBefore(stored.Stamp)
-			if isComparable && !bytes.Equal(bytes.TrimRight(local.Data, "\x00"), bytes.TrimRight(stored.Data, "\x00")) { // A block of zeros may have no data.
-				return false, nil
-			}
-		}
-	}
-	return true, nil
+	return nil, err
 }
 
 // findAbsentBound returns getEarliestAbsentBound of one local extent. A rebuild gives the same bound to all.

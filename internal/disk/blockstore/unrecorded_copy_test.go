@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 	"evac/internal/testing/knownbug"
 )
 
@@ -67,14 +70,20 @@ func recoverWithoutGroup(c *testCluster, hosts ...hostNumber) {
 	requireNoError(c.t, store.ForceRecoverDisk(c.newContext(time.Minute), testDisk))
 }
 
+// recoverWithoutObjects returns the host of the backed replica from which the disk is recovered. Host 1 then returns with a full copy.
+func recoverWithoutObjects(c *testCluster) hostNumber {
+	backed := crashAllHostsWhileBacked(c)
+	c.deleteBlockObjects()
+	c.options.bucket.SetFaults(objectstoretest.Faults{})
+	recoverWithoutGroup(c, backed)
+	c.startHost(1)
+	time.Sleep(2 * time.Minute)
+	return backed
+}
+
 func TestFullCopySuppliesLostObjectsAfterRecoveryFromBackedReplica(t *testing.T) {
 	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
-		backed := crashAllHostsWhileBacked(c)
-		c.deleteBlockObjects()
-		c.options.bucket.SetFaults(objectstoretest.Faults{})
-		recoverWithoutGroup(c, backed)
-		c.startHost(1)
-		time.Sleep(2 * time.Minute)
+		backed := recoverWithoutObjects(c)
 		c.requireFilledDisk(c.attachDisk(backed, 1+RecoveryEpochGap))
 	})
 }
@@ -131,9 +140,8 @@ func TestCopyOfIndependentRecoverySuppliesNoOutdatedBlock(t *testing.T) {
 			if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
 				c.t.Fatalf("block 9 has the value of batch %s, expected it to stay absent", block.Stamp)
 			}
-			if c.startHost(2); writerEpoch < RecoveryEpochGap {
-				requireBlocksOfSecondRecovery(c, backed)
-			}
+			c.startHost(2)
+			requireBlocksOfSecondRecovery(c, backed)
 		})
 	}
 }
@@ -150,19 +158,10 @@ func TestCheckpointOfIndependentRecoverySuppliesNoOutdatedBlock(t *testing.T) {
 }
 
 func TestFullCopySuppliesLostObjectsAfterSecondRecovery(t *testing.T) {
-	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
 		c.writeBlock(c.attachDisk(controlHosts[1], 1+RecoveryEpochGap), 5, 2)
-		backed := crashAllHostsWhileBacked(c)
-		c.deleteBlockObjects()
-		c.options.bucket.SetFaults(objectstoretest.Faults{})
-		recoverWithoutGroup(c, backed)
-		c.startHost(1)
-		time.Sleep(2 * time.Minute)
-		knownbug.ExpectFailure(t, "backed-replica-after-two-recoveries", func(t testing.TB) {
-			if !c.readLocalBlocks(backed)[testBlockCount-1].IsIntact() {
-				t.Errorf("block %d is absent, although host 1 has a full copy", testBlockCount-1)
-			}
-		})
+		backed := recoverWithoutObjects(c)
+		c.requireBlock(c.attachDisk(backed, 1+2*RecoveryEpochGap), testBlockCount-1, 1)
 	})
 }
 
@@ -219,13 +218,110 @@ func TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite(t *testing.T) {
 }
 
 func TestOnlyCheckpointIsNotUsedIfItLacksAbsentWrite(t *testing.T) {
+	for _, clusterVersion := range []version.Number{version.V2, version.V3} {
+		for _, writerEpoch := range divergenceTestEpochs {
+			runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster, _ *Device) {
+				backed := recoverTwiceIndependently(c, writerEpoch, true, true)
+				time.Sleep(2 * time.Minute)
+				if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
+					t.Fatalf("block 9 has the value of batch %s, expected it to stay absent", block.Stamp)
+				}
+				if failure := c.hosts[backed].store.GetCheckpointUsage().Failure; !strings.Contains(failure, errForeignCheckpoints.Error()) {
+					t.Errorf("the reported failure is %q, expected %q", failure, errForeignCheckpoints)
+				}
+				if c.startHost(2); clusterVersion == version.V3 || writerEpoch < RecoveryEpochGap {
+					requireBlocksOfSecondRecovery(c, backed)
+				}
+			})
+		}
+	}
+}
+
+// Both recoveries continue from one state under one epoch, and write the same blocks in the same order.
+func TestEqualStampsOfIndependentRecoverySupplyNoBlock(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
-		backed := recoverTwiceIndependently(c, 2, true, true)
+		writeBlocks := func(host hostNumber, value uint64) {
+			device := c.attachDisk(host, 1+RecoveryEpochGap)
+			for index := range int64(8) {
+				c.writeBlock(device, 8+index, value)
+			}
+			_, err := c.hosts[host].store.PinCheckpoint(c.newContext(time.Minute), testDisk, "written")
+			requireNoError(t, err)
+		}
+		oldFiles := c.copyDiskFiles(1)
+		writeBlocks(controlHosts[1], 4)
+		backed := crashAllHostsWhileBacked(c)
+		c.deleteBlockObjects()
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		spare := subtractHosts([]hostNumber{4, 5}, backed)[0]
+		c.hosts[1].diskFS, c.hosts[spare].diskFS = oldFiles, vfs.NewCrashableMem()
+		recoverWithoutGroup(c, 1, spare)
+		writeBlocks(1, 5)
+		c.crashHosts(1, spare)
+		c.hosts[1].groupFS = vfs.NewCrashableMem()
+		recoverWithoutGroup(c, backed)
+		c.startHost(1)
 		time.Sleep(2 * time.Minute)
-		knownbug.ExpectFailure(t, "checkpoint-of-another-recovery", func(t testing.TB) {
-			if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
-				t.Errorf("block 9 has the value of batch %s, expected it to stay absent", block.Stamp)
+		for _, block := range c.readLocalBlocks(backed)[8:16] {
+			if bytes.Equal(block.Data, makeBlock(5)) {
+				t.Fatalf("block %d has the value that the other recovery has written in batch %s", block.Index, block.Stamp)
+			}
+		}
+		c.startHost(2)
+		time.Sleep(2 * time.Minute)
+		device := c.attachDisk(backed, 1+2*RecoveryEpochGap)
+		for index := range int64(8) {
+			c.requireBlock(device, 8+index, 4)
+		}
+	})
+}
+
+// uploadCheckpointAfterRecovery writes value 4 of block 9 under the epoch of a recovery.
+func uploadCheckpointAfterRecovery(c *testCluster) {
+	device := c.attachDisk(controlHosts[1], 1+RecoveryEpochGap)
+	c.writeBlock(device, 9, 4)
+	for range 3 { // A rebuild copies the last batches, even if the checkpoint has them.
+		c.writeBlock(device, 5, 2)
+	}
+	c.pinCheckpoint("recovered")
+}
+
+func TestSurvivingRecordProvesCheckpointWithoutLineage(t *testing.T) {
+	runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: version.V2}, func(t *testing.T, c *testCluster, _ *Device) {
+		uploadCheckpointAfterRecovery(c)
+		c.loseFullReplicas(func() {
+			_, err := c.getObserver().proposeCommand(c.newContext(time.Minute), testDisk, diskrecord.SuspendCheckpoints(time.Now()))
+			requireNoError(t, err)
+			hosts := subtractHosts(c.readRecord().ListCompleteHosts(), 1, 2, 3)
+			c.crashHosts(hosts...) // They have opened no checkpoint after that.
+			for _, host := range hosts {
+				c.startHost(host)
 			}
 		})
+		time.Sleep(2 * time.Minute)
+		c.requireBlock(c.attachDisk(4, 1+2*RecoveryEpochGap), 9, 4)
 	})
+}
+
+func TestBackedReplicaUsesItsCheckpointAfterSecondRecovery(t *testing.T) {
+	for _, clusterVersion := range []version.Number{version.V2, version.V3} {
+		runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster, _ *Device) {
+			uploadCheckpointAfterRecovery(c)
+			backed := crashAllHostsWhileBacked(c)
+			c.options.bucket.SetFaults(objectstoretest.Faults{})
+			recoverWithoutGroup(c, backed)
+			time.Sleep(2 * time.Minute)
+			block := c.readLocalBlocks(backed)[9]
+			checkBlock := func(t testing.TB) {
+				if !bytes.Equal(block.Data, makeBlock(4)) {
+					t.Errorf("block 9 has stamp %s and isIntact=%t, expected value 4", block.Stamp, block.IsIntact())
+				}
+			}
+			if clusterVersion == version.V2 {
+				knownbug.ExpectFailure(t, "second-recovery-at-version-2", checkBlock)
+			} else {
+				checkBlock(t)
+			}
+		})
+	}
 }

@@ -117,28 +117,11 @@ var ErrNoneReadable = errors.New("no checkpoint is readable")
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
-	return OpenLatestMatching(ctx, store, disk, func(*Reader) (bool, error) { return true, nil }, priority)
-}
-
-// ListGenerationStamps returns the stamp of the last readable manifest of disk before each forced recovery, and of the last of all.
-func ListGenerationStamps(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (stamps []diskrecord.Stamp, err error) {
-	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
-	var laterVersion uint64
-	for _, name := range ListManifests(names) {
-		if len(stamps) > 0 && !FollowsRecovery(laterVersion, GetVersion(name)) {
-			continue
-		}
-		if reader, err := Open(ctx, store, name, priority); err == nil {
-			stamps, laterVersion = append(stamps, reader.Manifest.Stamp), GetVersion(name)
-		} else if !objectstore.IsObjectLost(err) {
-			return nil, err
-		}
-	}
-	return stamps, err
+	return OpenLatestMatching(ctx, store, disk, func(*Reader) bool { return true }, priority)
 }
 
 // OpenLatestMatching is OpenLatestStored among the checkpoints that satisfy isAccepted. Without any, it returns ErrNoneReadable.
-func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.VMID, isAccepted func(*Reader) (bool, error), priority objectstore.Priority) (*Reader, error) {
+func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.VMID, isAccepted func(*Reader) bool, priority objectstore.Priority) (*Reader, error) {
 	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
 	if err != nil {
 		return nil, err
@@ -146,9 +129,7 @@ func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.
 	for _, name := range ListManifests(names) {
 		reader, err := Open(ctx, store, name, priority)
 		if err == nil {
-			if ok, err := isAccepted(reader); err != nil {
-				return nil, err
-			} else if !ok {
+			if !isAccepted(reader) {
 				continue
 			}
 			err = reader.Verify(ctx)

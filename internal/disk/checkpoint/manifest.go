@@ -45,6 +45,8 @@ type Manifest struct {
 	Time time.Time `cbor:"5,keyasint,omitzero" since:"3"`
 	// IsImporting reports that the disk may have had only a part of an import.
 	IsImporting bool `cbor:"6,keyasint,omitempty" since:"3"`
+	// Lineage is that of the uploader's replica, whose chain has Stamp.
+	Lineage replicastore.Lineage `cbor:"7,keyasint,omitzero" since:"3"`
 }
 
 // IsSelfDescribing reports whether Time and IsImporting are valid. Manifests of cluster version 2 and of images lack them.

@@ -149,7 +149,7 @@ func (r *Replica) ReadChangesWithPolicy(after diskrecord.Stamp, policy LossPolic
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	status := r.getStatusLocked()
-	batch := Batch{Stamp: status.Progress, Previous: GetLaterStamp(status.Acknowledged, status.Base), Acknowledged: status.Acknowledged, IsMerged: true}
+	batch := Batch{Stamp: status.Progress, Previous: GetLaterStamp(status.Acknowledged, status.Base), Acknowledged: status.Acknowledged, IsMerged: true, Lineage: status.Lineage}
 	switch {
 	case !after.IsBefore(status.Progress):
 		batch.Previous = status.Progress
