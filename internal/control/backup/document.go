@@ -153,11 +153,26 @@ func (s *Service) publishMinVersion(ctx context.Context, record vmrecord.Record,
 		stored, _, err := readBack(ctx, store, name)
 		if err != nil || bytes.Equal(stored, content) {
 			return err
-		} else if err := s.Provisioner.Disks.ValidateHistory(ctx, record.ID); errors.Is(err, blockstore.ErrOutdatedRecord) {
+		} else if err := s.validateReplacement(ctx, record.ID, stored); err != nil {
 			return err
 		}
 		return store.PutVerified(ctx, name, content, metadataPriority)
 	})
+}
+
+// validateReplacement returns an error if the record of vm may be older than the object with the content stored.
+func (s *Service) validateReplacement(ctx context.Context, vm ids.VMID, stored []byte) error {
+	// A recovery may continue from an outdated record. Unless it also yields a disk, only a restore brings the VM back.
+	if _, info, _ := vmrecord.Type.GetLocal(s.Provisioner.Groups, vm); info.Generation > 0 && stored != nil {
+		if err := s.Provisioner.Disks.ValidateRecoveryFinished(ctx, vm); err != nil {
+			return fmt.Errorf("the stored one is kept for evac cluster restore: %w", err)
+		}
+	}
+	// Otherwise a disk whose group does not answer is no reason to hold back the spec.
+	if err := s.Provisioner.Disks.ValidateHistory(ctx, vm); errors.Is(err, blockstore.ErrOutdatedRecord) {
+		return err
+	}
+	return nil
 }
 
 // publishDocument does nothing if the store has expected. Otherwise it stores the document of the committed record.
@@ -171,8 +186,7 @@ func (s *Service) publishDocument(ctx context.Context, expected Document) error 
 	if err != nil || record.Intent == vmrecord.IntentDeleted {
 		return err
 	}
-	// A disk whose group does not answer is no reason to hold back the spec.
-	if err := s.Provisioner.Disks.ValidateHistory(ctx, record.ID); errors.Is(err, blockstore.ErrOutdatedRecord) {
+	if err := s.validateReplacement(ctx, record.ID, data); err != nil {
 		return err
 	}
 	document := s.buildDocument(ctx, record)

@@ -168,7 +168,7 @@ func (p *Provisioner) recreateGroup(ctx context.Context, kind ids.GroupKind, age
 	record, voters := summary.Record, slices.DeleteFunc(disk.ListHosts(), func(host ids.HostID) bool { return !slices.Contains(agents, host) })
 	switch kind {
 	case ids.KindDisk:
-		return diskrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, disk)
+		return diskrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, p.Disks.AdoptStoredCheckpoint(ctx, record.ID, disk))
 	case ids.KindAddress:
 		address := addressrecord.Record{Address: record.Address, AddressGeneration: record.AddressGeneration}
 		return addressrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, address)

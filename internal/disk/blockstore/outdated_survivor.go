@@ -27,6 +27,9 @@ func (s *Store) BuildRecoveryCommands(ctx context.Context, disk ids.VMID) [][]by
 			commands = append(commands, wire.Encode(diskrecord.ReportCopy(host, status.Fence, status.Progress)))
 		}
 	}
+	if command, ok := s.buildAdoptionCommand(ctx, disk, statuses); ok {
+		commands = append(commands, wire.Encode(command))
+	}
 	return append(commands, wire.Encode(diskrecord.ReportAcknowledged(getCommittedStamp(statuses))))
 }
 

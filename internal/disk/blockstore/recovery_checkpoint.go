@@ -2,10 +2,17 @@ package blockstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/version"
 	"evac/internal/network/linksched"
@@ -15,14 +22,80 @@ import (
 // advanceMethod replaces the blocks of the called host's rolled-back replica by those of the latest checkpoint, and trusts it.
 var advanceMethod = transport.Method[ids.VMID, struct{}]{Name: "disk.v3.advance", Class: linksched.ClassControl}
 
+// storedCheckpointTimeout bounds how long a recovery waits for the object store.
+const storedCheckpointTimeout = 15 * time.Second
+
+// AdoptStoredCheckpoint applies the result of buildAdoptionCommand to a result of ReconstructRecord.
+func (s *Store) AdoptStoredCheckpoint(ctx context.Context, disk ids.VMID, record diskrecord.Record) diskrecord.Record {
+	if command, ok := s.buildAdoptionCommand(ctx, disk, s.fetchStatuses(ctx, disk, membership.ListAgents(s.config.Members))); ok {
+		_ = diskrecord.Apply(&record, command) // It is never rejected.
+	}
+	return record
+}
+
+// buildAdoptionCommand returns diskrecord.AdoptCheckpoint if the bucket has a whole checkpoint that forks from no chain of
+// statuses, unless all have reached it. A recovery does not depend on the store. See journal/survivor-behind-the-bucket.md.
+func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuses map[ids.HostID]replicastore.Status) (_ diskrecord.Command, ok bool) {
+	store, replicas := s.getObjectStore(), slices.Collect(maps.Values(statuses))
+	if store == nil || !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+		return diskrecord.Command{}, false
+	}
+	ctx, cancel := context.WithTimeout(objectstore.WithoutStallRetries(ctx), storedCheckpointTimeout)
+	defer cancel()
+	reader, err := checkpoint.OpenLatestMatching(ctx, store, disk, func(r *checkpoint.Reader) bool {
+		m := r.Manifest
+		if len(replicas) == 0 && m.Stamp.Epoch >= RecoveryEpochGap {
+			return false // The replicas that return may be of another recovery.
+		}
+		return m.IsSelfDescribing() && !m.IsImporting && !m.HasCorruptBlocks() && !slices.ContainsFunc(replicas, func(status replicastore.Status) bool {
+			common, _ := status.FindCommonStamp(m.Lineage, m.Stamp)
+			return common.IsBefore(m.Stamp) && common.IsBefore(status.Acknowledged)
+		})
+	}, objectstore.FixedPriority(linksched.ClassUrgentRepair))
+	if err != nil && !errors.Is(err, checkpoint.ErrNoneReadable) {
+		s.config.Logger.Warn("a recovery cannot tell whether the object store has a later state of the disk", "disk", disk, "error", err)
+	}
+	if err != nil || len(replicas) > 0 && !slices.ContainsFunc(replicas, func(status replicastore.Status) bool { return status.Progress.IsBefore(reader.Manifest.Stamp) }) {
+		return diskrecord.Command{}, false
+	}
+	stored := reader.Manifest.Describe(reader.Name)
+	stored.Time = reader.Manifest.Time
+	return diskrecord.AdoptCheckpoint(stored, reader.Manifest.SizeBytes), true
+}
+
+// hasStoredWrites reports whether a manifest in the bucket shows that disk has had a writer.
+func (s *Store) hasStoredWrites(ctx context.Context, disk ids.VMID) (hasWrites bool, err error) {
+	store := s.getObjectStore()
+	if store == nil {
+		return false, nil
+	}
+	_, err = checkpoint.OpenLatestMatching(objectstore.WithoutStallRetries(ctx), store, disk, func(r *checkpoint.Reader) bool {
+		hasWrites = hasWrites || diskrecord.OriginStamp.IsBefore(r.Manifest.Stamp)
+		return hasWrites
+	}, objectstore.FixedPriority(linksched.ClassUrgentRepair))
+	if hasWrites || errors.Is(err, checkpoint.ErrNoneReadable) {
+		return hasWrites, nil
+	}
+	return false, fmt.Errorf("check that the object store has no data of disk %s: %w", disk, err)
+}
+
+// ValidateRecoveryFinished returns an error if the group of disk does not answer, or no replica has been trusted since its recovery.
+func (s *Store) ValidateRecoveryFinished(ctx context.Context, disk ids.VMID) error {
+	record, err := s.readRecord(ctx, disk)
+	if err == nil && record.Checkpoints.IsSuspended() && len(s.surveyReplicas(ctx, disk, record, diskrecord.Version{}).trusted) == 0 {
+		return fmt.Errorf("disk %s has not been recovered: %w", disk, ErrDiskLost)
+	}
+	return err
+}
+
 // findReplicaBehindCheckpoint returns a recorded replica that only the latest checkpoint proves outdated, unless a former copy is more recent.
 func (s *Store) findReplicaBehindCheckpoint(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) (ids.HostID, bool) {
-	checkpoint := getTailStart(record)
-	if checkpoint.IsBefore(result.committed) || record.Checkpoints.NeedsRewrite || !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+	latest, hasLostObject := record.Checkpoints.Latest.Stamp, record.Checkpoints.NeedsRewrite && !record.Checkpoints.IsSuspended()
+	if latest.IsBefore(result.committed) || hasLostObject || !s.config.Transport.GetVersions().IsEnabled(version.V3) {
 		return 0, false
 	}
 	for _, host := range record.ListCompleteHosts() {
-		if status, hasAnswered := result.statuses[host]; hasAnswered && !status.Rebuilding && status.Progress.IsBefore(checkpoint) {
+		if status, hasAnswered := result.statuses[host]; hasAnswered && !status.Rebuilding && status.Progress.IsBefore(latest) {
 			_, _, err := s.findFormerCopy(ctx, disk, record)
 			return host, err != nil
 		}
@@ -38,6 +111,24 @@ func (s *Store) handleAdvance(ctx context.Context, _ ids.HostID, disk ids.VMID) 
 	return struct{}{}, worker.advanceToCheckpoint(ctx)
 }
 
+// verifyLatestCheckpoint returns the manifest of checkpoints.Latest if the store lists all its objects.
+func (w *replicaWorker) verifyLatestCheckpoint(ctx context.Context, checkpoints diskrecord.Checkpoints) (checkpoint.Manifest, error) {
+	store := w.store.getObjectStore()
+	if store == nil {
+		return checkpoint.Manifest{}, ErrNoObjectStore
+	}
+	if !checkpoints.IsSuspended() { // It also reports a lost object.
+		if err := w.confirmBacking(ctx); err != nil {
+			return checkpoint.Manifest{}, err
+		}
+	}
+	reader, err := checkpoint.Open(ctx, store, checkpoints.Latest.Manifest, objectstore.FixedPriority(linksched.ClassUrgentRepair))
+	if err != nil {
+		return checkpoint.Manifest{}, err
+	}
+	return reader.Manifest, reader.Verify(ctx)
+}
+
 func (w *replicaWorker) advanceToCheckpoint(ctx context.Context) error {
 	s := w.store
 	replica, err := s.engine.GetReplica(w.disk)
@@ -50,17 +141,19 @@ func (w *replicaWorker) advanceToCheckpoint(ctx context.Context) error {
 	}
 	w.adoptRecord(record)
 	replica.Grow(record.SizeBytes)
-	checkpoint := getTailStart(record)
-	if err := w.confirmBacking(ctx); err != nil {
+	latest := record.Checkpoints.Latest.Stamp
+	manifest, err := w.verifyLatestCheckpoint(ctx, record.Checkpoints)
+	if err != nil {
 		return fmt.Errorf("the replicas of disk %s are older than its checkpoint, which cannot be read: %w", w.disk, err)
 	}
-	if record, err = s.proposeCommand(ctx, w.disk, diskrecord.PromoteBackedReplica(record.GetVersion(), s.host, checkpoint)); err != nil {
+	if record, err = s.proposeCommand(ctx, w.disk, diskrecord.PromoteBackedReplica(record.GetVersion(), s.host, latest)); err != nil {
 		return err
 	}
-	if err := replica.AdvanceToCheckpoint(ctx, checkpoint); err != nil {
+	if err := replica.AdvanceToCheckpoint(ctx, latest, manifest.Lineage); err != nil {
 		return err
 	}
-	s.config.Logger.Warn("advanced a rolled-back disk replica to the checkpoint, which may lack acknowledged writes", "disk", w.disk, "progress", checkpoint)
+	w.backing.opened.Store(nil) // After a recovery, it was chosen for the former blocks.
+	s.config.Logger.Warn("advanced a rolled-back disk replica to the checkpoint, which may lack acknowledged writes", "disk", w.disk, "progress", latest)
 	status, err := replica.GetStatus()
 	if err != nil {
 		return err

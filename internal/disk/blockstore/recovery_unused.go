@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,9 @@ func (s *Store) initializeReplica(ctx context.Context, disk ids.VMID) error {
 	statuses := s.fetchStatuses(ctx, disk, membership.ListAgents(s.config.Members))
 	if slices.ContainsFunc(slices.Collect(maps.Values(statuses)), isWritten) {
 		return describeUsedDisk(disk, record)
+	}
+	if hasWrites, err := s.hasStoredWrites(ctx, disk); err != nil || hasWrites {
+		return cmp.Or(err, describeUsedDisk(disk, record))
 	}
 	// The hosts that have a replica come first, because they need no room.
 	hosts := slices.Concat(slices.Sorted(maps.Keys(statuses)), s.config.RankHosts(ctx, placement.DiskRequest{Disk: disk, SizeBytes: record.SizeBytes}))

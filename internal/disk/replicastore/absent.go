@@ -29,16 +29,16 @@ func (r *Replica) StartFromOrigin(ctx context.Context, originBytes int64) error 
 }
 
 // AdvanceToCheckpoint makes every block of a replica that is behind the committed checkpoint at the given stamp absent.
-func (r *Replica) AdvanceToCheckpoint(ctx context.Context, checkpoint diskrecord.Stamp) error {
-	return r.resetToCheckpoint(ctx, checkpoint, func(progress diskrecord.Stamp) bool { return progress.IsBefore(checkpoint) })
+func (r *Replica) AdvanceToCheckpoint(ctx context.Context, checkpoint diskrecord.Stamp, lineage Lineage) error {
+	return r.resetToCheckpoint(ctx, checkpoint, lineage, func(progress diskrecord.Stamp) bool { return progress.IsBefore(checkpoint) })
 }
 
 // ResetToOrigin completes a replica that has no batch of a writer. origin is zero for an empty disk, and diskrecord.OriginStamp for a clone.
 func (r *Replica) ResetToOrigin(ctx context.Context, origin diskrecord.Stamp) error {
-	return r.resetToCheckpoint(ctx, origin, func(progress diskrecord.Stamp) bool { return !origin.IsBefore(progress) })
+	return r.resetToCheckpoint(ctx, origin, Lineage{}, func(progress diskrecord.Stamp) bool { return !origin.IsBefore(progress) })
 }
 
-func (r *Replica) resetToCheckpoint(ctx context.Context, checkpoint diskrecord.Stamp, isReplaceable func(progress diskrecord.Stamp) bool) error {
+func (r *Replica) resetToCheckpoint(ctx context.Context, checkpoint diskrecord.Stamp, lineage Lineage, isReplaceable func(progress diskrecord.Stamp) bool) error {
 	var reset record
 	if !checkpoint.IsZero() {
 		reset.Ranges = []rangeChange{{Count: r.getBlockCount(), Entry: entry{Stamp: checkpoint, State: stateAbsent}}}
@@ -47,7 +47,7 @@ func (r *Replica) resetToCheckpoint(ctx context.Context, checkpoint diskrecord.S
 		if !isReplaceable(status.Progress) {
 			return false, fmt.Errorf("disk %s: replica at %s is not behind the checkpoint at %s: %w", r.GetDisk(), status.Progress, checkpoint, ErrInvalidArgument)
 		}
-		status.State, status.Generation = State{Fence: status.Fence, Progress: checkpoint, Acknowledged: checkpoint}, ids.New[uint64]()
+		status.State, status.Generation = State{Fence: status.Fence, Progress: checkpoint, Acknowledged: checkpoint, Lineage: lineage}, ids.New[uint64]()
 		return true, nil
 	})
 }

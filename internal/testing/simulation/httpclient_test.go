@@ -59,7 +59,7 @@ func startAPINetwork(c *Cluster) *apiNetwork {
 	credentials, err := authority.CreateCredentials(pki.RoleAdmin, time.Hour)
 	c.RequireNoError(err)
 	n := &apiNetwork{cluster: c, credentials: credentials, listeners: map[string]*pipeListener{}}
-	for _, host := range c.ListHosts() {
+	for _, host := range c.ListRunningHosts() {
 		listener := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 		n.listeners[host.Name] = listener
 		_, apiHandler := host.GetNode().API.NewHandler()

@@ -167,6 +167,28 @@ func SuspendCheckpoints(recoveryTime time.Time) Command {
 	return Command{Operation: operationSuspendCheckpoints, Checkpoint: Checkpoint{Version: uint64(max(recoveryTime.UnixNano(), 0))}}
 }
 
+// AdoptCheckpoint follows SuspendCheckpoints in a forced recovery. Unless the record knows of a later one, it makes the stored
+// checkpoint of a disk of sizeBytes the latest, so that no older replica is trusted. It needs cluster version 3.
+func AdoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) Command {
+	return Command{Operation: operationAdoptCheckpoint, Checkpoint: checkpoint, SizeBytes: sizeBytes}
+}
+
+func (r *Record) adoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) {
+	c := &r.Checkpoints
+	if r.Deleted || checkpoint.Version <= c.Latest.Version || !c.Latest.Stamp.IsBefore(checkpoint.Stamp) {
+		return
+	}
+	c.Latest, c.FirstVersion, c.NeedsRewrite = checkpoint, max(c.FirstVersion, checkpoint.Version+recoveryVersionGap), true
+	c.Revision++
+	r.SizeBytes = max(r.SizeBytes, sizeBytes)
+	if r.Acknowledged.IsBefore(checkpoint.Stamp) {
+		r.Acknowledged, r.Detached = checkpoint.Stamp, false
+	}
+	if r.Epoch < checkpoint.Stamp.Epoch {
+		_ = r.setOwner(0, checkpoint.Stamp.Epoch) // A higher epoch is never rejected.
+	}
+}
+
 func (r *Record) applyCheckpointCommand(command Command) error {
 	c, checkpoint := &r.Checkpoints, command.Checkpoint
 	c.Revision++

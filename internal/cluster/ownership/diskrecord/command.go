@@ -55,6 +55,7 @@ const (
 const (
 	operationHoldCheckpoint Operation = iota + 100
 	operationReservePin
+	operationAdoptCheckpoint
 )
 
 // The value is part of the disk and wire formats.
@@ -64,6 +65,8 @@ const operationReportAcknowledged Operation = 120
 var operationVersions = map[Operation]version.Number{
 	operationHoldCheckpoint: version.V3,
 	operationReservePin:     version.V3,
+
+	operationAdoptCheckpoint: version.V3,
 
 	operationAttach:           version.V1,
 	operationAddReplicas:      version.V1,
@@ -213,6 +216,9 @@ func Apply(record *Record, command Command) error {
 
 func (r *Record) applyCommand(command Command) error {
 	switch {
+	case command.Operation == operationAdoptCheckpoint:
+		r.adoptCheckpoint(command.Checkpoint, command.SizeBytes)
+		return nil
 	case command.Operation == operationMarkDeleted:
 		if !r.Deleted {
 			r.Deleted = true

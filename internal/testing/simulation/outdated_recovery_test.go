@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
+	"evac/internal/testing/knownbug"
+)
+
+// recoverFromOutdatedHost leaves only a voter that has missed an import of bytes of 2 and a change of the labels. It has a replica
+// of the disk if isHolder is set. beforeRecovery may be nil.
+func (b *backupCluster) recoverFromOutdatedHost(isHolder bool, beforeRecovery func()) *evacv1.RecoverGroupsResponse {
+	time.Sleep(publicationTime)
+	hosts := getVMHosts(b.Cluster, subjectVM)
+	survivor := hosts.voters[slices.IndexFunc(hosts.voters, func(host *Host) bool { return slices.Contains(hosts.replicas, host) == isHolder })]
+	survivor.Crash()
+	time.Sleep(time.Minute)
+	b.api = startAPINetwork(b.Cluster).newClient(&sendGate{}, getAPIHost(b.Cluster))
+	b.fillDisk(2)
+	b.RequireNoError(getAPIHost(b.Cluster).IncrementLabel(readSubjectVM(b.Cluster, b.api)))
+	time.Sleep(2 * time.Minute)
+	b.AllowLostChanges()
+	b.AllowLostWrites(subjectVM)
+	for _, host := range b.ListRunningHosts() {
+		host.Crash()
+	}
+	survivor.Start()
+	b.AddHost()
+	b.AddHost()
+	time.Sleep(time.Minute)
+	if beforeRecovery != nil {
+		beforeRecovery()
+	}
+	response := recoverAll(b.Cluster)
+	time.Sleep(3 * time.Minute)
+	b.api = startAPINetwork(b.Cluster).newClient(&sendGate{}, getAPIHost(b.Cluster))
+	return response
+}
+
+func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5, ClusterVersion: number}, nil, func(b *backupCluster) {
+			b.createFilledVM(1)
+			if response := b.recoverFromOutdatedHost(true, nil); len(response.Failures) > 0 {
+				b.t.Fatalf("the recovery has the failures %v", response.Failures)
+			}
+			if number == version.V3 {
+				b.requireDisk(2)
+				return
+			}
+			content, _, err := exportSubjectDisk(b.Cluster, b.api)
+			b.RequireNoError(err)
+			knownbug.ExpectFailure(b.t, "recovery-behind-the-bucket", func(t testing.TB) {
+				if content[0] != 2 {
+					t.Errorf("the disk has bytes of %d, expected 2", content[0])
+				}
+			})
+		})
+		if number == version.V3 {
+			requireRestoredDisk(t, bucket, 2)
+		}
+	})
+}
+
+func TestRecoveryWithoutAReplicaLeavesTheBackupAlone(t *testing.T) {
+	for name, createVM := range map[string]func(*backupCluster){
+		"disk that seems unused": (*backupCluster).createVMForImport,
+		"used disk":              func(b *backupCluster) { b.createFilledVM(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+				createVM(b)
+				if response := b.recoverFromOutdatedHost(false, nil); !hasFailure(response, "disk") {
+					b.t.Fatalf("the recovery has the failures %v, expected a lost disk", response.Failures)
+				}
+			})
+			runBackupCluster(t, bucket, func(b *backupCluster) {
+				b.RequireNoError(getError(b.restoreBackup()))
+				b.requireDisk(2)
+				if labels := readSubjectVM(b.Cluster, b.api).Spec.Labels; getUpdateCount(labels) != 1 {
+					b.t.Errorf("the restored VM has the labels %v, expected those of its last update", labels)
+				}
+			})
+		})
+	}
+}
+
+func TestUnusedDiskIsNotCreatedAgainBesideASilentStore(t *testing.T) {
+	t.Parallel()
+	runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+		b.createVMForImport()
+		response := b.recoverFromOutdatedHost(false, func() { b.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour}) })
+		if b.bucket.SetFaults(objectstoretest.Faults{}); !hasFailure(response, "object store") {
+			b.t.Fatalf("the recovery has the failures %v, expected one of the object store", response.Failures)
+		}
+	})
+}

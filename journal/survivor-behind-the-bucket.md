@@ -1,0 +1,19 @@
+# A recovery that hid a later checkpoint
+
+**Found by** an independent test of the runbook (a model). A holder was off while the guest wrote on, and then all other hosts were lost. `evac recover` served that holder's replica and exited with 0.
+Its upload became the latest checkpoint, so a restore returned the old disk too. If the survivor had no replica and had never seen the VM run, the disk was created again, empty, with the same effect.
+
+**Cause.** The survivor's record knew nothing of the later checkpoints. The recovery moves the versions above all stored ones, which also ends the check for [old directories](old-directory-deletes-objects.md).
+
+**Fix.** Before it rebuilds a disk's group, a recovery reads the latest whole checkpoint whose [lineage](checkpoint-of-another-recovery.md) forks from no replica that answers. If a replica is behind it, the new generation
+starts with that checkpoint as its latest (`AdoptCheckpoint`). No older replica is then trusted, and the recovery advances one to the checkpoint, as it does for volume snapshots.
+A check in `ForceRecoverDisk` would come too late, because a device can attach as soon as the group answers. An unused disk is created again only once the bucket has answered and shows no writer.
+
+**Cost.** Two listings and a manifest for each rebuilt disk group, and 10 s if the store is silent. The VM then runs from a backed replica. Snapshots that the survivor never knew stay unlisted, and their objects are kept.
+
+**Tests.** `TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint`, `TestRecoveryWithoutAReplicaLeavesTheBackupAlone`, `TestUnusedDiskIsNotCreatedAgainBesideASilentStore`.
+
+## What remains
+
+`recovery-behind-the-bucket`: the command needs cluster version 3, and a checkpoint of that version, because an earlier one may hold a part of an import. The agent must also know the store and reach it.
+It otherwise recovers from the replica, because a store outage must not keep the VMs down. The first test is marked as expected to fail at version 2.
