@@ -16,9 +16,8 @@ const (
 	connectTimeout = 5 * time.Second
 	// failoverDelay is the time after which the next server is tried in parallel.
 	failoverDelay = 250 * time.Millisecond
-	// An HTTP/2 connection that is silent for pingInterval + pingTimeout is closed.
-	pingInterval = time.Second
-	pingTimeout  = 3 * time.Second
+	// pingTimeout leaves the detection of a stopped server to watchedConn.
+	pingTimeout = 24 * time.Hour
 )
 
 // route holds the connection that new calls use. A failover replaces it, and lets its calls finish.
@@ -26,6 +25,7 @@ type route struct {
 	transport *http.Transport
 	// serverIndex is the server that was connected last, or that is tried first.
 	serverIndex atomic.Int64
+	calls       callCounts
 }
 
 func (c *Client) newRoute(serverIndex int64) *route {
@@ -65,7 +65,7 @@ func (c *Client) dialAnyServer(ctx context.Context, r *route) (net.Conn, error) 
 			index := (firstIndex + startedCount) % serverCount
 			startedCount++
 			go func() {
-				conn, err := c.dialServer(ctx, c.config.Servers[index])
+				conn, err := c.dialServer(ctx, c.config.Servers[index], &r.calls)
 				select {
 				case results <- dialResult{conn, index, err}:
 				case <-ctx.Done():
@@ -90,17 +90,21 @@ func (c *Client) dialAnyServer(ctx context.Context, r *route) (net.Conn, error) 
 	return nil, errors.Join(failures...)
 }
 
-func (c *Client) dialServer(ctx context.Context, server string) (net.Conn, error) {
+func (c *Client) dialServer(ctx context.Context, server string, calls *callCounts) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	socket, err := c.config.DialContext(ctx, "tcp", server)
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(socket, c.tlsConfig)
+	watched := &watchedConn{Conn: socket}
+	conn := tls.Client(watched, c.tlsConfig)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err
+	}
+	if conn.ConnectionState().NegotiatedProtocol == "h2" { // HTTP/1.1 has no pings.
+		watched.closeAfterSilence(calls, 0, 0)
 	}
 	return conn, nil
 }
@@ -112,5 +116,6 @@ func (b bearerClient) Do(request *http.Request) (*http.Response, error) {
 	// The transport can still read the header of a failed attempt while the next one is prepared.
 	request = request.Clone(request.Context())
 	request.Header.Set("Authorization", "Bearer "+b.client.config.Credentials.Token)
-	return b.client.route.Load().transport.RoundTrip(request)
+	r := b.client.route.Load()
+	return r.calls.trackCall(request, r.transport.RoundTrip)
 }

@@ -22,7 +22,6 @@ import (
 	"evac/api/evac/v1/evacv1connect"
 	"evac/internal/network/pki"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
 // apiNetwork serves the API of every host over HTTPS, on in-memory connections.
@@ -192,10 +191,6 @@ func TestImportSucceedsOverAVerySlowLink(t *testing.T) {
 		part := &evacv1.ImportDiskRequest{Data: bytes.Repeat([]byte{1}, 64<<10)}
 		err := startImport(b.t.Context(), b.Cluster, api, len(part.Data), part)()
 		time.Sleep(time.Minute) // The link delivers its queue.
-		knownbug.ExpectFailure(t, "transfer-on-very-slow-link", func(t testing.TB) {
-			if err != nil {
-				t.Errorf("the import returned %v, expected success", err)
-			}
-		})
+		b.RequireNoError(err)
 	})
 }
