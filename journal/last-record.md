@@ -1,9 +1,11 @@
 # Two violations in the record of d342cdc
 
-**Found by** an independent test of every promise (a model). Each showed once, and neither has a test.
+**Found by** an independent test of every promise (a model). Each showed once.
 
 **A late report.** The store's process was stopped, and `checkpoints_failing` appeared after 38 s. The documented 10 s count from a failed request, and a request to a silent store must first time out.
-The checker's limit of 35 s is its own. The delay was not traced further.
+The checker's limit of 35 s is its own: a host may have no request to make for 30 s, so 38 s alone breaks no promise.
+Reading the code showed a real delay too. An upload counted from its first silent request, but a spec only from the end of three attempts, so an idle cluster reported after 40 to 70 s.
+A spec now counts like an upload. `TestIdleClusterReportsASilentStoreAfterOneTimeout` allows 45 s. The record does not show which of the two it saw.
 
 **An unexpected drain.** A host's drain and notice were withdrawn. Its agent was killed 16 s later, and the next one logged a drain 15 ms after its start. The record has no request for it, so I suspected the saved state.
 The log shows the cause: the host shared the Azure mock of the one that it replaced, which still reported an overdue event. That is a drain, as documented.

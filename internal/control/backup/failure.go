@@ -1,19 +1,33 @@
 package backup
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
+
+	"evac/internal/disk/objectstore"
 )
 
 // Failure is a background task whose runs have failed without a success between them.
 type Failure struct {
-	// Since is the end of the first of those runs, and Err the result of the last.
+	// Since is the end of the first of those runs, or its start if it is a publication, and Err the result of the last.
 	Since time.Time
 	Err   error
 }
 
 // taskResult is written by one task. The zero value has no failure.
-type taskResult struct{ failure atomic.Pointer[Failure] }
+type taskResult struct {
+	failure atomic.Pointer[Failure]
+	// startTime is set during runTask.
+	startTime atomic.Pointer[time.Time]
+}
+
+// runTask records the result of run. GetFailure also counts its failed requests, which a silent store prolongs by their retries.
+func (t *taskResult) runTask(run func() error) error {
+	t.startTime.Store(new(time.Now()))
+	defer t.startTime.Store(nil)
+	return t.recordResult(run())
+}
 
 // recordResult returns err.
 func (t *taskResult) recordResult(err error) error {
@@ -21,24 +35,37 @@ func (t *taskResult) recordResult(err error) error {
 	case err == nil:
 		t.failure.Store(nil)
 	case previous == nil:
-		t.failure.Store(&Failure{time.Now(), err})
+		t.failure.Store(&Failure{*cmp.Or(t.startTime.Load(), new(time.Now())), err})
 	default:
 		t.failure.Store(&Failure{previous.Since, err})
 	}
 	return err
 }
 
+// getFailure returns nil without one. statistics is that of the cluster's store.
+func (t *taskResult) getFailure(statistics objectstore.Statistics) *Failure {
+	startTime, failure := t.startTime.Load(), t.failure.Load()
+	switch {
+	case failure != nil || startTime == nil || statistics.LastError == nil:
+		return failure
+	case statistics.FailingSince.After(*startTime):
+		return &Failure{statistics.FailingSince, statistics.LastError}
+	}
+	return &Failure{*startTime, statistics.LastError}
+}
+
 // GetFailure returns the oldest failure that keeps something which this host is responsible for from being restored.
 // Its Err is nil if there is none.
 func (s *Service) GetFailure() (oldest Failure) {
 	results := []*taskResult{&s.metadata.result, &s.imageScrub.result, &s.deletionResult}
+	statistics := s.Objects.GetStatistics()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, state := range s.leaderStates {
 		results = append(results, &state.document.result, &state.minVersion.result, &state.scheduleResult, &state.scrub.result)
 	}
 	for _, result := range results {
-		if failure := result.failure.Load(); failure != nil && (oldest.Err == nil || failure.Since.Before(oldest.Since)) {
+		if failure := result.getFailure(statistics); failure != nil && (oldest.Err == nil || failure.Since.Before(oldest.Since)) {
 			oldest = *failure
 		}
 	}

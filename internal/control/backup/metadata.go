@@ -33,11 +33,11 @@ func (p *publication) publishIfDue(content []byte, publish func() error) error {
 	if bytes.Equal(content, p.content) && time.Since(p.readTime) < readBackInterval {
 		return nil
 	}
-	err := publish()
+	err := p.result.runTask(publish)
 	if p.content, p.readTime = content, time.Now(); err != nil {
 		p.content = nil // A put that fails may take effect.
 	}
-	return p.result.recordResult(err)
+	return err
 }
 
 // readBack returns no data for an object that must be stored again. mayBeIntact reports that it may only be unavailable.
