@@ -2,6 +2,7 @@
 
 **Found by** an independent test of the runbook (a model). A holder was off while the guest wrote on, and then all other hosts were lost. `evac recover` served that holder's replica and exited with 0.
 Its upload became the latest checkpoint, so a restore returned the old disk too. If the survivor had no replica and had never seen the VM run, the disk was created again, empty, with the same effect.
+An old `disks` volume without any Raft replica was served too.
 
 **Cause.** The survivor's record knew nothing of the later checkpoints. The recovery moves the versions above all stored ones, which also ends the check for [old directories](old-directory-deletes-objects.md).
 

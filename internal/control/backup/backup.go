@@ -59,7 +59,7 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
-// Service runs until it is closed. Without an object store it does nothing.
+// Service runs until it is closed. Without an object store it only reports the schedules that fail.
 type Service struct {
 	Config
 	cancel                                  context.CancelFunc
@@ -98,7 +98,11 @@ func Start(config Config) *Service {
 	s.scrubQueue = s.newQueue("scrubs", s.maintainSnapshots)
 	copyMethod.Handle(s.Transport, s.handleCopy)
 	verifyMethod.Handle(s.Transport, s.handleVerify)
-	s.startLoop(ctx, pollInterval, s.enqueueLedVMs)
+	s.loops.Go(func() {
+		for workqueue.Sleep(ctx, workqueue.AlignDelay(pollInterval)) == nil {
+			s.enqueueLedVMs()
+		}
+	})
 	s.startLoop(ctx, pollInterval, func() { s.publishMetadata(ctx) })
 	s.startLoop(ctx, collectionInterval, func() { s.scrubImages(ctx) })
 	s.startLoop(ctx, pollInterval, func() {
@@ -146,7 +150,7 @@ func (s *Service) newQueue(name string, handle func(context.Context, vmrecord.Re
 }
 
 func (s *Service) enqueueLedVMs() {
-	groups, states := s.Provisioner.Groups.ListLocalGroups(), map[ids.VMID]*leaderState{}
+	groups, states, hasStore := s.Provisioner.Groups.ListLocalGroups(), map[ids.VMID]*leaderState{}, s.Objects.GetStore() != nil
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, info := range groups {
@@ -154,9 +158,11 @@ func (s *Service) enqueueLedVMs() {
 			if states[vm] = s.leaderStates[vm]; states[vm] == nil {
 				states[vm] = &leaderState{}
 			}
-			s.publishQueue.Add(vm)
-			s.scheduleQueue.Add(vm)
-			s.scrubQueue.Add(vm)
+			s.scheduleQueue.Add(vm) // A restore can bring a schedule into a cluster without a store.
+			if hasStore {
+				s.publishQueue.Add(vm)
+				s.scrubQueue.Add(vm)
+			}
 		}
 	}
 	s.leaderStates = states

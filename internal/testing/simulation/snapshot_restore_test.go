@@ -172,6 +172,21 @@ func TestSnapshotThatSharesADamagedObjectIsNeverRestored(t *testing.T) {
 	})
 }
 
+func TestRestoredScheduleIsReportedInAClusterWithoutAStore(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createScheduledVM()
+		time.Sleep(2 * time.Minute)
+	})
+	runBackupCluster(t, source, func(b *backupCluster) {
+		b.AllowLostWrites(subjectVM)
+		b.RequireNoError(getError(b.restoreBackup()))
+		b.waitUntilBackupsFail(true)
+		b.RequireNoError(getAPIHost(b.Cluster).StopVM(subjectVM))
+		b.waitUntilBackupsFail(false)
+	})
+}
+
 func TestScheduleContinuesAtTheLimitOfSnapshots(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, nil, func(b *backupCluster) {
