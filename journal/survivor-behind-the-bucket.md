@@ -10,7 +10,10 @@ An old `disks` volume without any Raft replica was served too.
 starts with that checkpoint as its latest (`AdoptCheckpoint`). No older replica is then trusted, and the recovery advances one to the checkpoint, as it does for volume snapshots.
 A check in `ForceRecoverDisk` would come too late, because a device can attach as soon as the group answers. An unused disk is created again only once the bucket has answered and shows no writer.
 
-**Cost.** Two listings and a manifest for each rebuilt disk group, and 10 s if the store is silent. The VM then runs from a backed replica. Snapshots that the survivor never knew stay unlisted, and their objects are kept.
+**The first version truncated a disk.** Another independent test (a model) grew the disk while the survivor was off. The VM kept its old size, and saw the first part of the checkpoint.
+A [volume](growth-lost-in-a-recovery.md) that arrived only for a second `evac recover` had the same effect. At version 3, each run now raises the VM's size to that of the disk before it trusts a replica.
+
+**Cost.** Two listings and a manifest for each rebuilt disk group, and 10 s per minute if the store is silent. The VM then runs from a backed replica. Snapshots that the survivor never knew stay unlisted, and their objects are kept.
 
 **Tests.** `TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint`, `TestRecoveryWithoutAReplicaLeavesTheBackupAlone`, `TestUnusedDiskIsNotCreatedAgainBesideASilentStore`.
 

@@ -16,6 +16,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -209,9 +210,24 @@ func (p *Provisioner) reportRecovery(ctx context.Context, summary catalog.Summar
 	isReported := highestEpoch == record.LastEpoch && slices.ContainsFunc(record.Events, func(event vmrecord.Event) bool {
 		return event.Type == vmrecord.EventRecovered && event.Epoch >= computeRecoveryEpoch(summary)
 	})
-	if isReported || !wasRebuilt && !disk.Lost && (record.Booted || record.Intent != vmrecord.IntentRunning) {
+	report := vmrecord.ReportRecovery(highestEpoch + recoveryEpochGap)
+	if sizeBytes := p.findMissedGrowth(ctx, record, disk); sizeBytes > 0 {
+		report = report.WithDiskBytes(sizeBytes)
+	} else if isReported || !wasRebuilt && !disk.Lost && (record.Booted || record.Intent != vmrecord.IntentRunning) {
 		return nil
 	}
-	_, err = vmrecord.Type.Propose(ctx, p.Groups, vm, vmrecord.ReportRecovery(highestEpoch+recoveryEpochGap))
+	_, err = vmrecord.Type.Propose(ctx, p.Groups, vm, report)
 	return err
+}
+
+// findMissedGrowth returns the size of a disk that awaits its recovery if that exceeds the size in record, and otherwise zero.
+// The disk may come from a checkpoint, or from a replica that has appeared since the recovery of the VM's group.
+func (p *Provisioner) findMissedGrowth(ctx context.Context, record vmrecord.Record, disk diskrecord.Record) int64 {
+	if record.Booted || !disk.Lost && !disk.Checkpoints.IsSuspended() || !p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
+		return 0
+	}
+	if sizeBytes := max(disk.SizeBytes, p.Disks.FetchLargestSize(ctx, record.ID)); sizeBytes > record.GetDesiredSpec().DiskBytes {
+		return sizeBytes
+	}
+	return 0
 }

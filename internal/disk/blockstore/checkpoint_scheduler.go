@@ -48,6 +48,8 @@ type checkpointScheduler struct {
 	// isMigrating reports that guest memory has lately left or reached the host.
 	isMigrating                    atomic.Bool
 	committedCount, tailShareBytes atomic.Int64
+	// recoverySilenceTime is when a recovery last gave up on a silent store.
+	recoverySilenceTime atomic.Pointer[time.Time]
 }
 
 // localMember is a replica that its record names.

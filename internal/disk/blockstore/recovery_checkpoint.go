@@ -22,8 +22,13 @@ import (
 // advanceMethod replaces the blocks of the called host's rolled-back replica by those of the latest checkpoint, and trusts it.
 var advanceMethod = transport.Method[ids.VMID, struct{}]{Name: "disk.v3.advance", Class: linksched.ClassControl}
 
-// storedCheckpointTimeout bounds how long a recovery waits for the object store.
-const storedCheckpointTimeout = 15 * time.Second
+const (
+	// storedCheckpointTimeout bounds how long a recovery waits for the object store.
+	storedCheckpointTimeout = 15 * time.Second
+	// After a wait of silentStoreTime has failed, the recoveries of other disks omit it for silentStoreBackoff.
+	silentStoreTime    = 10 * time.Second
+	silentStoreBackoff = time.Minute
+)
 
 // AdoptStoredCheckpoint applies the result of buildAdoptionCommand to a result of ReconstructRecord.
 func (s *Store) AdoptStoredCheckpoint(ctx context.Context, disk ids.VMID, record diskrecord.Record) diskrecord.Record {
@@ -37,7 +42,9 @@ func (s *Store) AdoptStoredCheckpoint(ctx context.Context, disk ids.VMID, record
 // statuses, unless all have reached it. A recovery does not depend on the store. See journal/survivor-behind-the-bucket.md.
 func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuses map[ids.HostID]replicastore.Status) (_ diskrecord.Command, ok bool) {
 	store, replicas := s.getObjectStore(), slices.Collect(maps.Values(statuses))
-	if store == nil || !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+	startTime, silenceTime := time.Now(), s.checkpoints.recoverySilenceTime.Load()
+	if store == nil || !s.config.Transport.GetVersions().IsEnabled(version.V3) ||
+		silenceTime != nil && startTime.Sub(*silenceTime) < silentStoreBackoff && store.GetStatistics().LastError != nil {
 		return diskrecord.Command{}, false
 	}
 	ctx, cancel := context.WithTimeout(objectstore.WithoutStallRetries(ctx), storedCheckpointTimeout)
@@ -54,6 +61,9 @@ func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuse
 	}, objectstore.FixedPriority(linksched.ClassUrgentRepair))
 	if err != nil && !errors.Is(err, checkpoint.ErrNoneReadable) {
 		s.config.Logger.Warn("a recovery cannot tell whether the object store has a later state of the disk", "disk", disk, "error", err)
+		if time.Since(startTime) >= silentStoreTime {
+			s.checkpoints.recoverySilenceTime.Store(new(time.Now()))
+		}
 	}
 	if err != nil || len(replicas) > 0 && !slices.ContainsFunc(replicas, func(status replicastore.Status) bool { return status.Progress.IsBefore(reader.Manifest.Stamp) }) {
 		return diskrecord.Command{}, false

@@ -11,8 +11,8 @@ import (
 	"evac/internal/testing/knownbug"
 )
 
-// recoverFromOutdatedHost leaves only a voter that has missed an import of bytes of 2 and a change of the labels. It has a replica
-// of the disk if isHolder is set. beforeRecovery may be nil.
+// recoverFromOutdatedHost leaves only a voter that has missed a growth of the disk, an import of bytes of 2 and a change of the
+// labels. It has a replica of the disk if isHolder is set. beforeRecovery may be nil.
 func (b *backupCluster) recoverFromOutdatedHost(isHolder bool, beforeRecovery func()) *evacv1.RecoverGroupsResponse {
 	time.Sleep(publicationTime)
 	hosts := getVMHosts(b.Cluster, subjectVM)
@@ -20,6 +20,7 @@ func (b *backupCluster) recoverFromOutdatedHost(isHolder bool, beforeRecovery fu
 	survivor.Crash()
 	time.Sleep(time.Minute)
 	b.api = startAPINetwork(b.Cluster).newClient(&sendGate{}, getAPIHost(b.Cluster))
+	updateVMSpec(b.Cluster, subjectVM, func(spec *evacv1.VMSpec) { spec.DiskBytes = 2 * filledDiskBytes })
 	b.fillDisk(2)
 	b.RequireNoError(getAPIHost(b.Cluster).IncrementLabel(readSubjectVM(b.Cluster, b.api)))
 	time.Sleep(2 * time.Minute)
@@ -41,6 +42,19 @@ func (b *backupCluster) recoverFromOutdatedHost(isHolder bool, beforeRecovery fu
 	return response
 }
 
+func (b *backupCluster) requireGrownDisk() {
+	b.t.Helper()
+	content, _, err := exportSubjectDisk(b.Cluster, b.api)
+	if b.RequireNoError(err); !slices.Equal(content, append(slices.Repeat([]byte{2}, filledDiskBytes), make([]byte, filledDiskBytes)...)) {
+		b.t.Fatalf("the disk has %d bytes, expected %d of 2 and as many zeros, and has the runs %v", len(content), filledDiskBytes, slices.Compact(content))
+	}
+}
+
+func (b *backupCluster) restoreGrownDisk() {
+	b.RequireNoError(getError(b.restoreBackup()))
+	b.requireGrownDisk()
+}
+
 func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, number version.Number) {
 		bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5, ClusterVersion: number}, nil, func(b *backupCluster) {
@@ -49,7 +63,7 @@ func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
 				b.t.Fatalf("the recovery has the failures %v", response.Failures)
 			}
 			if number == version.V3 {
-				b.requireDisk(2)
+				b.requireGrownDisk()
 				return
 			}
 			content, _, err := exportSubjectDisk(b.Cluster, b.api)
@@ -61,7 +75,7 @@ func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
 			})
 		})
 		if number == version.V3 {
-			requireRestoredDisk(t, bucket, 2)
+			runBackupCluster(t, bucket, (*backupCluster).restoreGrownDisk)
 		}
 	})
 }
@@ -80,8 +94,7 @@ func TestRecoveryWithoutAReplicaLeavesTheBackupAlone(t *testing.T) {
 				}
 			})
 			runBackupCluster(t, bucket, func(b *backupCluster) {
-				b.RequireNoError(getError(b.restoreBackup()))
-				b.requireDisk(2)
+				b.restoreGrownDisk()
 				if labels := readSubjectVM(b.Cluster, b.api).Spec.Labels; getUpdateCount(labels) != 1 {
 					b.t.Errorf("the restored VM has the labels %v, expected those of its last update", labels)
 				}

@@ -219,7 +219,7 @@ func ReportRecovery(newEpoch ids.Epoch) Command {
 }
 
 // WithDiskBytes makes a result of ReportRecovery raise the size of the disk, whose growth the group may have lost.
-// It is only for a command that one host applies before a new generation begins, because the previous release ignores it.
+// The previous release ignores that, so before cluster version 3 only one host may apply it, before a new generation begins.
 func (c Command) WithDiskBytes(diskBytes int64) Command {
 	c.Spec = &Spec{DiskBytes: diskBytes}
 	return c
