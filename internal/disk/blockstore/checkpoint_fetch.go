@@ -48,6 +48,8 @@ type backing struct {
 	opened           atomic.Pointer[openedCheckpoint]
 	// insufficientManifests has the names of the checkpoints that have left blocks absent after a forced recovery.
 	insufficientManifests sync.Map
+	// intactObjects lets verifyLatestCheckpoint continue after the timeout of a recovery.
+	intactObjects sync.Map
 }
 
 type openedCheckpoint struct {

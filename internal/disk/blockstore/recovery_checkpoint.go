@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -25,6 +28,8 @@ var advanceMethod = transport.Method[ids.VMID, struct{}]{Name: "disk.v3.advance"
 const (
 	// storedCheckpointTimeout bounds how long a recovery waits for the object store.
 	storedCheckpointTimeout = 15 * time.Second
+	// maxObjectReadCount bounds the objects that readObjects holds in memory.
+	maxObjectReadCount = 4
 	// After a wait of silentStoreTime has failed, the recoveries of other disks omit it for silentStoreBackoff.
 	silentStoreTime    = 10 * time.Second
 	silentStoreBackoff = time.Minute
@@ -49,7 +54,11 @@ func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuse
 	}
 	ctx, cancel := context.WithTimeout(objectstore.WithoutStallRetries(ctx), storedCheckpointTimeout)
 	defer cancel()
-	reader, err := checkpoint.OpenLatestMatching(ctx, store, disk, func(r *checkpoint.Reader) bool {
+	isBehind := func(r *checkpoint.Reader) func(replicastore.Status) bool {
+		return func(status replicastore.Status) bool { return status.Progress.IsBefore(r.Manifest.Stamp) }
+	}
+	var intactObjects sync.Map
+	isAccepted := func(r *checkpoint.Reader) bool {
 		m := r.Manifest
 		if len(replicas) == 0 && m.Stamp.Epoch >= RecoveryEpochGap {
 			return false // The replicas that return may be of another recovery.
@@ -58,6 +67,17 @@ func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuse
 			common, _ := status.FindCommonStamp(m.Lineage, m.Stamp)
 			return common.IsBefore(m.Stamp) && common.IsBefore(status.Acknowledged)
 		})
+	}
+	reader, err := checkpoint.OpenLatestMatching(ctx, store, disk, func(r *checkpoint.Reader) bool {
+		if !isAccepted(r) {
+			return false
+		} else if len(replicas) == 0 || len(slices.DeleteFunc(slices.Clone(replicas), isBehind(r))) > 0 {
+			return true
+		}
+		// A damaged checkpoint must not outdate the only copies. advanceToCheckpoint reads what this time does not cover.
+		readCtx, cancel := context.WithTimeout(ctx, storedCheckpointTimeout/2)
+		defer cancel()
+		return !isObjectLost(readObjects(readCtx, r, &intactObjects))
 	}, objectstore.FixedPriority(linksched.ClassUrgentRepair))
 	if err != nil && !errors.Is(err, checkpoint.ErrNoneReadable) {
 		s.config.Logger.Warn("a recovery cannot tell whether the object store has a later state of the disk", "disk", disk, "error", err)
@@ -65,12 +85,29 @@ func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuse
 			s.checkpoints.recoverySilenceTime.Store(new(time.Now()))
 		}
 	}
-	if err != nil || len(replicas) > 0 && !slices.ContainsFunc(replicas, func(status replicastore.Status) bool { return status.Progress.IsBefore(reader.Manifest.Stamp) }) {
+	if err != nil || len(replicas) > 0 && !slices.ContainsFunc(replicas, isBehind(reader)) {
 		return diskrecord.Command{}, false
 	}
 	stored := reader.Manifest.Describe(reader.Name)
 	stored.Time = reader.Manifest.Time
 	return diskrecord.AdoptCheckpoint(stored, reader.Manifest.SizeBytes), true
+}
+
+// readObjects authenticates every byte of the objects of reader whose names intactObjects lacks, and adds those names.
+func readObjects(ctx context.Context, reader *checkpoint.Reader, intactObjects *sync.Map) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxObjectReadCount)
+	for _, name := range reader.Manifest.ListObjectNames() {
+		if _, isIntact := intactObjects.Load(name); !isIntact {
+			reads.Go(func() (err error) {
+				if err = reader.VerifyObject(ctx, name); err == nil {
+					intactObjects.Store(name, true)
+				}
+				return err
+			})
+		}
+	}
+	return reads.Wait()
 }
 
 // hasStoredWrites reports whether a manifest in the bucket shows that disk has had a writer.
@@ -121,7 +158,8 @@ func (s *Store) handleAdvance(ctx context.Context, _ ids.HostID, disk ids.VMID) 
 	return struct{}{}, worker.advanceToCheckpoint(ctx)
 }
 
-// verifyLatestCheckpoint returns the manifest of checkpoints.Latest if the store lists all its objects.
+// verifyLatestCheckpoint returns the manifest of checkpoints.Latest if all its objects are intact. The local replica may
+// have the only other copy of a block.
 func (w *replicaWorker) verifyLatestCheckpoint(ctx context.Context, checkpoints diskrecord.Checkpoints) (checkpoint.Manifest, error) {
 	store := w.store.getObjectStore()
 	if store == nil {
@@ -136,7 +174,11 @@ func (w *replicaWorker) verifyLatestCheckpoint(ctx context.Context, checkpoints 
 	if err != nil {
 		return checkpoint.Manifest{}, err
 	}
-	return reader.Manifest, reader.Verify(ctx)
+	if err = readObjects(ctx, reader, &w.backing.intactObjects); err == nil {
+		w.backing.intactObjects.Clear()
+		err = reader.Verify(ctx)
+	}
+	return reader.Manifest, err
 }
 
 func (w *replicaWorker) advanceToCheckpoint(ctx context.Context) error {

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 )
 
@@ -53,6 +55,34 @@ func TestOperatorRecoversSnapshotsThatPrecedeCheckpoint(t *testing.T) {
 		}
 		c.waitUntil("three replicas are full", func() bool { return len(c.readRecord().ListFullHosts()) == 3 && len(c.readRecord().Replicas) == 3 })
 		c.requireIdenticalReplicas(device)
+	})
+}
+
+func TestDamagedCheckpointReplacesNoOutdatedReplica(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		data := make([]byte, testSizeBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never fails.
+		c.pinCheckpoint("earlier")
+		oldFiles := c.copyDiskFiles(1)
+		requireNoError(t, device.WriteAt(t.Context(), data, 0))
+		c.pinCheckpoint("later")
+		c.crashHosts(1, 2, 3, controlHosts[1])
+		for _, object := range c.options.bucket.ListObjects() {
+			if object.SizeBytes > testSizeBytes/8 {
+				c.options.bucket.EditObject(object.Name, func(stored []byte) []byte { return append([]byte{^stored[0]}, stored[1:]...) })
+			}
+		}
+		c.hosts[1].diskFS = oldFiles
+		c.startHost(1)
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		store := c.hosts[1].store
+		if command, ok := store.buildAdoptionCommand(t.Context(), testDisk, map[ids.HostID]replicastore.Status{1: c.getStatus(1)}); ok {
+			t.Errorf("a recovery of the group would adopt checkpoint %d", command.Checkpoint.Version)
+		}
+		requireError(t, store.ForceRecoverDisk(c.newContext(time.Minute), testDisk), objectstore.ErrDamaged)
+		if status := c.getStatus(1); status.AbsentExtentCount > 0 {
+			t.Errorf("the replica has lost %d extents", status.AbsentExtentCount)
+		}
 	})
 }
 
