@@ -68,7 +68,8 @@ func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
 			}
 			content, _, err := exportSubjectDisk(b.Cluster, b.api)
 			b.RequireNoError(err)
-			knownbug.ExpectFailure(b.t, "recovery-behind-the-bucket", func(t testing.TB) {
+			t := b.t
+			knownbug.ExpectFailure(t, "recovery-behind-the-bucket", func(t testing.TB) {
 				if content[0] != 2 {
 					t.Errorf("the disk has bytes of %d, expected 2", content[0])
 				}
