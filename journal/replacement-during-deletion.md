@@ -41,6 +41,7 @@ If the shard's leader has ended either entry too early, a deletion may have succ
 | A placeholder from the start | Costs every replacement two more commits |
 
 **Cost.** At version 2, a replacement that takes over 16 s to delete the old VM fails, and leaves the name free until a `CreateVM` or a repeated `evac apply`.
+My first version answered `not_found` then, and blamed another request. An independent test of the fix (a model) saw that with paused agents. The answer is now `unavailable`, with the advice to create the VM again.
 
 **Tests.** `TestReplacementOutlastsACrashedVoterAndExcludesADeletionAtVersion2` and `TestSecondAttemptOfAReplacementDoesNotFollowADeletionAtVersion2`.
 

@@ -31,6 +31,8 @@ var refusalClasses = []error{
 	placement.ErrNoCapacity, blockstore.ErrNoCapacity, catalog.ErrNoAddresses, catalog.ErrAddressTaken, image.ErrNotFound, vmrecord.ErrInvalidSpec,
 }
 
+var errClaimEnded = errors.New("the replacement took too long to exclude a concurrent deletion")
+
 // ReplaceVM deletes replaced, if precondition accepts it, and creates a VM under its name. The new
 // VM holds its address, memory and disk, under a staging name, before the deletion is proposed.
 // The deletion stores the request, so that ResumeReplacement can repeat a creation that fails after it.
@@ -106,11 +108,11 @@ func (p *Provisioner) removePlaceholder(ctx context.Context, request Request) {
 	_ = p.Catalog.Remove(ctx, request.Spec.Name, request.placeholder, nil) // Otherwise the leader of the shard abandons it.
 }
 
-// requireCreating returns vmrecord.ErrConflict unless vm has an entry in catalog.EntryCreating that claims name.
+// requireCreating returns errClaimEnded unless vm has an entry in catalog.EntryCreating that claims name.
 func (p *Provisioner) requireCreating(ctx context.Context, name string, vm ids.VMID) error {
 	entries, err := p.Catalog.ListClaimants(ctx, name)
 	if err == nil && !slices.ContainsFunc(entries, func(entry catalog.Entry) bool { return entry.Record.ID == vm && entry.State == catalog.EntryCreating }) {
-		return fmt.Errorf("the creation with ID %s has ended: %w", vm, vmrecord.ErrConflict)
+		return errClaimEnded
 	}
 	return err
 }

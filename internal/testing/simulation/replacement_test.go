@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -235,8 +236,13 @@ func TestSecondAttemptOfAReplacementDoesNotFollowADeletionAtVersion2(t *testing.
 			deletionErr = getError(CallAPI(other, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: subjectVM, VmId: vm.Id}))
 			c.Heal()
 		})
-		if errors.Join(deletionErr, <-result) == nil {
+		replaceErr := <-result
+		if errors.Join(deletionErr, replaceErr) == nil {
 			t.Error("ReplaceVM and DeleteVM have succeeded for one VM, expected one failure")
+		}
+		// The replacement cannot know whether a deletion has come.
+		if replaceErr != nil && !strings.Contains(replaceErr.Error(), "create it again") {
+			t.Errorf("ReplaceVM returned %v, expected the advice to create the VM again", replaceErr)
 		}
 	})
 }
