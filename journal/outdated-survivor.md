@@ -13,6 +13,9 @@ covers cluster version 2, and a rolled-back holder in a group that needs no reco
 
 An adopted copy is now verified before its addition. Beside a member that answered, it counted as predating that addition.
 
+The first version also preferred the copy of an abandoned recovery if that had higher epochs, as another independent test (a model) showed. Copies whose lineages fork
+now prove nothing about each other, so the recorded one prevails (`TestRecoveryPrefersRecordedReplicaToAbandonedRecovery`).
+
 **Cost.** One more request to every agent per recovered disk, and one operation from cluster version 3. If only an unfinished rebuild knows of later acknowledged writes, the disk stays
 lost, as it does without a recovery of its group. At version 2, two outdated holders confirm each other, and the VM can start before the comparison.
 

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"evac/internal/base/ids"
@@ -22,7 +23,9 @@ func (s *Store) BuildRecoveryCommands(ctx context.Context, disk ids.VMID) [][]by
 		return commands
 	}
 	statuses := s.fetchStatuses(ctx, disk, membership.ListAgents(s.config.Members))
-	for host, status := range statuses {
+	ordered := maps.Clone(statuses)
+	maps.DeleteFunc(ordered, func(_ ids.HostID, status replicastore.Status) bool { return hasForkedHistory(status, statuses) })
+	for host, status := range ordered {
 		if isWholeCopy(status) {
 			commands = append(commands, wire.Encode(diskrecord.ReportCopy(host, status.Fence, status.Progress)))
 		}
@@ -30,7 +33,7 @@ func (s *Store) BuildRecoveryCommands(ctx context.Context, disk ids.VMID) [][]by
 	if command, ok := s.buildAdoptionCommand(ctx, disk, statuses); ok {
 		commands = append(commands, wire.Encode(command))
 	}
-	return append(commands, wire.Encode(diskrecord.ReportAcknowledged(getCommittedStamp(statuses))))
+	return append(commands, wire.Encode(diskrecord.ReportAcknowledged(getCommittedStamp(ordered))))
 }
 
 // FetchLargestSize returns the largest size of a replica of disk on any agent, or zero.
@@ -43,7 +46,23 @@ func (s *Store) findLaterReplica(ctx context.Context, disk ids.VMID, record disk
 	if len(result.trusted) > 0 || len(result.current) == 0 {
 		return 0, false
 	}
-	return s.findAdoptableReplica(ctx, disk, record, replicastore.GetNextStamp(result.latest))
+	host, ok := s.findAdoptableReplica(ctx, disk, record, replicastore.GetNextStamp(result.latest))
+	if !ok {
+		return 0, false
+	}
+	status, hasAnswered := s.fetchStatuses(ctx, disk, []ids.HostID{host})[host]
+	return host, hasAnswered && !hasForkedHistory(status, result.statuses)
+}
+
+// hasForkedHistory reports whether status and one of others each have an acknowledged batch that is not on the other's
+// chain, as after independent recoveries. Their stamps then do not tell which is later.
+func hasForkedHistory(status replicastore.Status, others map[ids.HostID]replicastore.Status) bool {
+	for _, other := range others {
+		if common, isRelated := status.FindCommonStamp(other.Lineage, other.Progress); isRelated && common.IsBefore(status.Acknowledged) && common.IsBefore(other.Acknowledged) {
+			return true
+		}
+	}
+	return false
 }
 
 // trustAndAdoptReplica verifies the copy on host first. Beside an outdated member, it would otherwise be invalid for predating its addition.

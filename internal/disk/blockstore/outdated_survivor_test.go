@@ -1,11 +1,13 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/format/version"
 )
 
@@ -99,5 +101,30 @@ func TestOperatorPrefersQuarantinedCopyToRolledBackMember(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
 		c.requireBlock(c.attachDisk(4, 2), 0, 2)
+	})
+}
+
+// Hosts 1 and 2 continue the disk in independent recoveries. The first has the higher epoch, and returns under a new host ID.
+func TestRecoveryPrefersRecordedReplicaToAbandonedRecovery(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(1, 1), 1)
+		c.crashHosts(1, 2, 3)
+		c.crashHosts(controlHosts...)
+		for _, host := range []hostNumber{1, 2} {
+			recoverWithoutGroup(c, host, host+3)
+			device := c.attachDisk(host, RecoveryEpochGap+10-ids.Epoch(host))
+			c.waitUntil("the disk has two copies", func() bool { return len(c.hosts[host].store.getWorker(testDisk).getRecord().ListCompleteHosts()) == 2 })
+			c.fillDisk(device, uint64(host)+1)
+			c.crashHosts(host, host+3)
+		}
+		c.startHostWithFiles(6, c.copyDiskFiles(1))
+		c.startHost(2)
+		time.Sleep(10 * time.Second)
+		store, ctx := c.hosts[2].store, c.newContext(5*time.Minute)
+		if err := store.config.Groups.ForceRecover(ctx, testDisk.GetGroup(ids.KindDisk), c.getIDs(2, 6), store.BuildRecoveryCommands(ctx, testDisk)...); !errors.Is(err, multiraft.ErrHasQuorum) {
+			requireNoError(t, err)
+		}
+		requireNoError(t, store.ForceRecoverDisk(ctx, testDisk))
+		c.requireBlock(c.attachDisk(2, 3*RecoveryEpochGap), 0, 3)
 	})
 }
