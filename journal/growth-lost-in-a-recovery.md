@@ -8,7 +8,7 @@
 
 **Fix.** The recovery of a VM's group asks every agent for the size of its replica, and raises the spec before the new generation can start the VM. The attachment then raises the disk's record.
 
-**Cost.** One more request to every agent per recovered VM. A survivor that runs the previous release ignores the size.
+**Cost.** One more request to every agent per recovered VM. It needs cluster version 3 if a voter has survived: a first version reused a field of the command, which changed the effect of recorded commands of version 2.
 
 **Tests.** `TestRecoveryKeepsGrowthThatItsSurvivorHasMissed`, `TestRecoveryRaisesDiskSize`.
 

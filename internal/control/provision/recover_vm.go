@@ -107,7 +107,10 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 		switch group.Kind {
 		case ids.KindVM:
 			summary.Record.LastEpoch += ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)) * lostGenerationEpochGap
-			report := vmrecord.ReportRecovery(computeRecoveryEpoch(summary)).WithDiskBytes(p.Disks.FetchLargestSize(ctx, summary.Record.ID))
+			report := vmrecord.ReportRecovery(computeRecoveryEpoch(summary))
+			if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
+				report = report.WithDiskBytes(p.Disks.FetchLargestSize(ctx, summary.Record.ID))
+			}
 			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(report)}
 		case ids.KindAddress:
 			// The owner of a superseded generation may be running, and must not get the route under its old epoch.

@@ -304,9 +304,9 @@ func (r *Record) reportRecovery(command Command) error {
 	}
 	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
 	r.startEpoch(command.Epoch, Owner{})
-	if command.Spec != nil {
+	if command.DiskBytes > 0 {
 		desired := r.GetDesiredSpec()
-		r.Spec.DiskBytes, desired.DiskBytes = max(r.Spec.DiskBytes, command.Spec.DiskBytes), max(desired.DiskBytes, command.Spec.DiskBytes)
+		r.Spec.DiskBytes, desired.DiskBytes = max(r.Spec.DiskBytes, command.DiskBytes), max(desired.DiskBytes, command.DiskBytes)
 		if r.NextSpec = nil; !r.Spec.HasEqualResources(desired) {
 			r.NextSpec = new(Spec{}.WithResources(desired))
 		}

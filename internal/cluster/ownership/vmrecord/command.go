@@ -126,6 +126,8 @@ type Command struct {
 	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty" since:"3"`
 	// AppliesNextSpec belongs to a Restart, and lets it change the resources of a VM that waits for a host.
 	AppliesNextSpec bool `cbor:"303,keyasint,omitempty" since:"3"`
+	// DiskBytes belongs to a ReportRecovery. See WithDiskBytes.
+	DiskBytes int64 `cbor:"420,keyasint,omitempty" since:"3"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
@@ -219,9 +221,9 @@ func ReportRecovery(newEpoch ids.Epoch) Command {
 }
 
 // WithDiskBytes makes a result of ReportRecovery raise the size of the disk, whose growth the group may have lost.
-// The previous release ignores that, so before cluster version 3 only one host may apply it, before a new generation begins.
+// A proposal of the result needs cluster version 3.
 func (c Command) WithDiskBytes(diskBytes int64) Command {
-	c.Spec = &Spec{DiskBytes: diskBytes}
+	c.DiskBytes = diskBytes
 	return c
 }
 
