@@ -13,7 +13,8 @@ still meet its own deadline. A strict order of deadlines would lose both disks t
 Copies with such different deadlines take no slot from each other.
 
 **Failed attempts.** An independent test (a model) lost a disk to each of two parts of the first version. A copy that gave up its slot could not take it back from copies with slow sources. A copy that
-counted as waiting while it yielded was moved to an empty host, and started over.
+counted as waiting while it yielded was moved to an empty host, and started over. The test also lost a queue of copies that had each yielded as if it were alone. Copies with similar
+deadlines now count together, those that have not begun at the size of their disks (`TestQueueOfLastCopiesYieldsOnlyIfAllCanEndInTime`).
 
 **Cost.** A host receives up to eight last copies at a time instead of two. No message changes.
 

@@ -16,6 +16,8 @@ type lastCopy struct {
 	worker *replicaWorker
 	// timeToDeadline is the time until the last source ends, and neededTime is zero before the first attempt.
 	timeToDeadline, neededTime time.Duration
+	// maxNeededTime is neededTime, or that of the whole disk while it is unknown.
+	maxNeededTime time.Duration
 }
 
 func (c lastCopy) isEarlierThan(other lastCopy) bool {
@@ -34,7 +36,12 @@ func (s *Store) listLastCopies() (copies lastCopyList) {
 			continue
 		}
 		sources := slices.DeleteFunc(record.ListCompleteHosts(), s.isFailed)
-		listed := lastCopy{worker, s.getTimeToLastDeadline(sources), computeTransferTime(max(worker.remainingBytes.Load(), 0), s.getUrgentCopyRate(linksched.Ingress))}
+		rate := s.getUrgentCopyRate(linksched.Ingress)
+		neededTime := computeTransferTime(max(worker.remainingBytes.Load(), 0), rate)
+		listed := lastCopy{worker, s.getTimeToLastDeadline(sources), neededTime, neededTime}
+		if neededTime == 0 && worker.copiedBytes.Load() == 0 {
+			listed.maxNeededTime = computeTransferTime(record.SizeBytes, rate)
+		}
 		if slices.ContainsFunc(sources, s.hasNoDeadline) {
 			listed.timeToDeadline = math.MaxInt64
 		}
@@ -44,7 +51,7 @@ func (s *Store) listLastCopies() (copies lastCopyList) {
 }
 
 // listEarlier returns the workers to which the last copy of worker yields: those with an earlier deadline that they can
-// meet, provided that it meets its own after all of them.
+// meet, provided that it meets its own after all of them and those with a similar deadline.
 func (l lastCopyList) listEarlier(worker *replicaWorker) (earlier []*replicaWorker) {
 	index := slices.IndexFunc(l, func(listed lastCopy) bool { return listed.worker == worker })
 	if index < 0 {
@@ -54,6 +61,8 @@ func (l lastCopyList) listEarlier(worker *replicaWorker) (earlier []*replicaWork
 	for _, other := range l {
 		if other.neededTime < other.timeToDeadline && other.isEarlierThan(later) {
 			earlier, later.neededTime = append(earlier, other.worker), later.neededTime+other.neededTime
+		} else if other.worker != worker && !other.isEarlierThan(later) && !later.isEarlierThan(other) {
+			later.neededTime += other.maxNeededTime
 		}
 	}
 	if addSafetyMargin(later.neededTime) > later.timeToDeadline {

@@ -52,10 +52,10 @@ func TestLastCopyYieldsOnlyIfBothCanEndInTime(t *testing.T) {
 		later, earlier lastCopy
 		expectedCount  int
 	}{
-		"both fit":            {lastCopy{nil, 120 * second, 30 * second}, lastCopy{nil, 20 * second, 4 * second}, 1},
-		"similar deadlines":   {lastCopy{nil, 120 * second, 30 * second}, lastCopy{nil, 117 * second, 4 * second}, 0},
-		"earlier cannot end":  {lastCopy{nil, 120 * second, 30 * second}, lastCopy{nil, 20 * second, 25 * second}, 0},
-		"later would be late": {lastCopy{nil, 60 * second, 45 * second}, lastCopy{nil, 30 * second, 20 * second}, 0},
+		"both fit":            {lastCopy{nil, 120 * second, 30 * second, 0}, lastCopy{nil, 20 * second, 4 * second, 0}, 1},
+		"similar deadlines":   {lastCopy{nil, 120 * second, 30 * second, 0}, lastCopy{nil, 117 * second, 4 * second, 0}, 0},
+		"earlier cannot end":  {lastCopy{nil, 120 * second, 30 * second, 0}, lastCopy{nil, 20 * second, 25 * second, 0}, 0},
+		"later would be late": {lastCopy{nil, 60 * second, 45 * second, 0}, lastCopy{nil, 30 * second, 20 * second, 0}, 0},
 	} {
 		test.later.worker, test.earlier.worker = &replicaWorker{}, &replicaWorker{}
 		copies := lastCopyList{test.later, test.earlier}
@@ -127,4 +127,14 @@ func TestLastCopyKeepsItsSlotBesideEarlierOnes(t *testing.T) {
 			return len(copies) == 3 && !slices.ContainsFunc(copies, func(listed lastCopy) bool { return !listed.worker.hasSlot.Load() })
 		})
 	})
+}
+
+func TestQueueOfLastCopiesYieldsOnlyIfAllCanEndInTime(t *testing.T) {
+	copies := lastCopyList{{&replicaWorker{}, 28 * time.Second, 23 * time.Second, 23 * time.Second}}
+	for range 8 {
+		copies = append(copies, lastCopy{&replicaWorker{}, 44 * time.Second, 0, 4 * time.Second})
+	}
+	if worker := copies[1].worker; len(copies.listEarlier(worker)) != 0 || len(copies[:2].listEarlier(worker)) != 1 {
+		t.Error("expected a copy to yield alone, but not beside seven others with its deadline")
+	}
 }
