@@ -105,6 +105,33 @@ func (c *testCluster) waitUntilProblem(kind problems.Kind, subject string) (prob
 	return problem
 }
 
+// waitUntilDiskLost starts a status call each second, and requires a response with the problem within detectionLimit.
+// After several crashes one call takes up to 6.5 s, so two in sequence can exceed that. Calls may outlast the return.
+func (c *testCluster) waitUntilDiskLost() *evacv1.Problem {
+	c.t.Helper()
+	found, timeout := make(chan *evacv1.Problem, detectionLimit/time.Second+1), time.After(detectionLimit)
+	for observer := c.ListRunningHosts()[0]; ; {
+		go func() {
+			status, err := simulation.CallAPI(observer, (*apiserver.Server).GetStatus, &evacv1.GetStatusRequest{})
+			if err != nil {
+				c.t.Errorf("GetStatus: %v", err)
+			}
+			for _, problem := range status.GetProblems() {
+				if problem.Kind == string(problems.KindDiskLost) && problem.Subject == vmName {
+					found <- problem
+				}
+			}
+		}()
+		select {
+		case problem := <-found:
+			return problem
+		case <-timeout:
+			c.t.Fatalf("no response within %v names %s of %q", detectionLimit, problems.KindDiskLost, vmName)
+		case <-time.After(time.Second):
+		}
+	}
+}
+
 func (c *testCluster) waitUntilHealthy() {
 	c.t.Helper()
 	c.WaitUntil(time.Minute, func() error {
@@ -144,7 +171,7 @@ func TestLossOfAllHoldersIsReported(t *testing.T) {
 				for _, host := range c.holders {
 					host.Crash()
 				}
-				if problem := c.waitUntilProblem(problems.KindDiskLost, vmName); !strings.Contains(problem.Cause, c.holders[0].Name) || strings.Contains(problem.Remedy, "evac recover") {
+				if problem := c.waitUntilDiskLost(); !strings.Contains(problem.Cause, c.holders[0].Name) || strings.Contains(problem.Remedy, "evac recover") {
 					c.t.Errorf("%v must name the holders, and advise no recovery while gossip lists them", problem)
 				}
 				time.Sleep(20 * time.Second)
