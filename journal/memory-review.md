@@ -32,7 +32,8 @@ it take the link from a healthy VM, hence the lowest priority. It gets no specul
   That commit allows a third of them, because each estimate comes from eight pages. The test is thus weaker, and the noise remains. It affects only the order of reservations.
   A later attempt to restore the original assertion passed 10 runs and then failed 7 of 40.
   At that instant the remote replicas of 18 guests lacked an estimated 0.21 to 0.38 of the memory, 0.30 on average, and the threshold was about 0.22. The assertion thus failed on sampling error.
-  `TestDecayedColdReplicaIsNoFallbackGivenLargeSample` restores it after four more probes of 64 pages, and passed 40 of 40 runs. The product's samples are unchanged.
+  `TestDecayedColdReplicaIsNoFallbackGivenLargeSample` restores it after further probes. The product's samples are unchanged.
+  With four probes of 64 pages it passed 40 runs, and later failed 5 of 366. It now probes every stale page of both replicas. In 233 runs the remote one lacked at least 0.122 more of the memory, and the threshold is 0.1.
 - **The changed `apply` and salvage tests** follow documented changes: resources no longer replace a VM, and a copy may be smaller than its grown disk. Refusal without `--allow-replace` is still tested.
 - **A host that still probes QEMU** is accepted since c8ec680. `Start` waits for the probe, and the supervisor compares the platforms before any page arrives.
 

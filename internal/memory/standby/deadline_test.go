@@ -307,7 +307,7 @@ func waitUntilAnyHasFallback(t *testing.T, guests []*testGuest) {
 	}
 }
 
-// The additional probes remove the sampling error of the estimates. They refresh no page.
+// The additional probes take every stale page, which removes the sampling error of the estimates. They refresh no page.
 func TestDecayedColdReplicaIsNoFallbackGivenLargeSample(t *testing.T) {
 	const probeCount = 4
 	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
@@ -317,9 +317,7 @@ func TestDecayedColdReplicaIsNoFallbackGivenLargeSample(t *testing.T) {
 		for range probeCount {
 			for _, guest := range guests {
 				for _, r := range guest.copy.listReplicas() {
-					if !r.isInZone {
-						r.setGrant(refreshGrant{probePageCount: maxProbePageCount})
-					}
+					r.setGrant(refreshGrant{probePageCount: testPageCount})
 				}
 			}
 			time.Sleep(maintenanceInterval)
