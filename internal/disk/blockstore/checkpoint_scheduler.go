@@ -50,6 +50,9 @@ type checkpointScheduler struct {
 	committedCount, tailShareBytes atomic.Int64
 	// recoverySilenceTime is when a recovery last gave up on a silent store.
 	recoverySilenceTime atomic.Pointer[time.Time]
+	// verificationLock is held by readObjects. It bounds the memory of all disks together. Progress counts per whole
+	// object, so the reads of many disks on a slow link would otherwise all be incomplete at the timeout of a recovery.
+	verificationLock chan struct{}
 }
 
 // localMember is a replica that its record names.

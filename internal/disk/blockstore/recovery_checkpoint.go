@@ -77,7 +77,7 @@ func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuse
 		// A damaged checkpoint must not outdate the only copies. advanceToCheckpoint reads what this time does not cover.
 		readCtx, cancel := context.WithTimeout(ctx, storedCheckpointTimeout/2)
 		defer cancel()
-		return !isObjectLost(readObjects(readCtx, r, &intactObjects))
+		return !isObjectLost(s.readObjects(readCtx, r, &intactObjects))
 	}, objectstore.FixedPriority(linksched.ClassUrgentRepair))
 	if err != nil && !errors.Is(err, checkpoint.ErrNoneReadable) {
 		s.config.Logger.Warn("a recovery cannot tell whether the object store has a later state of the disk", "disk", disk, "error", err)
@@ -94,7 +94,13 @@ func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuse
 }
 
 // readObjects authenticates every byte of the objects of reader whose names intactObjects lacks, and adds those names.
-func readObjects(ctx context.Context, reader *checkpoint.Reader, intactObjects *sync.Map) error {
+func (s *Store) readObjects(ctx context.Context, reader *checkpoint.Reader, intactObjects *sync.Map) error {
+	select {
+	case s.checkpoints.verificationLock <- struct{}{}:
+		defer func() { <-s.checkpoints.verificationLock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxObjectReadCount)
 	for _, name := range reader.Manifest.ListObjectNames() {
@@ -174,7 +180,7 @@ func (w *replicaWorker) verifyLatestCheckpoint(ctx context.Context, checkpoints 
 	if err != nil {
 		return checkpoint.Manifest{}, err
 	}
-	if err = readObjects(ctx, reader, &w.backing.intactObjects); err == nil {
+	if err = w.store.readObjects(ctx, reader, &w.backing.intactObjects); err == nil {
 		w.backing.intactObjects.Clear()
 		err = reader.Verify(ctx)
 	}

@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
 )
 
@@ -82,6 +85,25 @@ func TestDamagedCheckpointReplacesNoOutdatedReplica(t *testing.T) {
 		requireError(t, store.ForceRecoverDisk(c.newContext(time.Minute), testDisk), objectstore.ErrDamaged)
 		if status := c.getStatus(1); status.AbsentExtentCount > 0 {
 			t.Errorf("the replica has lost %d extents", status.AbsentExtentCount)
+		}
+	})
+}
+
+func TestHostReadsOneCheckpointAtATime(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		requireNoError(t, device.WriteAt(t.Context(), slices.Repeat([]byte{1}, blockSize), 0))
+		reader := c.openCheckpoint(c.pinCheckpoint("latest"))
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second})
+		defer c.options.bucket.SetFaults(objectstoretest.Faults{})
+		const readerCount = 8
+		var reads errgroup.Group
+		store, startTime := c.getObserver(), time.Now()
+		for range readerCount {
+			reads.Go(func() error { return store.readObjects(t.Context(), reader, new(sync.Map)) })
+		}
+		requireNoError(t, reads.Wait())
+		if elapsed := time.Since(startTime); elapsed < readerCount*time.Second {
+			t.Errorf("%d calls took %v, expected at least 1 s each", readerCount, elapsed)
 		}
 	})
 }

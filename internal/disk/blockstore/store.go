@@ -170,7 +170,7 @@ func Open(config Config) (*Store, error) {
 		controllers: make(map[ids.VMID]*controller),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.checkpoints.wake = workqueue.NewSignal()
+	s.checkpoints.wake, s.checkpoints.verificationLock = workqueue.NewSignal(), make(chan struct{}, 1)
 	s.startWitness()
 	s.goroutines.Go(s.runCheckpointScheduler)
 	s.goroutines.Go(s.runScrub)

@@ -11,7 +11,6 @@ import (
 // recoverFromOutdatedVoter applies change while a voter without a replica is off. Only that voter and the disk replicas of
 // the other hosts then survive. It returns the recovered VM.
 func (b *backupCluster) recoverFromOutdatedVoter(change func()) *evacv1.VM {
-	b.createFilledVM(1)
 	b.RequireNoError(getAPIHost(b.Cluster).SetGroupSize(5))
 	b.WaitUntilConverged()
 	voter := getAPIHost(b.Cluster, append(getVMHosts(b.Cluster, subjectVM).replicas, getAPIHost(b.Cluster))...)
@@ -33,6 +32,7 @@ func (b *backupCluster) recoverFromOutdatedVoter(change func()) *evacv1.VM {
 func TestRecoveryKeepsGrowthThatItsSurvivorHasMissed(t *testing.T) {
 	t.Parallel()
 	runBackupClusterWithOptions(t, Options{HostCount: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
 		vm := b.recoverFromOutdatedVoter(func() {
 			updateVMSpec(b.Cluster, subjectVM, func(spec *evacv1.VMSpec) { spec.DiskBytes = 2 * filledDiskBytes })
 			b.fillDisk(2)
@@ -46,6 +46,7 @@ func TestRecoveryKeepsGrowthThatItsSurvivorHasMissed(t *testing.T) {
 func TestRecoveryKeepsUnfinishedImportThatItsSurvivorHasMissed(t *testing.T) {
 	t.Parallel()
 	runBackupClusterWithOptions(t, Options{HostCount: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
 		vm := b.recoverFromOutdatedVoter(func() { b.startHalfImport(2) })
 		t := b.t
 		knownbug.ExpectFailure(t, "import-unknown-to-the-survivor", func(t testing.TB) {
