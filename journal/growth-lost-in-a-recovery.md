@@ -16,4 +16,9 @@
 
 The same test showed that the survivor can also miss an unfinished import. The VM then boots on a part of the image. A replica does not store whether its last writer was an import.
 Leaving every VM stopped whose replica has an epoch that the survivor lacks would also stop those that have only moved or restarted, so that was not built.
+
+One attempt stored in the lineage whether an import was the last writer, and left the VM stopped if the survivor had missed that epoch. The case passed 3 of 3 runs, but a start, an export and a
+checkpoint still took the disk for whole, because the flag does not tell whether the import had finished. It needs two stored fields, had no independent test, and was not kept.
+An exact check would clear the flag at the end of an import, and test it at each attachment.
+
 `TestRecoveryKeepsUnfinishedImportThatItsSurvivorHasMissed` is marked as expected to fail.

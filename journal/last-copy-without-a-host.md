@@ -1,32 +1,21 @@
 # A last copy that no host takes
 
-**Found by** an independent test of clients' histories (a model), on real processes. Each case loses the disk at the deadline. The first is fixed at cluster version 3, and the other two are open.
+**Found by** an independent test of clients' histories (a model), on real processes. Both cases lose the disk at the deadline, and both are open.
 
 ## Draining hosts
 
-All three holders got a notice while every other host drained. Placement, the leader and the receiver each refused a leaving host, even one without a deadline. The groups kept
-their voters on the revoked hosts, so the catalog ended too.
+All three holders get a notice while every other host drains. Placement, the leader and the receiver each refuse a leaving host, even one that outlasts the holders. The groups keep
+their voters on the revoked hosts, so the catalog ends too. A cordoned host takes the copy, so `evac host uncordon` before the deadline saves the disk.
 
-**Fix.** Both rules apply only if the deadlines are those of notices. The timeout of a shutdown does not count, because that host is expected back.
+**A fix that was undone.** In ff0f4b18, one host that drains without a deadline took a copy if no host stayed, and each group moved to such hosts 10 s before the last deadline of its voters.
+The case above then passed 4 of 4 runs. But an idle draining host is released at once, so both rules used hosts that an operator may already be terminating.
 
-- `addLastResortReplica` adds one replica on a host that drains without a deadline, if all running holders are revoked, every staying agent is cordoned, and placement offers no host.
-  The request displaces and overwrites nothing.
-- `chooseLastResortVoters` moves a group to up to three such hosts, if no host stays and all its voters end within 10 s. An earlier move would let the termination of a released host
-  take the quorum from a group whose successors are still starting.
+An independent test of that change (a model) terminated a released host in those 10 s. It had become the sole voter of every group, and the cluster stopped for good, also when the notices were withdrawn,
+when the revoked hosts rebooted with their data, and when successors joined late. All three cases pass without the change. The guess that only the last could get worse was wrong.
 
-**Cost.** An idle draining host is released at once, so both rules use released hosts, and `released` turns false again. Whoever has read it before may still terminate the host. The copy
-has then used the holders' links in vain, and a move in the last 10 s loses the quorum. That is worse than before only if a new host joins within the same notice.
-The disk has one copy until a second host stays. If that copy's agent restarts meanwhile, the disk is `disk_lost` and needs `evac vm recover --accept-data-loss`, which kept all writes in one run.
+Moving the copy without the votes leaves a replica that no catalog names. A safe fix must know that a released host will not be terminated, which only the operator can say. Nothing was built for hosts with a later deadline.
 
-**Tests.** `TestDrainingHostTakesLastCopy` and `TestDrainedHostsKeepDisksAndGroupsOfRevokedFleet` fail without the fix. `TestDrainingHostTakesNoCopyOfDiskWithOtherHost` and
-`TestRevokedFleetWaitsForSuccessorsBesideReleasedHost` bound it.
-
-## Later deadlines
-
-The fix leaves out a host with a later deadline, and a draining host beside staying hosts without room. No attempt was built for them. A revoked host discards its identity at its release, and the copy
-would have to move again. Beside a staying host, room may appear at any time, and the copy to it would then wait behind the other.
-
-`TestHostWithLaterDeadlineTakesLastCopy` is marked as expected to fail.
+`TestDrainingHostTakesLastCopy` is marked as expected to fail.
 
 ## Second copies
 

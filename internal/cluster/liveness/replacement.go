@@ -63,6 +63,3 @@ func (s *Status) setDeadline(deadline, now time.Time) {
 	}
 	s.Deadline = deadline
 }
-
-// IsRevoked reports whether Deadline is that of a notice. A host with the timeout of a shutdown is expected back.
-func (s Status) IsRevoked() bool { return !s.Deadline.IsZero() && !s.hasDrainTimeout }

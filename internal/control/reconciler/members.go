@@ -11,12 +11,10 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/format/version"
 )
 
 // diskRepairDelay is how long a missing voter waits for disk repair to choose a host. A VM's
@@ -26,9 +24,6 @@ const diskRepairDelay = 500 * time.Millisecond
 // voteReleaseMargin is the time before its deadline at which a voter without a successor is removed. It
 // covers the backoff of the queue, diskRepairDelay, a leader transfer and two commits.
 const voteReleaseMargin = 5 * time.Second
-
-// lastResortMargin is the time before the last deadline of its voters at which a group moves to draining hosts.
-const lastResortMargin = 2 * voteReleaseMargin
 
 const contactTimeout = 600 * time.Millisecond
 
@@ -201,11 +196,6 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 	if ctx.Err() != nil || 2*len(running) <= len(info.Voters) {
 		return info.Voters, errShortOfVoters
 	}
-	if len(voters) == 0 {
-		if draining := r.chooseLastResortVoters(ctx, info); len(draining) > 0 {
-			return draining, errShortOfVoters
-		}
-	}
 	if len(voters) >= min(len(info.Voters), request.Count) && len(r.listRetainedVoters(info, voters)) == 0 {
 		if len(voters) < request.Count && len(stalled) > 0 {
 			return voters, errShortOfVoters
@@ -234,34 +224,6 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 		}
 	}
 	return voters, errShortOfVoters
-}
-
-// chooseLastResortVoters returns hosts that drain without a deadline, if all voters are revoked and end within
-// lastResortMargin. Such a host may have been reported as released, so the group waits for a staying one until then.
-func (r *Reconciler) chooseLastResortVoters(ctx context.Context, info multiraft.GroupInfo) (voters []ids.HostID) {
-	if !r.Placer.Transport.GetVersions().IsEnabled(version.V3) || slices.ContainsFunc(info.Voters, func(host ids.HostID) bool {
-		status := r.Liveness.GetStatus(host)
-		return !status.IsRevoked() || time.Until(status.Deadline) > lastResortMargin
-	}) {
-		return nil
-	}
-	var candidates []ids.HostID
-	for _, member := range r.Placer.Members.ListMembers() {
-		if member.Role == membership.RoleAgent && member.Alive && member.Leaving && !member.IsUnfitVoter && !slices.Contains(info.Voters, member.ID) {
-			candidates = append(candidates, member.ID)
-			defer r.Liveness.Watch(member.ID)() // Only a heartbeat has the deadline.
-		}
-	}
-	startTime := time.Now()
-	r.confirmContact(ctx, candidates)
-	stalled := r.Groups.ListStalledHosts()
-	for _, host := range slices.Sorted(slices.Values(candidates)) {
-		status := r.Liveness.GetStatus(host)
-		if status.Incarnation != 0 && status.Silence <= time.Since(startTime) && status.Deadline.IsZero() && !slices.Contains(stalled, host) {
-			voters = append(voters, host)
-		}
-	}
-	return voters[:min(len(voters), placement.MinVoterCount)]
 }
 
 // listStalledHosts returns the hosts that have failed to catch up, except those that vote already in the group

@@ -52,8 +52,6 @@ type prepareRequest struct {
 	IsUrgent bool `cbor:"5,keyasint,omitempty"`
 	// MayOverwrite permits the resync of a whole copy. Without it, the result is errHoldsCopy.
 	MayOverwrite bool `cbor:"6,keyasint,omitempty"`
-	// IsLastResort lets a host that drains without a deadline accept the replica.
-	IsLastResort bool `cbor:"7,keyasint,omitempty" since:"3"`
 }
 
 // admission holds the state by which a host accepts replicas. The zero value is ready for use.
@@ -212,7 +210,7 @@ func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRe
 }
 
 func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
-	if s.isLeaving(s.host) && (!request.IsLastResort || !s.hasNoDeadline(s.host)) {
+	if s.isLeaving(s.host) {
 		return struct{}{}, fmt.Errorf("host %s is leaving: %w", s.host, ErrNoCapacity)
 	}
 	if !request.IsUrgent && s.admission.hasStorageFailed() {
@@ -224,9 +222,6 @@ func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepare
 	}
 	if err == nil {
 		s.setPreparedProgress(request.Disk, &progress)
-		if worker := s.getWorker(request.Disk); worker != nil {
-			worker.isLastResort.Store(request.IsLastResort)
-		}
 	}
 	return struct{}{}, err
 }

@@ -200,7 +200,7 @@ func (w *replicaWorker) collectUnrecordedReplica(ctx context.Context, replica *r
 		return workerRetryInterval
 	}
 	retryDelay := 2 * workerRetryInterval
-	if !s.isLeaving(s.host) || s.isReturning.Load() || w.isLastResort.Load() && status.Progress.IsZero() {
+	if !s.isLeaving(s.host) || s.isReturning.Load() {
 		retryDelay = collectionInterval
 		if slices.Contains(record.FormerHosts, s.host) {
 			return retryDelay

@@ -13,7 +13,6 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/format/version"
 )
 
 const (
@@ -82,52 +81,7 @@ func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, 
 	}
 	added = added[:min(len(added), diskrecord.MaxReplicaCount-len(record.Replicas))]
 	c.addHosts(ctx, record, info, added)
-	return len(added) > 0 || c.addLastResortReplica(ctx, record, info)
-}
-
-// needsLastResortReplica reports whether every running host of record is revoked, and every staying agent is cordoned.
-func (s *Store) needsLastResortReplica(record diskrecord.Record) bool {
-	isRunning := func(host ids.HostID) bool { return !s.isFailed(host) }
-	return !record.Lost && len(record.Replicas) < diskrecord.MaxReplicaCount && slices.ContainsFunc(record.ListCompleteHosts(), isRunning) &&
-		!slices.ContainsFunc(filterHosts(record.ListHosts(), isRunning), func(host ids.HostID) bool { return !s.config.Liveness.GetStatus(host).IsRevoked() }) &&
-		!slices.ContainsFunc(s.config.Members.ListMembers(), func(member membership.Member) bool {
-			return member.Role == membership.RoleAgent && member.Alive && !member.Cordoned && s.isStable(member.ID)
-		}) && s.config.Transport.GetVersions().IsEnabled(version.V3)
-}
-
-// addLastResortReplica offers a replica to one draining host if needsLastResortReplica holds and placement
-// offers no host, whatever its backoff. It reports whether it tried any. The request neither displaces nor overwrites a copy.
-func (c *controller) addLastResortReplica(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo) bool {
-	s := c.store
-	if !s.needsLastResortReplica(record) {
-		return false
-	}
-	rankCtx, cancelRank := context.WithTimeout(ctx, callTimeout)
-	defer cancelRank()
-	if len(s.config.RankHosts(rankCtx, placement.DiskRequest{Disk: c.disk, SizeBytes: record.SizeBytes, Excluded: record.ListHosts()})) > 0 {
-		return false
-	}
-	members := s.config.Members.ListMembers()
-	// The deadline of an unwatched host is unknown here, so the receiver checks it again.
-	candidates := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
-		return member.Role != membership.RoleAgent || !member.Alive || !member.Leaving || record.HasReplica(member.ID) ||
-			s.isSuspect(member.ID) || !s.hasNoDeadline(member.ID) || c.backoffs[member.ID].isActive()
-	})
-	if len(candidates) == 0 {
-		return false
-	}
-	placement.ShuffleHosts(candidates, members, c.disk)
-	host := candidates[0].ID
-	c.backoffs[host] = c.backoffs[host].extend(minAdditionBackoff, minAdditionBackoff)
-	prepareCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
-	defer cancel()
-	request := prepareRequest{Disk: c.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: info.Voters, IsLastResort: true}
-	if _, err := callHost(prepareCtx, s, prepareMethod, host, request); err != nil {
-		s.config.Logger.Debug("leaving host refused a disk replica", "disk", c.disk, "error", err)
-		return true
-	}
-	c.commitAdditions(ctx, record.GetVersion(), record, []ids.HostID{host}, 1)
-	return true
+	return len(added) > 0
 }
 
 // selectHost returns the best host for one more replica beside those on kept. While writes are
