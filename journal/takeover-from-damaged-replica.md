@@ -34,3 +34,8 @@ although the returning holders have its earlier value. `TestFormerCopiesReplaceD
 |---|---|
 | Keep whole extents in the log too | Every large write would be journaled, and so written twice. |
 | Write the earlier value back | It is right only if the returning holders were not rolled back, were members until the writer was fenced, and no device has read the new value. The leader can remove one of them before the fence, and a repair can make the new value readable for a time. Nothing stores either fact, and a mistake would turn a read error into old data. |
+
+## A test that damaged the last write
+
+`TestDamageOfOnlyReplicaIsReportedUntilItIsOverwritten` then failed in 101 of 2,518 runs, because its damage disappeared. In each of 81 inspected failures the block had its latest value again, which the undo log can restore
+for the last write. The test now writes another block before the damage, with the same assertions, and passed 965 of 965 runs.

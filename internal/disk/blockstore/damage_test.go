@@ -188,6 +188,7 @@ func TestDamageOfOnlyReplicaIsReportedUntilItIsOverwritten(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 1}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
 		c.writeBlock(device, 6, 1)
+		c.writeBlock(device, 7, 1) // The undo log may restore the last write.
 		c.corruptBlock(1, 6)
 		requireError(t, device.ReadAt(t.Context(), makeBlock(0), 6*blockSize), ErrCorrupt)
 		time.Sleep(time.Minute)
