@@ -22,3 +22,6 @@ writes in flight, and later ones wait for it. No format changes.
 An independent test (a model) then found that an import sent a hole of 4,000 GiB as one request, which timed out beside a rebuild. It now sends 256 MiB per request.
 
 **Tests.** `TestTailSurvivesTakeoverThatDiscardsLargeDiscards`, `TestImportSplitsLargeHole`, `TestRebuildCopiesValuesThatLargeDiscardInFlightHasReplaced`, `TestQueuedDiscardIsSplitOnlyBesideRebuildingReplica`.
+
+The test of the rebuild failed in 5 of 1,389 runs, each with more than 3,072 values to copy. It waited until the record named the new replica, but the device may learn that later, and then sends the whole discard.
+That is the [open case](undo-log-at-end-of-rebuild.md#what-remains) of a replica that joins during a discard. The test now waits for the device, and passed 1,773 of 1,773 runs.

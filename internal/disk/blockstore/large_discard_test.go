@@ -83,7 +83,11 @@ func TestRebuildCopiesValuesThatLargeDiscardInFlightHasReplaced(t *testing.T) {
 		c.fillDisk(device, 1)
 		release := c.blockRebuilds(4)
 		c.crashHost(2)
-		c.waitUntil("host 4 has joined", func() bool { return c.readRecord().HasReplica(4) })
+		c.waitUntil("the device knows that host 4 has joined", func() bool {
+			c.writeBlock(device, 1, 2)
+			record, _ := device.getState()
+			return record.HasReplica(c.hosts[4].id)
+		})
 		c.writeBlock(device, 1, 2)
 		_, acknowledged := device.getState()
 		c.setBlocked(3, 1, true)
