@@ -1,6 +1,7 @@
 # Two violations in the record of d342cdc
 
-**Found by** an independent test of every promise (a model). Each showed once.
+**Found by** an independent test of every promise (a model). Each showed once. The record had 1,963,379 requests under 324 faults, and exercised 128 of 154 promises. All other checks held, among them
+one restore of a cluster, one forced recovery, the rotation of keys, a rolling upgrade and a Linux guest.
 
 **A late report.** The store's process was stopped, and `checkpoints_failing` appeared after 38 s. The documented 10 s count from a failed request, and a request to a silent store must first time out.
 The checker's limit of 35 s is its own: a host may have no request to make for 30 s, so 38 s alone breaks no promise.
