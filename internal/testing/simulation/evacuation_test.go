@@ -292,23 +292,38 @@ func TestConcurrentCreatesFillButNeverExceedCapacity(t *testing.T) {
 // A host was gone long before the deadline that its notice gave
 // (https://github.com/aws/aws-node-termination-handler/issues/1022).
 func TestLateRepeatedOrBrokenNoticeLosesNoWrite(t *testing.T) {
-	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
-		createVMs(c, 2)
-		for _, notices := range [][]time.Duration{{50 * time.Millisecond}, {time.Minute, 2 * time.Minute, 60 * time.Millisecond}, {time.Minute}} {
-			host := getVMHosts(c, subjectVM).leader
-			moveVM(c, subjectVM, host)
-			setWorkload(c, subjectVM, BusyWorkload)
-			host.AllowRestarts()
-			for _, notice := range notices {
-				c.RequireNoError(host.Revoke(notice))
-			}
-			time.Sleep(60 * time.Millisecond)
-			host.EraseData()
-			c.SetWorkload(subjectVM, IdleWorkload)
-			restoreCluster(c)
-		}
+	runParallelCluster(t, Options{ConfigureNode: disableStandby}, func(_ *testing.T, c *Cluster) {
+		eraseHostsUnderNotice(c)
 		requireBootCount(c, subjectVM, 4)
 	})
+}
+
+// With a standby copy, the VM can leave the last host before that is erased.
+func TestLateRepeatedOrBrokenNoticeLosesNoWriteWithStandby(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		eraseHostsUnderNotice(c)
+		if count := c.GetVMStats(subjectVM).BootCount; count != 3 && count != 4 {
+			t.Errorf("VM %s has booted %d times, expected 3 or 4", subjectVM, count)
+		}
+	})
+}
+
+// eraseHostsUnderNotice erases three owners of subjectVM in turn, each 60 ms after its notices.
+func eraseHostsUnderNotice(c *Cluster) {
+	createVMs(c, 2)
+	for _, notices := range [][]time.Duration{{50 * time.Millisecond}, {time.Minute, 2 * time.Minute, 60 * time.Millisecond}, {time.Minute}} {
+		host := getVMHosts(c, subjectVM).leader
+		moveVM(c, subjectVM, host)
+		setWorkload(c, subjectVM, BusyWorkload)
+		host.AllowRestarts()
+		for _, notice := range notices {
+			c.RequireNoError(host.Revoke(notice))
+		}
+		time.Sleep(60 * time.Millisecond)
+		host.EraseData()
+		c.SetWorkload(subjectVM, IdleWorkload)
+		restoreCluster(c)
+	}
 }
 
 // A controller removed the live disk engine on a just-rebooted migration target
