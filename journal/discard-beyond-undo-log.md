@@ -8,7 +8,7 @@ replica crashes, and the disk stays lost. At the end of a rebuild, a discard of 
 **Cause.** The window of a device counted a discard as one block, whatever its length. A replica restores or copies only a bounded number of values.
 
 **Fix.** A device has no more in flight than every replica can undo (`getChangeRoom`). Its batches change at most 3,072 blocks together, and it splits a longer discard.
-While all replicas are complete, one batch may change 8 GiB if no other is in flight. A replica that joins during that batch has no earlier one that two copies lack.
+While all replicas are complete, one batch may change 8 GiB if no other is in flight. A replica that joins during that batch, or before the device knows it, cannot undo it.
 
 | Rejected, not built | Why |
 |---|---|
@@ -25,3 +25,4 @@ An independent test (a model) then found that an import sent a hole of 4,000 GiB
 
 The test of the rebuild failed in 5 of 1,389 runs, each with more than 3,072 values to copy. It waited until the record named the new replica, but the device may learn that later, and then sends the whole discard.
 That is the [open case](undo-log-at-end-of-rebuild.md#what-remains) of a replica that joins during a discard. The test now waits for the device, and passed 1,773 of 1,773 runs.
+The failure was the system's, so `TestRebuildThatJoinsDuringLargeDiscardCopiesReplacedValues` shows that order in every run, and is marked as expected to fail. Copying the values in several requests was not built.

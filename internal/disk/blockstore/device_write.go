@@ -23,7 +23,7 @@ type pendingWrite struct {
 const maxDiscardBlockCount = replicastore.MaxUndoExtentCount / 2 * replicastore.ExtentBlockCount
 
 // getChangeLimit returns how many blocks a batch may write or discard if no other is in flight. A rebuilding replica can
-// undo only MaxBlockCount. One that joins later needs no undo, because two copies have every batch before that one.
+// undo only MaxBlockCount. One that joins during a larger batch cannot supply the values that it replaces, which is a known issue.
 func getChangeLimit(record diskrecord.Record) int64 {
 	if len(listRebuildingHosts(record)) > 0 || len(record.Replicas) < diskrecord.MinCopyCount && len(record.FormerHosts) > 0 {
 		return replicastore.MaxBlockCount

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
+	"evac/internal/testing/knownbug"
 )
 
 // A disk of largeExtentCount extents exceeds every limit of what a rebuilding replica can undo.
@@ -78,18 +80,24 @@ func TestTailSurvivesTakeoverThatDiscardsLargeDiscards(t *testing.T) {
 	}
 }
 
+// startBlockedRebuild replaces host 2 by host 4, which has the last batch of device and copies nothing until release.
+func (c *testCluster) startBlockedRebuild(device *Device) (acknowledged diskrecord.Stamp, release func()) {
+	c.fillDisk(device, 1)
+	release = c.blockRebuilds(4)
+	c.crashHost(2)
+	c.waitUntil("the device knows that host 4 has joined", func() bool {
+		c.writeBlock(device, 1, 2)
+		record, _ := device.getState()
+		return record.HasReplica(c.hosts[4].id)
+	})
+	c.writeBlock(device, 1, 2)
+	_, acknowledged = device.getState()
+	return acknowledged, release
+}
+
 func TestRebuildCopiesValuesThatLargeDiscardInFlightHasReplaced(t *testing.T) {
 	runLargeCluster(t, 3, func(t *testing.T, c *testCluster, device *Device) {
-		c.fillDisk(device, 1)
-		release := c.blockRebuilds(4)
-		c.crashHost(2)
-		c.waitUntil("the device knows that host 4 has joined", func() bool {
-			c.writeBlock(device, 1, 2)
-			record, _ := device.getState()
-			return record.HasReplica(c.hosts[4].id)
-		})
-		c.writeBlock(device, 1, 2)
-		_, acknowledged := device.getState()
+		acknowledged, release := c.startBlockedRebuild(device)
 		c.setBlocked(3, 1, true)
 		requireError(t, device.DiscardRange(c.newContext(100*time.Millisecond), 0, largeSizeBytes), context.DeadlineExceeded)
 		c.crashHost(3)
@@ -100,6 +108,26 @@ func TestRebuildCopiesValuesThatLargeDiscardInFlightHasReplaced(t *testing.T) {
 		if !acknowledged.IsBefore(status.Progress) || !bytes.Equal(blocks[0].Data, makeBlock(1)) {
 			t.Fatalf("replica at %s has block 0 as of %s with Corrupt=%t, expected a later progress and value 1", status.Progress, acknowledged, blocks[0].Corrupt)
 		}
+	})
+}
+
+// Host 4 gets the whole discard, as from a device that has built the batch before it knew of the rebuild.
+func TestRebuildThatJoinsDuringLargeDiscardCopiesReplacedValues(t *testing.T) {
+	runLargeCluster(t, 3, func(t *testing.T, c *testCluster, device *Device) {
+		acknowledged, release := c.startBlockedRebuild(device)
+		record, _ := device.getState()
+		batch := buildBatch([]pendingWrite{{count: largeSizeBytes / blockSize}}, acknowledged)
+		requireNoError(t, c.getTestReplica(4).WriteBatch(t.Context(), record.GetVersion(), batch, false))
+		c.crashHost(3)
+		release()
+		c.waitUntilReplicasAre(1, 4)
+		blocks, _, err := c.getTestReplica(4).ReadEarlierBlocks([]int64{0}, acknowledged)
+		requireNoError(t, err)
+		knownbug.ExpectFailure(t, "rebuild-during-large-discard", func(t testing.TB) {
+			if !bytes.Equal(blocks[0].Data, makeBlock(1)) {
+				t.Errorf("the replica has block 0 as of %s with Corrupt=%t, expected value 1", acknowledged, blocks[0].Corrupt)
+			}
+		})
 	})
 }
 
