@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -40,13 +41,19 @@ const (
 type flagTestbed struct {
 	testbed.Testbed
 	agentFlags []string
+	// afterAgentStart is called concurrently.
+	afterAgentStart func(name string)
 }
 
 func (f flagTestbed) Start(ctx context.Context, name string, command []string) error {
-	if command[1] == "agent" {
-		command = append(command, f.agentFlags...)
+	if command[1] != "agent" {
+		return f.Testbed.Start(ctx, name, command)
 	}
-	return f.Testbed.Start(ctx, name, command)
+	err := f.Testbed.Start(ctx, name, append(command, f.agentFlags...))
+	if err == nil {
+		f.afterAgentStart(name)
+	}
+	return err
 }
 
 type cluster struct {
@@ -85,7 +92,21 @@ func startCluster(t *testing.T, hostCount int, agentFlags ...string) *cluster {
 			}
 		}
 	})
-	c.launchNodes(directory, flagTestbed{c.local, agentFlags}, hosts, c.gateways)
+	// A host that cannot read its notices becomes degraded instead of ready, so each has a mock until the cluster is ready.
+	launchCtx, endLaunch := context.WithCancel(t.Context())
+	var mocks sync.WaitGroup
+	c.launchNodes(directory, flagTestbed{c.local, agentFlags, func(name string) {
+		if launchCtx.Err() == nil && slices.Contains(agentFlags, "--notice-endpoint") {
+			c.waitUntil("the agent of "+name+" runs", func() bool { return searchPID(name) != 0 })
+			server := c.serveMock(name, &noticemock.Server{})
+			mocks.Go(func() {
+				<-launchCtx.Done()
+				server.Close()
+			})
+		}
+	}}, hosts, c.gateways)
+	endLaunch()
+	mocks.Wait()
 	return c
 }
 
@@ -168,19 +189,25 @@ func (c *cluster) getVM(name string) (vm *evacv1.VM) {
 	return vm
 }
 
-// findPID searches the sandbox's /proc, which shows only the processes of this test.
-func (c *cluster) findPID(node string) int {
-	c.Helper()
+// searchPID searches the sandbox's /proc, which shows only the processes of this test. It returns zero without a match.
+func searchPID(node string) int {
 	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, path := range paths {
 		if commandLine, _ := os.ReadFile(path); bytes.Contains(commandLine, []byte("\x00--name\x00"+node+"\x00--data-dir\x00")) {
-			pid, err := strconv.Atoi(filepath.Base(filepath.Dir(path)))
-			c.requireNoError(err)
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path))) // The names in /proc that start with a digit are numbers.
 			return pid
 		}
 	}
-	c.Fatalf("node %s has no process", node)
 	return 0
+}
+
+func (c *cluster) findPID(node string) int {
+	c.Helper()
+	pid := searchPID(node)
+	if pid == 0 {
+		c.Fatalf("node %s has no process", node)
+	}
+	return pid
 }
 
 func (c *cluster) sendSIGTERM(node string) {
@@ -206,7 +233,7 @@ func (c *cluster) startNode(node string) {
 }
 
 // serveMock serves mock at mockAddress in the current network namespace of a host.
-func (c *cluster) serveMock(host string, mock *noticemock.Server) {
+func (c *cluster) serveMock(host string, mock *noticemock.Server) *http.Server {
 	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/net", c.findPID(host)))
 	c.requireNoError(err)
 	defer namespace.Close()
@@ -228,6 +255,7 @@ func (c *cluster) serveMock(host string, mock *noticemock.Server) {
 		}
 	}()
 	c.Cleanup(func() { server.Close() })
+	return server
 }
 
 func (c *cluster) waitUntilHealthy() {
