@@ -444,7 +444,12 @@ func TestHostWithoutIdentityIsCordonedUntilSigningNodeReturns(t *testing.T) {
 	for _, expectedState := range []string{"ready", "cordoned"} {
 		c.runEvac(0, "host", "revoke", host, "--notice", "2m", "--wait", "released")
 		c.runEvac(0, "host", "revoke", host, "--cancel")
-		c.expectOutput(0, expectedState, "host", "show", host)
+		// With all gateways down, an uncordoned host becomes degraded once it detects that. A cordon takes precedence.
+		output := c.runEvac(0, "host", "show", host)
+		isDegraded := strings.Contains(output, " degraded\n") && strings.Contains(output, "gateways_unreachable")
+		if !strings.Contains(output, expectedState) && (expectedState != "ready" || !isDegraded) {
+			t.Fatalf("host %s is not %s:\n%s", host, expectedState, output)
+		}
 	}
 	c.requireNoError(c.StartNode(t.Context(), c.gateways[0], nil))
 	c.waitUntil("the host is ready", func() bool { return strings.Contains(c.runEvac(0, "host", "show", host), "ready") })
