@@ -18,7 +18,7 @@ const (
 	allocationTimeDivisor = 32
 )
 
-// allocationLimit bounds the threads that store pages into the holes of one region; see journal/memory-region.md.
+// allocationLimit bounds the threads that store pages into the holes of one region; see journal/migration/memory-region.md.
 type allocationLimit struct {
 	slots chan struct{}
 

@@ -13,7 +13,7 @@ const (
 	// maxPageTableCount is the number of page tables at which a mapping's entries are dropped.
 	maxPageTableCount = 256
 	// maxSolePageTableCount applies while no other mapping is written, and covers 16 GiB. Dropping
-	// entries slows a transfer at 25 Gbit/s by 6% or more (journal/performance-tuning.md).
+	// entries slows a transfer at 25 Gbit/s by 6% or more (journal/performance/performance-tuning.md).
 	maxSolePageTableCount = 16<<30/pageTableSpanBytes + maxPageTableCount
 	// unmapChunkTables bounds the time for which one call holds the agent's address space lock.
 	unmapChunkTables = 8

@@ -1,4 +1,4 @@
-// Package bugs runs the scripts that show open bugs on real clusters, and compares the README's known issues with all
+// Package bugs runs the scripts that show open bugs on real clusters, and compares docs/known-issues.md with all
 // tests that are expected to fail.
 //
 // A script exits with 0 if evac is right, with 1 if the bug shows, and with 2 if its setup fails. CONTROL=1 omits the trigger.
@@ -65,16 +65,14 @@ func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	readme, err := fs.ReadFile(repository, "README.md")
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := findNames(rowPattern, section)
+	listed := findNames(rowPattern, string(page))
 	slices.Sort(listed)
 	if slices.Sort(marked); !slices.Equal(listed, marked) {
-		t.Errorf("the README lists %q, expected the marked tests %q", listed, marked)
+		t.Errorf("docs/known-issues.md lists %q, expected the marked tests %q", listed, marked)
 	}
 }
 

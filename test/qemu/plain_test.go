@@ -47,7 +47,7 @@ const (
 	postcopyCapabilities = "postcopy-ram postcopy-preempt"
 )
 
-// tunedSettings aim at the shortest gap. journal/qemu-migration.md has the alternatives.
+// tunedSettings aim at the shortest gap. journal/guests/qemu-migration.md has the alternatives.
 var tunedSettings = map[string]plainSettings{
 	"calm": {parameters: tunedParameters},
 	"hot":  {parameters: tunedParameters, capabilities: postcopyCapabilities, postcopySyncCount: 2},

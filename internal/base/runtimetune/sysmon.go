@@ -1,5 +1,5 @@
 // Package runtimetune lowers the CPU time and the memory that the Go runtime uses in a process which
-// wakes up thousands of times a second. journal/performance-tuning.md has the measurements.
+// wakes up thousands of times a second. journal/performance/performance-tuning.md has the measurements.
 package runtimetune
 
 import (

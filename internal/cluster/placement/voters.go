@@ -15,7 +15,7 @@ import (
 
 const (
 	// DefaultGroupSize is the smallest size at which a group verifies a restarted voter although another
-	// one is dead. See journal/voter-restart.md.
+	// one is dead. See journal/consensus/voter-restart.md.
 	DefaultGroupSize = 5
 	// MinVoterCount is the smallest size at which a group survives a crash. A group uses cordoned hosts,
 	// and keeps leaving ones, rather than have fewer voters.

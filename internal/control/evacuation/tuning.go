@@ -3,7 +3,7 @@ package evacuation
 import "time"
 
 // Every other window and threshold of the scheduler follows from these and from measured rates and round
-// trips. journal/deadline-scheduler.md has the reasons.
+// trips. journal/migration/deadline-scheduler.md has the reasons.
 const (
 	planInterval = 20 * time.Millisecond
 	// StopMargin is how long before the deadline the remaining guests are stopped, so that their

@@ -17,7 +17,7 @@ import (
 	"evac/internal/network/transport"
 )
 
-// This file keeps anti-affinity groups spread over zones. See journal/zone-spread.md.
+// This file keeps anti-affinity groups spread over zones. See journal/migration/zone-spread.md.
 
 const (
 	zoneCheckInterval = 15 * time.Second

@@ -18,7 +18,7 @@ import (
 )
 
 // This file finds damaged objects while a full replica can replace them, and continues the checkpoints of a disk
-// that has lost a block. See journal/checkpoint-review.md.
+// that has lost a block. See journal/backups/checkpoint-review.md.
 
 const (
 	// One step reads one of objectScrubStepCount parts of a checkpoint. By default, that is each hour for a day.

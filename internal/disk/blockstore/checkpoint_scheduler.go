@@ -17,7 +17,7 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// This file starts the uploads and the fetches of a host. See journal/checkpoints.md.
+// This file starts the uploads and the fetches of a host. See journal/backups/checkpoints.md.
 
 const (
 	checkpointPollInterval = time.Second

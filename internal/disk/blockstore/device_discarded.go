@@ -14,7 +14,7 @@ import (
 
 // A takeover that reaches only backed replicas discards the batches that the full ones alone had in flight. Before cluster
 // version 3, the earlier values of those blocks then exist only in the checkpoint. If that loses them, the device writes the
-// discarded values again, except to the blocks that the guest has read or written since. See journal/discarded-writes.md.
+// discarded values again, except to the blocks that the guest has read or written since. See journal/disks/discarded-writes.md.
 
 // discardedWritesInterval is the period at which a device without a full replica reads the state of the checkpoint.
 const discardedWritesInterval = 2 * time.Second

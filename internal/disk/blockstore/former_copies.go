@@ -17,7 +17,7 @@ import (
 	"evac/internal/network/transport"
 )
 
-// This file repairs recorded replicas from those that have left the set. See journal/former-copies.md.
+// This file repairs recorded replicas from those that have left the set. See journal/disks/former-copies.md.
 
 // repairOffer names a replica that has left the set.
 type repairOffer struct {

@@ -16,7 +16,7 @@ import (
 
 // A last copy that would miss its deadline starts over on a host whose link can take more of the
 // holders' uplinks. The first receiver keeps its blocks and becomes the second copy. See
-// journal/last-copy-scheduling.md.
+// journal/disks/last-copy-scheduling.md.
 
 // minSpeedup is the least gain for which a copy starts over. The estimates of equal links differ by up
 // to a quarter, as their guest traffic varies.

@@ -9,7 +9,7 @@ import (
 )
 
 // A receiver orders its last copies by age, unless one has a clearly earlier deadline and both can end in time. See
-// journal/last-copies-by-deadline.md.
+// journal/disks/last-copies-by-deadline.md.
 
 // lastCopy describes a local rebuild of rank 0 that has a complete source.
 type lastCopy struct {

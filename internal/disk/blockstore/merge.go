@@ -15,7 +15,7 @@ import (
 
 // A merge completes a rebuilding replica without a trusted source. It takes the older blocks from any replica that once
 // had all of them. Only that replica's data decides whether it qualifies: not its role in the record, and not a resync
-// that has begun on it. See journal/merge-sources.md.
+// that has begun on it. See journal/disks/merge-sources.md.
 
 // mergeSearchInterval is the period at which a replica of a lost disk asks every agent for a merge source.
 const mergeSearchInterval = 10 * time.Second

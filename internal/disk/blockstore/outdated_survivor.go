@@ -13,7 +13,7 @@ import (
 	"evac/internal/format/wire"
 )
 
-// The record from which a forced recovery continues may be older than the copies on other hosts. See journal/outdated-survivor.md.
+// The record from which a forced recovery continues may be older than the copies on other hosts. See journal/recovery/outdated-survivor.md.
 
 // BuildRecoveryCommands returns the commands that precede a new generation of the group of disk. They carry the progress
 // of the replicas on all agents, so that no device can attach to an older one.

@@ -44,7 +44,7 @@ func (s *Store) AdoptStoredCheckpoint(ctx context.Context, disk ids.VMID, record
 }
 
 // buildAdoptionCommand returns diskrecord.AdoptCheckpoint if the bucket has a whole checkpoint that forks from no chain of
-// statuses, unless all have reached it. A recovery does not depend on the store. See journal/survivor-behind-the-bucket.md.
+// statuses, unless all have reached it. A recovery does not depend on the store. See journal/recovery/survivor-behind-the-bucket.md.
 func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuses map[ids.HostID]replicastore.Status) (_ diskrecord.Command, ok bool) {
 	store, replicas := s.getObjectStore(), slices.Collect(maps.Values(statuses))
 	startTime, silenceTime := time.Now(), s.checkpoints.recoverySilenceTime.Load()

@@ -16,7 +16,7 @@ import (
 )
 
 // A rebuilding replica that has joined too late for a merge copies the earlier batches from another member. The
-// disk then no longer depends on that member. See journal/tail-copy.md.
+// disk then no longer depends on that member. See journal/disks/tail-copy.md.
 
 // tailMethod returns the status of a rebuilding replica that has every acknowledged batch after its gap.
 var tailMethod = transport.Method[ids.VMID, replicastore.Status]{Name: "disk.v3.tail", Class: linksched.ClassControl}

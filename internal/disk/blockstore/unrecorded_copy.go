@@ -14,7 +14,7 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
-// This file fills a backed replica from copies and checkpoints that the record does not name. See journal/recovery-from-backed-replica.md.
+// This file fills a backed replica from copies and checkpoints that the record does not name. See journal/recovery/recovery-from-backed-replica.md.
 
 // RecoveryEpochGap is the least amount by which a forced recovery raises the highest epoch that it knows.
 const RecoveryEpochGap = replicastore.RecoveryEpochGap

@@ -19,7 +19,7 @@ import (
 )
 
 // The witness file repeats the progress of the local replicas outside their directory, which exposes a
-// restored snapshot of that directory. No write waits for it. See journal/volume-snapshots.md. It is
+// restored snapshot of that directory. No write waits for it. See journal/disks/volume-snapshots.md. It is
 //
 //	format version (4) | XXH3 of the rest (8) | CBOR of witnessTable
 const (

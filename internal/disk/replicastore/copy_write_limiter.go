@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxCopyWriteCount bounds the copied extents that a guest's write waits behind in the device.
-	// journal/replica-format.md has the latencies and rates of other values.
+	// journal/disks/replica-format.md has the latencies and rates of other values.
 	maxCopyWriteCount = 3
 	// guestActivityTime is how long after a guest's write that bound applies.
 	guestActivityTime = 5 * time.Second

@@ -45,5 +45,5 @@
 // holds, so the deletion of a replica leaves none of its bytes readable in any file.
 //
 // A replica uses 2 to 9 file descriptors and up to 8 more during bulk transfers, and 32 bytes of memory
-// per extent of the used parts of its disk. journal/replica-format.md has the reasons for the design.
+// per extent of the used parts of its disk. journal/disks/replica-format.md has the reasons for the design.
 package replicastore

@@ -19,7 +19,7 @@ import (
 
 // A resync that has not filled its gap is the image of no batch. The replica therefore saves the values as of State.GapStart
 // before it replaces them, so that an operator can return to that image, and a repair can use them. Both are last resorts, so they are not synced, and
-// no change fails for them. See journal/unfinished-tail-copy.md. Their file has frames at multiples of formerFrameAlignment:
+// no change fails for them. See journal/recovery/unfinished-tail-copy.md. Their file has frames at multiples of formerFrameAlignment:
 //
 //	State.GapStart (16) | message length (4) | checksum (8) | result of EncodeMessage for a formerHeader and blocks of one extent
 const (

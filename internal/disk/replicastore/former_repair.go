@@ -11,7 +11,7 @@ import (
 type TailReader func(first, count int64) ([]Block, Status, error)
 
 // RepairFromFormerImage replaces the corrupt blocks whose saved values are proven current. readTail, unless nil, shows which
-// blocks the later batches have written, and supplies those. See journal/absent-tail-holder.md.
+// blocks the later batches have written, and supplies those. See journal/disks/absent-tail-holder.md.
 func (r *Replica) RepairFromFormerImage(ctx context.Context, readTail TailReader) error {
 	damaged := r.ListDamagedExtents()
 	if len(damaged) == 0 {

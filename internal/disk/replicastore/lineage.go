@@ -8,7 +8,7 @@ import (
 )
 
 // A forced recovery can continue from any batch, and independent recoveries allocate the same epochs. The chains of a disk
-// therefore form a tree, in which stamps are comparable only within one branch. See journal/checkpoint-of-another-recovery.md.
+// therefore form a tree, in which stamps are comparable only within one branch. See journal/recovery/checkpoint-of-another-recovery.md.
 
 // RecoveryEpochGap is the least amount by which a forced recovery raises the highest epoch that it knows.
 const RecoveryEpochGap = 1024

@@ -14,7 +14,7 @@ import (
 )
 
 // A replay writes, so it fails for as long as a file system is full or read-only. The engine then replays
-// into memory, and serves the result without accepting a record. See journal/read-only-replicas.md.
+// into memory, and serves the result without accepting a record. See journal/disks/read-only-replicas.md.
 
 func isWriteFailure(err error) bool {
 	return slices.ContainsFunc([]error{syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EIO}, func(cause error) bool { return errors.Is(err, cause) })

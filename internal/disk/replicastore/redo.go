@@ -8,7 +8,7 @@ import (
 )
 
 // One replica may have the only copy of an unacknowledged batch, which a takeover keeps because it cannot rule out the
-// acknowledgement. The undo log therefore also has what each batch has written. See journal/takeover-from-damaged-replica.md.
+// acknowledgement. The undo log therefore also has what each batch has written. See journal/disks/takeover-from-damaged-replica.md.
 
 // RepairFromUndoLog replaces the corrupt blocks that a batch of the undo log has written last.
 func (r *Replica) RepairFromUndoLog(ctx context.Context) error {

@@ -11,7 +11,7 @@ import (
 
 // A takeover may discard the last batches of a replica that has a gap. A second gap would also forfeit the batches that the
 // takeover has kept, whose only other copy may be the last complete replica. The record of the takeover's batch therefore
-// restores the replaced values from the undo log, and the gap stays as it is. See journal/tail-holder-with-discarded-write.md.
+// restores the replaced values from the undo log, and the gap stays as it is. See journal/disks/tail-holder-with-discarded-write.md.
 
 // maxRevertedExtentCount bounds the whole extents whose data one record restores, at 128 MiB.
 const maxRevertedExtentCount = 256

@@ -13,7 +13,7 @@ import (
 
 // A salvage is an operator's action. It makes an unverified replica of an Orphan, or of a replica that has
 // lost journal records. The result is the disk as of the last record before the first missing one. Blocks
-// that later records have overwritten are corrupt. See journal/replica-salvage.md.
+// that later records have overwritten are corrupt. See journal/recovery/replica-salvage.md.
 
 const (
 	// SalvageTimeout bounds the wait for the salvages of a host's other disks.

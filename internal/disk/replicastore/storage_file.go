@@ -145,7 +145,7 @@ func (f *storageFile) writeTo(destination io.WriterAt, data []byte, offset int64
 
 // allocateRange keeps ext4 from choosing the size of the allocation. For a block of a large file it
 // sets aside up to 8 MiB, so that scattered writes to sparse files use up the free space. Syncs then
-// take minutes or fail with ENOSPC (journal/wave-overload.md).
+// take minutes or fail with ENOSPC (journal/performance/wave-overload.md).
 func (f *storageFile) allocateRange(offset int64, length int) {
 	_ = f.Preallocate(offset, int64(length)) // The write reports the errors that matter.
 }

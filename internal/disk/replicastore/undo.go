@@ -11,7 +11,7 @@ import (
 // A takeover may discard every batch after State.Acknowledged. The values that such a batch has replaced are then the
 // acknowledged ones, and this replica may have their only other copy. The undo log keeps them until the batch is known to be
 // acknowledged. No read of the current content depends on it. It may lack a value that was itself in flight when it was
-// replaced, which the takeover that keeps it sends to every member. See journal/undo-log.md.
+// replaced, which the takeover that keeps it sends to every member. See journal/disks/undo-log.md.
 
 // MaxUndoExtentCount bounds the extents that the discards of one batch add to the undo log, at 16 GiB of the disk.
 const MaxUndoExtentCount = 1 << 15

@@ -13,7 +13,7 @@ import (
 
 // A copy skips the blocks that a batch after the gap has written. If that batch is unacknowledged, the undo log has the
 // values from before the copy, which may be outdated. CopyUndoValues replaces them. A change that narrows the gap drops
-// the batches whose values have not been copied. See journal/undo-log-at-end-of-rebuild.md.
+// the batches whose values have not been copied. See journal/disks/undo-log-at-end-of-rebuild.md.
 
 // EarlierBlockReader calls ReadEarlierBlocks on a replica that is on the local chain.
 type EarlierBlockReader func(indexes []int64, limit diskrecord.Stamp) ([]Block, Status, error)

@@ -67,7 +67,7 @@ type Key struct {
 }
 
 // Options are switches of the source for measuring each optimization alone. The zero value is the
-// best configuration; journal/migration-engine.md has the gain of each.
+// best configuration; journal/migration/migration-engine.md has the gain of each.
 type Options struct {
 	// FlowCount is the number of bulk flows, at most 16. Zero derives it from the link rate.
 	FlowCount int
@@ -77,7 +77,7 @@ type Options struct {
 	DisableZeroSkipping bool
 	// DisableCompression never compresses pages.
 	DisableCompression bool
-	// DisablePatches sends changed pages whole; journal/page-deltas.md has the gain of patches.
+	// DisablePatches sends changed pages whole; journal/migration/page-deltas.md has the gain of patches.
 	DisablePatches bool
 	// DisableReadMapping uses system calls to read pages also when most of them are only verified.
 	DisableReadMapping bool

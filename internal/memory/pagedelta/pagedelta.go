@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// BlockBytes is the unit of a patch; journal/page-deltas.md explains the size.
+	// BlockBytes is the unit of a patch; journal/migration/page-deltas.md explains the size.
 	BlockBytes = 128
 	blockCount = memory.PageSize / BlockBytes
 	// SignatureBytes is the length of a signature.

@@ -7,7 +7,7 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// journal/deadline-refresh.md has the reasons for these values.
+// journal/migration/deadline-refresh.md has the reasons for these values.
 const (
 	// The refresh rate rises from zero to maxRefreshFraction of the link while the host's projection rises from
 	// onsetFraction to saturationFraction of its expected notice. That is below targetFraction, because a wave

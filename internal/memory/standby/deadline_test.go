@@ -265,7 +265,7 @@ func TestRefreshOfOverloadedHostStaysWithinItsLimit(t *testing.T) {
 	})
 }
 
-// TestCompareHolderLayouts logs the table of journal/standby-holders.md.
+// TestCompareHolderLayouts logs the table of journal/migration/standby-holders.md.
 func TestCompareHolderLayouts(t *testing.T) {
 	if os.Getenv("EVAC_COMPARE_LAYOUTS") == "" {
 		t.Skip("EVAC_COMPARE_LAYOUTS is not set")

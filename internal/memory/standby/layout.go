@@ -9,7 +9,7 @@ import (
 
 // A guest starts with one replica in another zone, which survives any wave but gets little refresh, because that
 // traffic is billed. If that cannot hold the deadline, it gains replicas in its own zone (deadline.go), and the
-// first remains as a cold replica against the loss of the whole zone. journal/standby-holders.md compares layouts.
+// first remains as a cold replica against the loss of the whole zone. journal/migration/standby-holders.md compares layouts.
 const (
 	// relocationDelay is how long a sole replica is kept outside the preferred zones, for example after
 	// its VM moved into the holder's zone. More notices are likely soon after a first one.

@@ -10,7 +10,7 @@ import (
 const remapGrowthDivisor = 16
 
 // maintainReadMapping keeps the guest's memory mapped while a replica is resident, until the Copy is closed.
-// A migration onto that replica then hashes the pages at memory speed; see journal/verification-speed.md.
+// A migration onto that replica then hashes the pages at memory speed; see journal/performance/verification-speed.md.
 func (c *Copy) maintainReadMapping() {
 	region := c.guest.Region
 	var release func()

@@ -22,7 +22,7 @@ func TestReadRateIsMeasuredUnderContinuousRefresh(t *testing.T) {
 	})
 }
 
-// TestCompareHolderDisks logs the table of journal/lazy-loading.md. A target that ran before its load has ended would
+// TestCompareHolderDisks logs the table of journal/backups/lazy-loading.md. A target that ran before its load has ended would
 // still need the stale pages whole, because it has not read their bases.
 func TestCompareHolderDisks(t *testing.T) {
 	if os.Getenv("EVAC_COMPARE_DISKS") == "" {

@@ -22,7 +22,7 @@ import (
 
 // Whole pages for another zone travel through the object store, whose traffic is free. The owner collects
 // kindContents messages in a pack and stores it. It then sends a kindPack message, for which the holder
-// reads the pack and deletes it. journal/standby-relay.md has the reasons for these values.
+// reads the pack and deletes it. journal/migration/standby-relay.md has the reasons for these values.
 const (
 	// PackPrefix begins the names of packs. None is read later than PackLifetime after it was stored.
 	PackPrefix   = "standby/"

@@ -88,15 +88,15 @@ type Options struct {
 	CrossZoneBytesPerDay int64
 	// SameZone makes no replica in another zone, which saves its fill: $2.30 per 150 GB of guests. It is off
 	// because a wave may then take every replica of a guest. Turn it on where notices are independent or long
-	// enough for a full copy; see journal/standby-holders.md.
+	// enough for a full copy; see journal/migration/standby-holders.md.
 	SameZone bool
 	// SingleZoneReplica halves the refresh's traffic, processor time and disk writes. It is off because a
 	// wave then leaves a third of the guests only their cold replicas. Turn it on where notices are
-	// independent; see journal/standby-holders.md.
+	// independent; see journal/migration/standby-holders.md.
 	SingleZoneReplica bool
 	// FilesOnly keeps the held copies out of memory. It is off because a load from a file takes several times
 	// as long as an adoption. Turn it on where other programs use the memory that guests leave idle; see
-	// journal/resident-standby.md.
+	// journal/migration/resident-standby.md.
 	FilesOnly bool
 }
 

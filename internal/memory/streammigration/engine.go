@@ -7,7 +7,7 @@
 //
 // It is used only for VMs that ask for it, because it has no standby pages, sends pages in address
 // order, and does not survive the end of either agent, which in a post-copy loses the guest's memory.
-// See journal/qemu-migration.md.
+// See journal/guests/qemu-migration.md.
 package streammigration
 
 import (

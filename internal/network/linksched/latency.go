@@ -17,7 +17,7 @@ const (
 
 // latencyDetector tells a queue of the local host's traffic from a rise in the latency to all peers,
 // which would otherwise drive the rate to minRateFraction on an idle link. A constant delay proves
-// nothing, because a full queue has one too. See journal/link-scheduler.md.
+// nothing, because a full queue has one too. See journal/migration/link-scheduler.md.
 type latencyDetector struct {
 	// intervalCount counts the consecutive intervals with a standing delay, and minDelay is their lowest.
 	intervalCount int

@@ -1,6 +1,6 @@
 // Package record encrypts a connection after its TLS 1.3 handshake. It differs from the record layer
 // of crypto/tls in that records are up to 16 times as large and that their plaintext is not copied.
-// journal/record-layer.md has the measurements.
+// journal/security/record-layer.md has the measurements.
 //
 // # Format (version 1)
 //

@@ -110,7 +110,7 @@ func (c *testCluster) openRingPath(size int) func() {
 }
 
 // BenchmarkDevice compares the ways to pass a packet into the kernel's forwarding path and to take one out of it.
-// The gateway uses "tun": see journal/overlay-data-path.md.
+// The gateway uses "tun": see journal/packets/overlay-data-path.md.
 func BenchmarkDevice(b *testing.B) {
 	for _, size := range []int{64, driver.MTU} {
 		for _, path := range []string{"tun", "tun-offloads", "rings"} {

@@ -19,7 +19,7 @@ const (
 	// reply. Routes therefore do not depend on gossip being right.
 	agentRetention = 30 * time.Second
 	// agentsPerSlot is the mean number of heartbeats that are sent at one instant. A burst to all of
-	// 400 agents delayed the gateway's packets by 50 to 100 ms (journal/full-wave.md).
+	// 400 agents delayed the gateway's packets by 50 to 100 ms (journal/performance/full-wave.md).
 	agentsPerSlot = 16
 )
 

@@ -1,7 +1,7 @@
 // Package knownbug marks a test as expected to fail.
 //
 // Such a test runs, asserts the right behaviour, and fails once the assertion holds, so that a fix must
-// remove the mark. The README's "Known issues" has a row for each name; test/bugs checks that.
+// remove the mark. docs/known-issues.md has a row for each name; test/bugs checks that.
 package knownbug
 
 import (
@@ -58,7 +58,7 @@ func ExpectFailure(t testing.TB, name string, assertCorrect func(t testing.TB)) 
 	}()
 	<-done
 	if !r.Failed() {
-		t.Errorf("known bug %q did not show; if it is fixed, remove its mark and its row in README.md", name)
+		t.Errorf("known bug %q did not show; if it is fixed, remove its mark and its row in docs/known-issues.md", name)
 		return
 	}
 	t.Logf("known bug %q showed as expected: %s", name, strings.Join(r.listFailures(), "\n"))

@@ -52,7 +52,7 @@ type waveResult struct {
 }
 
 // TestWaveCostIsIndependentOfFleetSize revokes a tenth of the hosts, all in one zone, for each size
-// in EVAC_SIMULATION_HOST_COUNTS, such as "100,400,1000", with 15 VMs per host (journal/simulated-scale.md).
+// in EVAC_SIMULATION_HOST_COUNTS, such as "100,400,1000", with 15 VMs per host (journal/performance/simulated-scale.md).
 // Without the variable it compares two small fleets, with so few VMs that a host's peers are mostly distinct, as
 // in a large one. Their worst hosts and times of release vary by more than maxScaleRatio from run to run, so
 // only medians and means over a fixed window are compared.

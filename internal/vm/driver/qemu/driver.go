@@ -55,7 +55,7 @@ const (
 	// AcceleratorTCG is software emulation.
 	AcceleratorTCG = "tcg"
 	// AcceleratorKVM runs guests at native speed. It is not the default because it has never been
-	// run with this driver; see journal/qemu-driver.md.
+	// run with this driver; see journal/guests/qemu-driver.md.
 	AcceleratorKVM = "kvm"
 )
 
@@ -88,7 +88,7 @@ type options struct {
 	kernelPath, initramfsPath, commandLine, cpuModel string
 	cpuCount                                         int
 	// isStreamed is migration=qemu. It is off by default because it is slower and less safe, and
-	// exists for comparison and as a fallback; see journal/qemu-migration.md.
+	// exists for comparison and as a fallback; see journal/guests/qemu-migration.md.
 	isStreamed bool
 }
 

@@ -1,70 +1,0 @@
-# Pauses when CPU time is short
-
-## Problem
-
-On 8 cores, `busy-guests` and `hot-writers` paused for 208 to 863 ms, and `postcopy-busy-cpus` for about 500 ms on 4. Guests were parked for
-only 12 to 57 ms of that. A script compared each longest probe gap with those of the other guests on its host, and listed disk writes by the second.
-All runs are on shared machines of 8 cores, whose speed varies by a factor of 2 from one minute to the next.
-
-| Observation | Cause | Change |
-|---|---|---|
-| All guests of a leaving host stalled together, 1.4 to 2 s after the notice | Voters yielded to migrations only if one was leaving. Two hosts of a zone take two of five, so most groups changed members at once | Any minority yields. Three of five are exposed as two of three already were |
-| Disk writes waited up to 7.5 s in the first 30 s of `busy-guests` | First fills left 4% of the CPU time idle. A guest with 140 serial writes per second falls behind once a write takes 7 ms | A fill slows down below 25% idle time. The machine then stayed at 15 to 20%, and the fills took 65 s instead of 35 |
-| The same for 1.2 s when the last migration ended | Every delayed replacement began within 1.5 s | They also yield to a shortage of CPU time, within the same 40% of the notice |
-| One gap of 4.5 s, and requests that waited for 20 s | A throttled guest went to post-copy with 116 s to spare. It was second in rank when its link collapsed, and the estimate undershot | Only the first in rank can be late, and only after 8% of the remaining time |
-| Write faults took about a tenth of the machine | Every guest was scanned each second, also without a standby copy | Busy guests without a copy are scanned at most every 4 s |
-
-Only the last change was measured alone. Two drills of `postcopy-busy-cpus` ran at once on four cores each, and changed sides:
-
-| | Longest pause, ms | Request p99, ms | Ratio |
-|---|---|---|---|
-| Before | 283, 391, 418, 321 | 210, 235, 185, 187 | 1.62, 1.66, 1.60, 1.66 |
-| After | 258, 198, 169, 255 | 143, 157, 136, 150 | 1.51, 1.47, 1.46, 1.56 |
-
-The timer lateness that uploads already used did not hold back the fills: it tolerates 2 ms, which is a third of such a write's budget at every hop.
-The price of the new rule is that a host without idle time protects a new VM up to eight times later. Refresh does not yield to it.
-
-## What failed
-
-**Kernel priorities.** `perf sched` showed guest threads waiting up to 450 ms for a core, so I expected most from these. 4df2412 gives the agent a time
-slice of 0.1 ms, guests one of 0.5 ms, and a migrating guest the agent's nice value and slice until 2 s after its move. Single runs looked good (79 ms
-against 128), but that was the machines' variation. In nine simultaneous pairs:
-
-| | Longest pause, ms | Median |
-|---|---|---|
-| Without | 214, 201, 219, 138, 187, 210, 162, 307, 152 | 201 |
-| With | 254, 162, 255, 104, 357, 202, 255, 308, 114 | 254 |
-
-The ratio was higher in seven of the nine. A drill's hosts are scheduling groups of equal weight, and no priority inside one helps while the group itself waits.
-A host with cores of its own may differ; that was not measured.
-
-**Fewer transfers at once.** Without the extra transfers for an underused link, pauses stayed within the variation, and so did the ratio, from 1.3 to 3.1.
-
-## The drain of an exiting agent
-
-Other hosts took the drain timeout of 10 minutes for a notice. With less than a quarter of the CPU time idle, replacements then waited 150 to 240 s, and
-the rolling restart tests failed beside other tests. A heartbeat flag now marks such a deadline, and its replacements yield only to migrations.
-A fixed limit on the delay would still have added that limit to the restart of every host.
-
-## What remains
-
-`postcopy-busy-cpus` asks for more than four of these cores have: gateways and clients take 1.2, guests 1.4 and agents 1.3. The agents' profile is flat,
-and page transfer is a sixth of it. When a source's link collapses on a busy machine, the estimator can still take the queue for scheduling delay; in one run
-of `busy-guests` a VM then changed its target twice.
-
-## Runs
-
-The figures in [docs/performance.md](../docs/performance.md#scheduling) are from 8ee9044 with the changes of 9e697d1 and 1a7a6b1. Builds without those two gave:
-
-| Scenario | Longest pause, ms | Other |
-|---|---|---|
-| `busy-guests` | 92, 90 | Longest disk write 544 and **1,162** ms, the latter while the link was degraded |
-| `hot-writers` | 174, **308** | Ratio 1.27 and **1.34** |
-| `wave`, two of seven machines losing over 20% to the hypervisor | 86 | Request p99 **103** ms, disk write p99 197 ms |
-| `wave-cold`, the same | **101** | Ratio 1.164 |
-
-With them, `wave` had a pause of 58 ms and a disk write p99 of 107 ms, against 41 and 114 for a4cf1d5 in the next run. From the notice on that p99 was 51 ms; the rest
-is from the first fills, although a quarter of the CPU time was idle. Queues on the links are the untested suspect.
-
-On the fleet of `filled-disks`, three hosts of one zone were empty after 8.7 s with disks 60 to 90% full, and after 8.8 s with empty disks, in one run each.
-`filled-disks` at scale 1/1536 on one machine still had a gap of **215** ms at a cutover. Both runs with full disks were ended before their final checks.
