@@ -1,0 +1,35 @@
+package hoststate
+
+import "time"
+
+// Report is a host's statement about itself, for the reply to a call. The zero value is that of a healthy, staying host.
+type Report struct {
+	Departure Departure `cbor:"1,keyasint,omitempty"`
+	// TimeToDeadline is relative, because clocks differ. It counts only if Departure is Terminating.
+	TimeToDeadline time.Duration `cbor:"2,keyasint,omitempty"`
+	IsCordoned     bool          `cbor:"3,keyasint,omitempty"`
+	IsAvoided      bool          `cbor:"4,keyasint,omitempty"`
+	IsDegraded     bool          `cbor:"5,keyasint,omitempty"`
+	IsUnfitVoter   bool          `cbor:"6,keyasint,omitempty"`
+}
+
+// BuildReport returns the report of the local host, whose state is s.
+func (s State) BuildReport(now time.Time) Report {
+	report := Report{Departure: s.Departure, IsCordoned: s.isCordoned, IsAvoided: s.isAvoided, IsDegraded: s.isDegraded, IsUnfitVoter: s.isUnfitVoter}
+	if s.Departure == Terminating {
+		report.TimeToDeadline = s.Deadline.Sub(now)
+	}
+	return report
+}
+
+// FromReport returns the state of an agent whose report has arrived at receiveTime. It replaces the other sources.
+func FromReport(report Report, receiveTime time.Time) State {
+	state := State{
+		Departure: report.Departure, isAgent: true, isAlive: true,
+		isCordoned: report.IsCordoned, isAvoided: report.IsAvoided, isDegraded: report.IsDegraded, isUnfitVoter: report.IsUnfitVoter,
+	}
+	if report.Departure == Terminating {
+		state.Deadline = receiveTime.Add(report.TimeToDeadline)
+	}
+	return state
+}

@@ -1,0 +1,45 @@
+package hoststate
+
+import (
+	"evac/internal/base/ids"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/membership"
+)
+
+// View reads the current states from the local node's sources. It is safe for concurrent use.
+type View struct {
+	Members  membership.Directory
+	Liveness *liveness.Monitor
+}
+
+// GetState returns the state of any host, including the local one. Deadline and Reachability need a watch on host.
+func (v View) GetState(host ids.HostID) State {
+	member, _ := v.Members.GetMember(host)
+	return Merge(member, v.Liveness.GetStatus(host))
+}
+
+// ListMembers returns the alive members whose states satisfy isIncluded, such as State.CanHostVM, in order of ID.
+func (v View) ListMembers(isIncluded func(State) bool) (members []membership.Member) {
+	for _, member := range v.Members.ListMembers() {
+		if isIncluded(Merge(member, v.Liveness.GetStatus(member.ID))) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// GetGossipedState is FromGossip for the member with the ID host.
+func GetGossipedState(members membership.Directory, host ids.HostID) State {
+	member, _ := members.GetMember(host)
+	return FromGossip(member)
+}
+
+// ListGossipedMembers is View.ListMembers by gossip alone.
+func ListGossipedMembers(directory membership.Directory, isIncluded func(State) bool) (members []membership.Member) {
+	for _, member := range directory.ListMembers() {
+		if isIncluded(FromGossip(member)) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
