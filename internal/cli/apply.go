@@ -48,13 +48,13 @@ changed if the cluster would refuse a spec. The command fails, and prunes nothin
       count: 10                    # makes the VMs lobby-1 to lobby-10 instead
       memory: 4GiB                 # required
       disk: 100GiB                 # required
-      image: debian                # of evac image import
+      driver: qemu                 # or process, the synthetic guest, which is the default
+      image: debian                # of evac image import; needs a driver
       snapshot_schedule: {interval: 6h, keep: 7}
       priority: 5                  # default 0
       labels: {app: lobby}
       anti_affinity_group: lobby
-      driver: process              # default
-      options: {dirty_rate: 10MiB/s}
+      options: {cpus: 2}
       probe: {port: 6379}          # also http_path, failure_timeout, start_timeout
       ssh_keys: [ssh-ed25519 AAAA...]   # these three need driver: qemu
       user_data: "#cloud-config ..."

@@ -25,6 +25,11 @@ func newBytesFlag(value *int64) quantityFlag {
 	return quantityFlag{value: value, typeName: "size", parse: units.ParseBytes, format: units.FormatBytes}
 }
 
+// newVMSizeFlag needs a unit, because a VM with 20480 bytes instead of as many MiB would be created without complaint.
+func newVMSizeFlag(value *int64) quantityFlag {
+	return quantityFlag{value: value, typeName: "size", parse: units.ParseBytesWithUnit, format: units.FormatBytes}
+}
+
 func newRateFlag(value *int64) quantityFlag {
 	return quantityFlag{value: value, typeName: "rate", parse: units.ParseRate, format: units.FormatRate}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -13,9 +14,16 @@ type pairsFlag struct {
 	pairs *map[string]string
 	// isSelector refuses a second value for a key, which would otherwise replace the first.
 	isSelector bool
+	// hasCommaValues makes a comma a part of the value unless the name of a driver option follows it.
+	hasCommaValues bool
 }
 
+var optionPrefixPattern = regexp.MustCompile(`^[a-z_]+=`)
+
 func newPairsFlag(pairs *map[string]string) pairsFlag { return pairsFlag{pairs: pairs} }
+func newOptionsFlag(pairs *map[string]string) pairsFlag {
+	return pairsFlag{pairs: pairs, hasCommaValues: true}
+}
 func newSelectorFlag(pairs *map[string]string) pairsFlag {
 	return pairsFlag{pairs: pairs, isSelector: true}
 }
@@ -43,6 +51,9 @@ func (f pairsFlag) Set(text string) error {
 	if *f.pairs == nil {
 		*f.pairs = map[string]string{}
 	}
+	if f.hasCommaValues {
+		fields = joinValueParts(fields)
+	}
 	for _, field := range fields {
 		key, value, ok := strings.Cut(field, "=")
 		if !ok {
@@ -54,4 +65,16 @@ func (f pairsFlag) Set(text string) error {
 		(*f.pairs)[key] = value
 	}
 	return nil
+}
+
+// joinValueParts appends each field that does not begin an option to the field before it.
+func joinValueParts(fields []string) (joined []string) {
+	for _, field := range fields {
+		if len(joined) == 0 || optionPrefixPattern.MatchString(field) {
+			joined = append(joined, field)
+		} else {
+			joined[len(joined)-1] += "," + field
+		}
+	}
+	return joined
 }

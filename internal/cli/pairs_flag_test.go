@@ -35,3 +35,17 @@ func FuzzPairsFlag(f *testing.F) {
 		}
 	})
 }
+
+func TestOptionValueKeepsItsCommas(t *testing.T) {
+	for text, expected := range map[string]map[string]string{
+		"append=console=ttyS0,115200 root=/dev/vda": {"append": "console=ttyS0,115200 root=/dev/vda"},
+		"append=console=ttyS0,115200n8,cpus=2":      {"append": "console=ttyS0,115200n8", "cpus": "2"},
+		`"append=a=b,c",cpus=2`:                     {"append": "a=b,c", "cpus": "2"},
+		`"append=a=b,c=d",cpus=2`:                   {"append": "a=b,c=d", "cpus": "2"},
+	} {
+		var pairs map[string]string
+		if err := newOptionsFlag(&pairs).Set(text); err != nil || !maps.Equal(pairs, expected) {
+			t.Errorf("%q gives %v with error %v, expected %v", text, pairs, err, expected)
+		}
+	}
+}

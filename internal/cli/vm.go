@@ -55,12 +55,16 @@ func newVMCreateCommand() *cobra.Command {
 	request := &evacv1.CreateVMRequest{Spec: spec}
 	var source diskimage.Source
 	var applyFailureFlags, applyScheduleFlags func(*evacv1.VMSpec)
-	command := newClientCommand(&cobra.Command{
+	var command *cobra.Command
+	command = newClientCommand(&cobra.Command{
 		Use: "create NAME", Short: "Create a VM and start it", Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		Long:    "Create a VM and wait until it runs. Repeating the command with the same settings changes nothing,\nbut redoes an import of --image that did not complete. evac vm disk import lists the image formats.",
 		Example: "  evac vm create lobby-1 --memory 4GiB --disk 100GiB --label app=lobby --anti-affinity lobby\n  evac vm create db-1 --driver qemu --memory 1GiB --disk 8GiB --image debian.raw",
 	}, func(ctx context.Context, s *session, arguments []string) (err error) {
-		spec.Name = arguments[0]
+		spec.Name, spec.Driver = arguments[0], strings.ToLower(spec.Driver)
+		if spec.Image != "" && !command.Flags().Changed("driver") && !request.Stopped {
+			return newExitError(exitUsage, "the default driver does not boot --from-image; add --driver qemu, or --driver process to give the image to the synthetic guest as data")
+		}
 		applyFailureFlags(spec)
 		applyScheduleFlags(spec)
 		var response *evacv1.CreateVMResponse
@@ -87,15 +91,15 @@ func newVMCreateCommand() *cobra.Command {
 		return checkRunning(response.Vm)
 	})
 	flags := command.Flags()
-	flags.Var(newBytesFlag(&spec.MemoryBytes), "memory", "memory size")
-	flags.Var(newBytesFlag(&spec.DiskBytes), "disk", "disk size")
+	flags.Var(newVMSizeFlag(&spec.MemoryBytes), "memory", "memory size")
+	flags.Var(newVMSizeFlag(&spec.DiskBytes), "disk", "disk size")
 	flags.StringVar(&spec.Driver, "driver", defaultDriver, "`name` of the driver that runs the guest: process or qemu")
 	flags.StringVar(&source.Path, "image", "", "disk image `file` to import before the first boot; needs --driver qemu or --stopped")
 	addRawFlag(command, &source)
 	flags.BoolVar(&request.Stopped, "stopped", false, "do not start the VM")
-	flags.Var(newPairsFlag(&spec.DriverOptions), "option", "driver option as `key=value`; repeatable")
+	flags.Var(newOptionsFlag(&spec.DriverOptions), "option", "driver option as `key=value`; repeatable")
 	addPlacementFlags(command, spec)
-	flags.StringVar(&spec.Image, "from-image", "", "`name` of an image of evac image import, with which the disk starts at once")
+	flags.StringVar(&spec.Image, "from-image", "", "`name` of an image of evac image import, with which the disk starts at once; needs --driver or --stopped")
 	command.MarkFlagsMutuallyExclusive("image", "from-image")
 	rejectZeroValue(command, "image", "")
 	rejectZeroValue(command, "from-image", "")
@@ -276,9 +280,9 @@ func newVMUpdateCommand() *cobra.Command {
 	applyFailureFlags, applyScheduleFlags := addFailureFlags(command), addScheduleFlags(command)
 	flags.Lookup("address").Usage = "the VM's current `address`, to keep it reserved for 30 days after its deletion, or empty; only a replacement changes it"
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
-	flags.Var(newBytesFlag(&changes.MemoryBytes), "memory", "memory size")
-	flags.Var(newBytesFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")
-	flags.Var(newPairsFlag(&changes.DriverOptions), "option", "driver option as `key=value`; repeatable")
+	flags.Var(newVMSizeFlag(&changes.MemoryBytes), "memory", "memory size")
+	flags.Var(newVMSizeFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")
+	flags.Var(newOptionsFlag(&changes.DriverOptions), "option", "driver option as `key=value`; repeatable")
 	flags.StringSliceVar(&removedOptions, "remove-option", nil, "`key` of a driver option to remove; repeatable")
 	command.MarkFlagsOneRequired("memory", "disk", "option", "remove-option", "priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address",
 		"snapshot-interval", "snapshot-keep")

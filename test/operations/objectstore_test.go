@@ -191,10 +191,11 @@ func (c *cluster) checkImagesSnapshotsAndRecovery() {
 	c.expectOutput(2, "cannot change", "cluster", "set", "--object-store", storeURL+"-other", "--object-store-key", keyPath)
 
 	imageData := c.importRandomImage("base", 8<<20+5, 3)
-	c.expectOutput(2, "cannot hold", "vm", "create", "small", "--from-image", "base", "--disk", "8MiB")
-	c.expectOutput(3, "no such image", "vm", "create", "orphan", "--from-image", "other")
+	c.expectOutput(2, "cannot hold", "vm", "create", "small", "--driver", "process", "--from-image", "base", "--disk", "8MiB")
+	c.expectOutput(3, "no such image", "vm", "create", "orphan", "--driver", "process", "--from-image", "other")
+	c.expectOutput(2, "add --driver qemu", "vm", "create", "synthetic", "--from-image", "base")
 	c.runEvac(0, "vm", "create", "clone", "--from-image", "base", "--disk", "16MiB", "--stopped")
-	c.runEvac(0, "vm", "create", "writer", "--from-image", "base", "--disk", "64MiB", "--memory", "32MiB", "--label", "a=b")
+	c.runEvac(0, "vm", "create", "writer", "--driver", "process", "--from-image", "base", "--disk", "64MiB", "--memory", "32MiB", "--label", "a=b")
 	c.runEvac(0, "vm", "create", "empty", "--stopped")
 	c.runEvac(0, "image", "delete", "base")
 	expectClone := func() {

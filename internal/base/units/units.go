@@ -2,7 +2,7 @@
 //
 // Decimal prefixes (kB, MB, Gbit) are powers of 1000 and binary prefixes (KiB, MiB) are powers of
 // 1024. Case is ignored, except that spellings which could mean two things are errors: a bare
-// prefix ("4G"), a lowercase b after an uppercase prefix ("4Gb") and "bps", which means bits in
+// decimal prefix ("4G"), a lowercase b after an uppercase prefix ("4Gb") and "bps", which means bits in
 // networking but bytes in tc(8).
 package units
 
@@ -15,17 +15,27 @@ import (
 )
 
 const (
-	prefixLetters = "kmgtp"
-	maxTextLength = 64
+	prefixLetters    = "kmgtp"
+	maxTextLength    = 64
+	numberCharacters = "0123456789."
 )
 
-// ParseBytes parses a byte count such as "4 GiB", "1.5GB" or "4096". It rounds down.
+// ParseBytes parses a byte count such as "4 GiB", "4Gi", "1.5GB" or "4096". It rounds down.
 func ParseBytes(text string) (int64, error) {
 	value, err := parseQuantity(text, false)
 	if err != nil {
 		return 0, fmt.Errorf("size %q: %w", text, err)
 	}
 	return value, nil
+}
+
+// ParseBytesWithUnit is ParseBytes for a size that other systems state in KiB, MiB or GiB. Only zero may omit the unit.
+func ParseBytesWithUnit(text string) (int64, error) {
+	value, err := ParseBytes(text)
+	if number := strings.TrimSpace(text); value != 0 && strings.Trim(number, numberCharacters) == "" {
+		return 0, fmt.Errorf("size %q: the unit is missing: write %sMiB, %[2]sGiB, or %[2]sB for bytes", text, number)
+	}
+	return value, err
 }
 
 // ParseRate parses a rate such as "25Gbit", "25Gbit/s" or "10MiB/s" and returns bytes per second.
@@ -43,7 +53,7 @@ func parseQuantity(text string, isRate bool) (int64, error) {
 		return 0, fmt.Errorf("length %d exceeds %d characters", len(text), maxTextLength)
 	}
 	text = strings.TrimSpace(text)
-	suffix := strings.TrimLeft(text, "0123456789.")
+	suffix := strings.TrimLeft(text, numberCharacters)
 	number, unit := text[:len(text)-len(suffix)], strings.TrimSpace(suffix)
 	value, ok := new(big.Rat).SetString(number)
 	if !ok {
@@ -78,6 +88,9 @@ func parseUnit(unit string, isRate bool) (int64, error) {
 		radix := int64(1000)
 		if remainder, isBinary := strings.CutPrefix(base, "i"); isBinary {
 			radix, base = 1024, remainder
+			if base == "" && !isRate {
+				return 8 << (10 * (index + 1)), nil
+			}
 		}
 		for range index + 1 {
 			multiplier *= radix

@@ -9,7 +9,7 @@ import (
 )
 
 func TestParseAcceptsUnambiguousSpellings(t *testing.T) {
-	for text, expected := range map[string]int64{"4 GiB": 4 << 30, "4gib": 4 << 30, "4GB": 4e9, "4096": 4096, "1.5KiB": 1536, "0": 0} {
+	for text, expected := range map[string]int64{"4 GiB": 4 << 30, "4gib": 4 << 30, "4Gi": 4 << 30, "512 mi": 512 << 20, "4GB": 4e9, "4096": 4096, "1.5KiB": 1536, "0": 0} {
 		if actual, err := ParseBytes(text); err != nil || actual != expected {
 			t.Errorf("ParseBytes(%q) = %d, %v; expected %d", text, actual, err, expected)
 		}
@@ -29,9 +29,17 @@ func TestParseExplainsInvalidSpellings(t *testing.T) {
 			t.Errorf("ParseBytes(%q) returned error %v, expected %q", text, err, expected)
 		}
 	}
-	for text, expected := range map[string]string{"25": "missing", "25G": "ambiguous", "25Gbps": "ambiguous", "25gb/s": "ambiguous"} {
+	for text, expected := range map[string]string{"25": "missing", "25G": "ambiguous", "25Gi": "ambiguous", "25Gbps": "ambiguous", "25gb/s": "ambiguous"} {
 		if _, err := ParseRate(text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("ParseRate(%q) returned error %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+func TestParseBytesWithUnitRefusesBareNumber(t *testing.T) {
+	for text, isValid := range map[string]bool{"20480": false, " 1.5 ": false, "20480B": true, "20Gi": true, "0": true, "4G": false} {
+		if _, err := ParseBytesWithUnit(text); (err == nil) != isValid {
+			t.Errorf("ParseBytesWithUnit(%q) returned error %v, expected valid=%t", text, err, isValid)
 		}
 	}
 }

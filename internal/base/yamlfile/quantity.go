@@ -59,9 +59,14 @@ func newUnitQuantity(parse func(string) (int64, error), format func(int64) strin
 	}
 }
 
-// NewSizeQuantity describes a byte count with a unit.
+// NewSizeQuantity describes a byte count whose unit is optional.
 func NewSizeQuantity(minimum, maximum float64) Quantity {
 	return newUnitQuantity(units.ParseBytes, units.FormatBytes, minimum, maximum)
+}
+
+// NewSizeWithUnitQuantity describes a byte count that needs a unit.
+func NewSizeWithUnitQuantity(minimum, maximum float64) Quantity {
+	return newUnitQuantity(units.ParseBytesWithUnit, units.FormatBytes, minimum, maximum)
 }
 
 // NewRateQuantity describes a rate with a unit, in bytes per second.

@@ -32,7 +32,8 @@ func TestSpellingsGiveEqualSpec(t *testing.T) {
 		Labels: map[string]string{"app": "lobby", "version": "1.10"}, DriverOptions: map[string]string{"dirty_rate": "1MiB/s"},
 	}
 	for _, replacement := range [][]string{
-		{}, {"\n", "\r\n"}, {"vms:", "\ufeff---\nvms:"}, {"4GiB", "4 gib"}, {"4GiB", "4096MiB"}, {"4GiB", "4294967296"}, {"1GB", `"1000 MB"`},
+		{}, {"\n", "\r\n"}, {"vms:", "\ufeff---\nvms:"}, {"4GiB", "4 gib"}, {"4GiB", "4096MiB"}, {"4GiB", "4294967296B"}, {"4GiB", "4Gi"}, {"1GB", "1GB\n    driver: Process"},
+		{"1GB", `"1000 MB"`},
 	} {
 		if spec := parseSample(t, replacement...)[0].Spec; !proto.Equal(spec, expected) {
 			t.Errorf("replacement %q gives %v, expected %v", replacement, spec, expected)
@@ -40,10 +41,18 @@ func TestSpellingsGiveEqualSpec(t *testing.T) {
 	}
 }
 
+func TestQEMUMemoryIsRoundedUpToItsAlignment(t *testing.T) {
+	if spec := parseSample(t, "4GiB", "4GB\n    driver: QEMU")[0].Spec; spec.Driver != "qemu" || spec.MemoryBytes != 3815<<20 {
+		t.Errorf("the spec has driver %q and %d bytes of memory, expected qemu and 3815 MiB", spec.Driver, spec.MemoryBytes)
+	}
+}
+
 func TestMistakesNameLineAndCause(t *testing.T) {
 	for _, test := range [][3]string{
 		{"4GiB", "4G", `:3: memory: size "4G": unit "G" is ambiguous`},
-		{"4GiB", "512", `:3: memory "512" must be between 1 MiB`},
+		{"4GiB", "512B", `:3: memory "512B" must be between 1 MiB`},
+		{"1GB", "20480", `:4: disk: size "20480": the unit is missing: write 20480MiB`},
+		{"1GB", "1GB\n    image: debian", ":2: the default driver does not boot an image; add driver: qemu"},
 		{"disk:", "disks:", `:4: unknown key "disks"`},
 		{"    disk: 1GB\n", "", `:2: an entry of vms needs the key "disk"`},
 		{"    disk", "\tdisk", ":4: indent with spaces"},
@@ -86,7 +95,7 @@ func TestListChangesChoosesLeastDestructiveAction(t *testing.T) {
 		{[]string{"1.10", "1.11"}, nil, "update "},
 		{[]string{"1MiB/s", "2MiB/s"}, nil, "update "},
 		{[]string{"1GB", "1GiB"}, nil, "update "},
-		{[]string{"1GB", "1GB\n    image: other"}, nil, "replace "},
+		{[]string{"1GB", "1GB\n    image: other\n    driver: process"}, nil, "replace "},
 		{[]string{"1GB", "1GB\n    count: 2"}, map[string]string{"app": "lobby"}, "create create delete "},
 		{[]string{"1GB", "1GB\n    state: stopped"}, nil, "stop "},
 		{[]string{"name: lobby", "name: chat"}, nil, "create "},

@@ -59,7 +59,7 @@ func Parse(file string, data []byte) ([]VM, error) {
 
 // parseEntry returns the VM of item or, if that has a count, VMs with the suffixes from -1 on.
 func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
-	spec := &evacv1.VMSpec{Driver: defaultDriver}
+	spec := &evacv1.VMSpec{}
 	vm, optionsLine, count := VM{Spec: spec}, item.Node.Line, -1
 	parser.ParseMapping(item, yamlfile.Setters{
 		"name": func(v yamlfile.Value) { spec.Name = parseName(parser, v) },
@@ -91,6 +91,11 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
 			vm.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
 		},
 	}, "name", "memory", "disk")
+	if spec.Image != "" && spec.Driver == "" {
+		parser.RecordError(item.Node.Line, "the default driver does not boot an image; add driver: qemu, or driver: process to give the image to the synthetic guest as data")
+	}
+	spec.Driver = apiserver.ParseDriverName(spec.Driver)
+	spec.MemoryBytes, spec.DiskBytes = apiserver.RoundUpSizes(spec.Driver, spec.MemoryBytes, spec.DiskBytes)
 	record := vmrecord.Spec{Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Labels: spec.Labels, DriverOptions: spec.DriverOptions}
 	record.FailoverTimeout, record.Ingress, record.Address = spec.FailoverTimeout.AsDuration(), spec.Ingress, spec.Address
 	if record.Boot = apiserver.ParseBootData(spec); count > 0 {
@@ -159,8 +164,7 @@ func parseName(parser *yamlfile.Parser, value yamlfile.Value) string {
 }
 
 func parseSize(parser *yamlfile.Parser, value yamlfile.Value, minBytes, maxBytes float64) int64 {
-	byteCount := int64(parser.ParseNumber(value, yamlfile.NewSizeQuantity(minBytes, maxBytes)))
-	return (byteCount + driver.BlockSize - 1) / driver.BlockSize * driver.BlockSize
+	return int64(parser.ParseNumber(value, yamlfile.NewSizeWithUnitQuantity(minBytes, maxBytes)))
 }
 
 // parsePairs keeps each value as it is written, so 1.10 and no stay text.

@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +23,6 @@ import (
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/provision"
 	"evac/internal/memory/migration"
-	"evac/internal/vm/driver"
 )
 
 const (
@@ -39,7 +37,7 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 	spec := vmrecord.Spec{
 		Name: message.GetName(), MemoryBytes: message.GetMemoryBytes(), DiskBytes: message.GetDiskBytes(),
 		Priority: message.GetPriority(), Labels: message.GetLabels(), AntiAffinityGroup: message.GetAntiAffinityGroup(),
-		Driver: cmp.Or(message.GetDriver(), defaultDriver), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
+		Driver: ParseDriverName(message.GetDriver()), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
 		Image: message.GetImage(), SnapshotSchedule: ParseSnapshotSchedule(message.GetSnapshotSchedule()),
 		FailoverTimeout: message.GetFailoverTimeout().AsDuration(), Boot: ParseBootData(message),
 		Ingress: vmrecord.NormalizeIngress(message.GetIngress()), Address: message.GetAddress(),
@@ -52,7 +50,7 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 			return spec, err
 		}
 	}
-	spec.MemoryBytes, spec.DiskBytes = roundUpToBlock(spec.MemoryBytes), roundUpToBlock(spec.DiskBytes)
+	spec.MemoryBytes, spec.DiskBytes = RoundUpSizes(spec.Driver, spec.MemoryBytes, spec.DiskBytes)
 	guestDriver, ok := s.Drivers[spec.Driver]
 	if !ok {
 		return spec, fmt.Errorf("%w: driver %.40q is not one of %v", vmrecord.ErrInvalidSpec, spec.Driver, slices.Sorted(maps.Keys(s.Drivers)))
@@ -69,10 +67,6 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 // ParseBootData returns the fields of message from which the guest configures itself.
 func ParseBootData(message *evacv1.VMSpec) vmrecord.BootData {
 	return vmrecord.BootData{SSHKeys: message.GetSshKeys(), UserData: message.GetUserData(), DNSServers: message.GetDnsServers()}
-}
-
-func roundUpToBlock(byteCount int64) int64 {
-	return (byteCount + driver.BlockSize - 1) / driver.BlockSize * driver.BlockSize
 }
 
 // findVM returns the catalog entry of an acknowledged VM.

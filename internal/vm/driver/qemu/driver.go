@@ -44,8 +44,11 @@ const (
 
 	kvmPath = "/dev/kvm"
 
-	minMemoryBytes  = 64 << 20
-	memoryAlignment = 1 << 20
+	minMemoryBytes = 64 << 20
+	// Name selects this driver in the spec of a VM.
+	Name = "qemu"
+	// MemoryAlignment divides the memory size of every guest.
+	MemoryAlignment = 1 << 20
 	maxCPUCount     = 64
 	versionTimeout  = 10 * time.Second
 )
@@ -117,7 +120,7 @@ func (d *qemuDriver) CheckHost() error {
 }
 
 func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (parsed options, err error) {
-	if memoryBytes < minMemoryBytes || memoryBytes%memoryAlignment != 0 {
+	if memoryBytes < minMemoryBytes || memoryBytes%MemoryAlignment != 0 {
 		return parsed, fmt.Errorf("memory size is %d bytes, expected a multiple of 1 MiB and at least 64 MiB", memoryBytes)
 	}
 	parsed = options{commandLine: "console=ttyS0", cpuCount: 1, cpuModel: vmrecord.DefaultCPUModel}

@@ -44,7 +44,7 @@ func TestOptionsNameOnlyImagesOfTheOperator(t *testing.T) {
 			t.Errorf("options %q were accepted", options)
 		}
 	}
-	for _, memoryBytes := range []int64{minMemoryBytes - memoryAlignment, minMemoryBytes + 4096} {
+	for _, memoryBytes := range []int64{minMemoryBytes - MemoryAlignment, minMemoryBytes + 4096} {
 		if d.ValidateOptions(memoryBytes, nil) == nil {
 			t.Errorf("memory size %d was accepted", memoryBytes)
 		}
