@@ -226,7 +226,6 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		GetObjectStore: n.Objects.GetStore, CheckpointInterval: config.CheckpointInterval,
-		ValidateImportPublished: backup.ValidateImportPublished,
 		ReadVM: func(ctx context.Context, vm ids.VMID) (vmrecord.Record, error) {
 			return vmrecord.Type.Read(ctx, n.Groups, vm)
 		},

@@ -15,8 +15,8 @@ import (
 	"evac/internal/format/version"
 )
 
-// releasedVersion is the latest version that a release has shipped. Additions need a later one.
-const releasedVersion = version.V2
+// releasedVersion is the latest version that a release has shipped.
+const releasedVersion = version.V3
 
 const (
 	schemaPath = "schema.txt"
@@ -25,10 +25,7 @@ const (
 	sincePrefix        = " since="
 )
 
-var (
-	addsElements = flag.Bool("add", false, "add new elements to "+schemaPath)
-	rewritesFile = flag.Bool("rewrite", false, "replace "+schemaPath+"; only for Go renames and for elements that no release has shipped")
-)
+var recordsRelease = flag.Bool("record-release", false, "add all current elements to "+schemaPath+"; only for a release")
 
 func readSchema(t *testing.T) map[string]string {
 	content, err := os.ReadFile(schemaPath)
@@ -58,8 +55,9 @@ func getOwner(key string) string {
 	return owner
 }
 
-// compareSchemas returns the differences that would break the data or the nodes of version released.
-func compareSchemas(recorded, current map[string]string, released version.Number) (violations []string) {
+// compareSchemas returns the differences that would break the data of version released, and its nodes if
+// this release can operate beside them.
+func compareSchemas(recorded, current map[string]string, released version.Number, supported version.Range) (violations []string) {
 	recordedOwners := map[string]bool{}
 	for key, expected := range recorded {
 		recordedOwners[getOwner(key)] = true
@@ -77,7 +75,7 @@ func compareSchemas(recorded, current map[string]string, released version.Number
 		since, _ := strconv.Atoi(sinceText)
 		// An old node answers an unknown method with an error, and passes unknown settings and error classes on.
 		isName := slices.Contains([]string{"error", methodType, "catalog.Setting"}, getOwner(key))
-		isGated := max(version.Number(since), version.V2) > released
+		isGated := max(version.Number(since), supported.Min) > released
 		if recorded[key] == "" && recordedOwners[getOwner(key)] && !isName && !isGated {
 			violations = append(violations, fmt.Sprintf("%s (%s) is new, but declares no version after %d", key, description, released))
 		}
@@ -93,22 +91,22 @@ func TestFormatsMatchTheRecordedSchema(t *testing.T) {
 	}
 	current, violations := extractSchema(t, "evac/internal/...")
 	recorded := readSchema(t)
-	if *rewritesFile {
-		maps.DeleteFunc(recorded, func(_, description string) bool { return description != retiredDescription })
-	}
-	for _, violation := range append(violations, compareSchemas(recorded, current, releasedVersion)...) {
+	for _, violation := range append(violations, compareSchemas(recorded, current, releasedVersion, version.Supported)...) {
 		t.Error(violation)
-	}
-	isUpdate := *addsElements || *rewritesFile
-	for _, key := range slices.Sorted(maps.Keys(current)) {
-		if recorded[key] == "" && !isUpdate {
-			t.Errorf("%s (%s) is not in %s; run go test ./test/schema -add", key, current[key], schemaPath)
-		}
 	}
 	if maps.Copy(recorded, current); t.Failed() {
 		t.Log(`see "Changing a format" in docs/upgrades.md`)
-	} else if isUpdate {
+	} else if *recordsRelease {
 		writeSchema(t, recorded)
+	}
+}
+
+func TestAdditionsNeedNoVersionIfNoReleasedNodeCanBeAMember(t *testing.T) {
+	recorded := map[string]string{"record 1": "Name string", "record 2": "Size int"}
+	current := map[string]string{"record 1": "Name string", "record 3": "Added int"}
+	violations := compareSchemas(recorded, current, version.V3, version.Range{Min: version.V4, Max: version.V4})
+	if expected := []string{"record 2 (Size int) is gone"}; !slices.Equal(violations, expected) {
+		t.Errorf("the violations are %q, expected %q", violations, expected)
 	}
 }
 
@@ -118,7 +116,7 @@ func TestEveryKindOfIncompatibleEditIsFound(t *testing.T) {
 		"sample.record 1": "Name string", "sample.record 2": "Renumbered int", "sample.record 3": retiredDescription,
 		"sample.record 4": "Narrowed int64", "sample.record 5": "Kind sample.kind", "sample.record 6": "Nested []sample.nested",
 		"sample.kind type": "uint8", "sample.kind =0": "kindFirst", `sample.request "OldName"`: "OldName int",
-	}, current, version.V2)...)
+	}, current, version.V2, version.Range{Min: version.V2, Max: version.V3})...)
 	expected := []string{
 		"sample.kindInserted is missing from the version table of its type",
 		"sample.nested.Early has a since tag but is encoded when empty",

@@ -16,8 +16,9 @@
 package catalog
 
 import (
-	"github.com/zeebo/xxh3"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
@@ -84,7 +85,7 @@ type Entry struct {
 	// Lenders holds the other shards in which the VM may have claimed an address.
 	Lenders []Shard `cbor:"12,keyasint,omitempty"`
 	// ReplacedVM is set only in a query's result that describes the PendingReplacement of that VM.
-	ReplacedVM ids.VMID `cbor:"320,keyasint,omitempty" since:"3"`
+	ReplacedVM ids.VMID `cbor:"320,keyasint,omitempty"`
 }
 
 // Summary is a copy of the state of a VM's groups.

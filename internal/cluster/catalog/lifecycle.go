@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -22,11 +21,11 @@ type entryKey struct {
 	// RetainsAddress makes a removal start the AddressRetention.
 	RetainsAddress bool `cbor:"261,keyasint,omitempty"`
 	// Replacement makes the removal of an entry leave a PendingReplacement.
-	Replacement *vmrecord.Replacement `cbor:"320,keyasint,omitempty" since:"3"`
+	Replacement *vmrecord.Replacement `cbor:"320,keyasint,omitempty"`
 	// ReplacedVM, unless it is zero, must have a PendingReplacement for an Unstage.
-	ReplacedVM ids.VMID `cbor:"321,keyasint,omitempty" since:"3"`
+	ReplacedVM ids.VMID `cbor:"321,keyasint,omitempty"`
 	// ReportsAbandonment makes a removal append vmrecord.EventDeleted to the published events of an unfinished creation too.
-	ReportsAbandonment bool `cbor:"322,keyasint,omitempty" since:"3"`
+	ReportsAbandonment bool `cbor:"322,keyasint,omitempty"`
 }
 
 type registerCommand struct {
@@ -35,7 +34,7 @@ type registerCommand struct {
 	// BorrowsAddress leaves the address to a later addressCommand.
 	BorrowsAddress bool `cbor:"10,keyasint,omitempty"`
 	// ReplacedVM, unless it is zero, must have a PendingReplacement.
-	ReplacedVM ids.VMID `cbor:"320,keyasint,omitempty" since:"3"`
+	ReplacedVM ids.VMID `cbor:"320,keyasint,omitempty"`
 }
 
 type stateCommand struct {
@@ -80,7 +79,7 @@ func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID, replaceme
 	}
 	isRequested := entry.Record.Spec.Address != "" || replacement != nil && replacement.Spec.Address == entry.Record.Address.String()
 	key := entryKey{Name: name, VM: vm, RetainsAddress: entry.State == EntryActive && isRequested, Replacement: replacement}
-	key.ReportsAbandonment = entry.State != EntryActive && c.Transport.GetVersions().IsEnabled(version.V3)
+	key.ReportsAbandonment = entry.State != EntryActive
 	// The entry goes last, because only it lists the lenders.
 	for _, shard := range append(entry.Lenders, GetShard(name)) {
 		if err := c.proposeCommand(ctx, shard, command{Remove: &key}); err != nil {

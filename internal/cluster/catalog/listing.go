@@ -14,7 +14,6 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -38,7 +37,7 @@ type Listing struct {
 	// Leader is zero if the voter knows none, or has not caught up with it.
 	Leader ids.HostID `cbor:"3,keyasint,omitempty"`
 	// IsPartial is set if VMs omits a VM whose address is not confirmed since a recovery.
-	IsPartial bool `cbor:"4,keyasint,omitempty" since:"3"`
+	IsPartial bool `cbor:"4,keyasint,omitempty"`
 }
 
 type listingRequest struct {
@@ -67,7 +66,7 @@ func (c *Client) serveListings() {
 				}
 			}
 		})
-		if listing.IsPartial = listing.IsPartial && c.Transport.GetVersions().IsEnabled(version.V3); listing.IsPartial {
+		if listing.IsPartial {
 			listing.Digest += 2 // The digest must differ, and stay odd.
 		}
 		if listing.Digest == request.Digest {

@@ -61,7 +61,7 @@ type command struct {
 	AddHost        *HostEntry      `cbor:"16,keyasint,omitempty"`
 	RemoveHost     ids.HostID      `cbor:"17,keyasint,omitempty"`
 
-	CancelReplacement *entryKey `cbor:"320,keyasint,omitempty" since:"3"`
+	CancelReplacement *entryKey `cbor:"320,keyasint,omitempty"`
 
 	// The other fields are not operations.
 
@@ -90,7 +90,7 @@ type query struct {
 	// Containing limits ListEntries to those whose encoding has this text, which saves decoding the others.
 	Containing string `cbor:"260,keyasint,omitempty"`
 	// IncludesReplacements makes Name and ListEntries also return an entry for each PendingReplacement.
-	IncludesReplacements bool `cbor:"320,keyasint,omitempty" since:"3"`
+	IncludesReplacements bool `cbor:"320,keyasint,omitempty"`
 }
 
 // Machine is the state machine of every shard.

@@ -7,7 +7,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -16,8 +15,8 @@ const PendingReplacementReason = "it replaces a deleted VM, and is not created y
 
 // PendingReplacement exists from the removal of a replaced VM until any VM is activated under its name.
 type PendingReplacement struct {
-	ReplacedVM  ids.VMID             `cbor:"1,keyasint,omitempty" since:"3"`
-	Replacement vmrecord.Replacement `cbor:"2,keyasint,omitzero" since:"3"`
+	ReplacedVM  ids.VMID             `cbor:"1,keyasint,omitempty"`
+	Replacement vmrecord.Replacement `cbor:"2,keyasint,omitzero"`
 }
 
 // buildEntry describes the VM that will exist. It has no address and no groups.
@@ -36,12 +35,12 @@ func (e Entry) IsPendingReplacement() bool { return e.ReplacedVM != 0 }
 
 // GetEntryOrReplacement is GetEntry, but describes the pending replacement of name if there is one.
 func (c *Client) GetEntryOrReplacement(ctx context.Context, name string) (Entry, error) {
-	return c.queryEntry(ctx, query{Name: name, IncludesReplacements: c.Transport.GetVersions().IsEnabled(version.V3)})
+	return c.queryEntry(ctx, query{Name: name, IncludesReplacements: true})
 }
 
 // ListEntriesAndReplacements is ListEntries with the pending replacements.
 func (c *Client) ListEntriesAndReplacements(ctx context.Context) ([]Entry, ShardErrors) {
-	request := query{ListEntries: true, IncludesReplacements: c.Transport.GetVersions().IsEnabled(version.V3)}
+	request := query{ListEntries: true, IncludesReplacements: true}
 	return collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Entry, error) { return c.queryEntries(ctx, shard, request) })
 }
 

@@ -36,7 +36,7 @@ func SaveVersion(files vfs.FS, directory string, number version.Number) error {
 	return durable.ReplaceFile(files, files.PathJoin(directory, fileName), fmt.Appendln(nil, number))
 }
 
-// LoadVersion returns the version in a data directory, or version.ErrUnsupported if that is outside
+// LoadVersion returns the version in a data directory, or version.ErrUnsupported if that is later than
 // supported. It returns zero if the file is absent or malformed, because gossip supplies it again.
 func LoadVersion(files vfs.FS, directory string, supported version.Range) (version.Number, error) {
 	data, err := durable.ReadFile(files, files.PathJoin(directory, fileName))
@@ -47,7 +47,7 @@ func LoadVersion(files vfs.FS, directory string, supported version.Range) (versi
 	if err != nil {
 		return 0, nil
 	}
-	if err := supported.ValidateClusterVersion(version.Number(number)); err != nil {
+	if err := supported.ValidateClusterVersion(max(version.Number(number), supported.Min)); err != nil {
 		return 0, fmt.Errorf("data directory %s: %w", directory, err)
 	}
 	return version.Number(number), nil
@@ -61,7 +61,7 @@ type Follower struct {
 	// DataDirectory is empty for a node that stores nothing.
 	DataDirectory string
 	// AdoptsBeforeSaving is for a node whose stored formats do not depend on the version. A gateway must
-	// require permits also while its volume is full or stalled.
+	// follow the cluster's packet protocol also while its volume is full or stalled.
 	AdoptsBeforeSaving bool
 	Logger             *slog.Logger
 }
@@ -71,6 +71,9 @@ func (f Follower) RestoreVersion() (err error) {
 	var stored version.Number
 	if f.DataDirectory != "" {
 		stored, err = LoadVersion(f.FS, f.DataDirectory, f.Tracker.GetSupportedRange())
+	}
+	if oldest := f.Tracker.GetSupportedRange().Min; stored != 0 && stored < oldest {
+		stored, err = oldest, f.saveVersion(oldest)
 	}
 	f.adoptVersion(stored)
 	return err

@@ -12,7 +12,11 @@ import (
 	"evac/internal/format/version"
 )
 
-// joiningDirectory lists a member with cluster version 3 from joinTime on.
+const nextVersion = version.V4 + 1
+
+var testRange = version.Range{Min: version.V4, Max: nextVersion}
+
+// joiningDirectory lists a member with nextVersion from joinTime on.
 type joiningDirectory struct {
 	membership.Directory
 	joinTime time.Time
@@ -24,17 +28,17 @@ func (d joiningDirectory) ListMembers() []membership.Member {
 	if time.Now().Before(d.joinTime) {
 		return nil
 	}
-	return []membership.Member{{ClusterVersion: version.V3}}
+	return []membership.Member{{ClusterVersion: nextVersion}}
 }
 
 func TestNewNodeAdoptsTheVersionWhenItJoins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		follower := Follower{
-			Tracker: version.NewTracker(version.Supported), Members: joiningDirectory{joinTime: time.Now().Add(10 * time.Millisecond)}, Logger: slog.New(slog.DiscardHandler),
+			Tracker: version.NewTracker(testRange), Members: joiningDirectory{joinTime: time.Now().Add(10 * time.Millisecond)}, Logger: slog.New(slog.DiscardHandler),
 		}
 		go func() { _ = follower.FollowVersion(t.Context()) }()
-		if time.Sleep(50 * time.Millisecond); !follower.Tracker.IsEnabled(version.V3) {
-			t.Error("version 3 is disabled 40 ms after the join")
+		if time.Sleep(50 * time.Millisecond); !follower.Tracker.IsEnabled(nextVersion) {
+			t.Error("nextVersion is disabled 40 ms after the join")
 		}
 	})
 }
@@ -44,17 +48,17 @@ func TestVersionThatCannotBeStoredIsAdoptedOnlyWithAdoptsBeforeSaving(t *testing
 		synctest.Test(t, func(t *testing.T) {
 			files := vfs.NewMem()
 			follower := Follower{
-				Tracker: version.NewTracker(version.Supported), Members: joiningDirectory{}, Logger: slog.New(slog.DiscardHandler),
+				Tracker: version.NewTracker(testRange), Members: joiningDirectory{}, Logger: slog.New(slog.DiscardHandler),
 				FS: files, DataDirectory: "/missing", AdoptsBeforeSaving: adoptsBeforeSaving,
 			}
 			go func() { _ = follower.FollowVersion(t.Context()) }()
-			if time.Sleep(2 * pollInterval); follower.Tracker.IsEnabled(version.V3) != adoptsBeforeSaving {
+			if time.Sleep(2 * pollInterval); follower.Tracker.IsEnabled(nextVersion) != adoptsBeforeSaving {
 				t.Errorf("the version is %d with AdoptsBeforeSaving %t", follower.Tracker.GetClusterVersion(), adoptsBeforeSaving)
 			}
 			_ = files.MkdirAll(follower.DataDirectory, 0o700)
 			time.Sleep(2 * pollInterval)
-			if stored, err := LoadVersion(files, follower.DataDirectory, version.Supported); stored != version.V3 {
-				t.Errorf("the stored version is %d with error %v, expected 3", stored, err)
+			if stored, err := LoadVersion(files, follower.DataDirectory, testRange); stored != nextVersion {
+				t.Errorf("the stored version is %d with error %v, expected %d", stored, err, nextVersion)
 			}
 		})
 	}

@@ -25,7 +25,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -267,7 +266,7 @@ func (s *Service) exchangeWith(ctx context.Context, peer ids.HostID) error {
 
 // publishSigners tells gossip whether the local node signs, and the authority which others do.
 func (s *Service) publishSigners(signers []*membership.Member) {
-	lacksKeys, lacksNewestKey := !s.authority.IsSigner(), s.authority.LacksNewestKey() && s.Transport.GetVersions().IsEnabled(version.V3)
+	lacksKeys, lacksNewestKey := !s.authority.IsSigner(), s.authority.LacksNewestKey()
 	if member, _ := s.Members.GetMember(s.local.Host); member.LacksSigningKeys != lacksKeys || member.LacksNewestKey != lacksNewestKey {
 		s.Logger.Info("the node's role has changed", "has_signing_keys", !lacksKeys, "lacks_newest_key", lacksNewestKey)
 		s.Members.UpdateLocal(func(member *membership.Member) {

@@ -17,7 +17,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
-	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 )
@@ -297,7 +296,6 @@ func TestHostWithExpiredIdentityUsesTokenAlthoughAnotherHostAnswers(t *testing.T
 func TestSigningNodeThatMissedRotationDoesNotCountAsIssuer(t *testing.T) {
 	c := startCluster(t)
 	signer, outdated, host := c.getNode(1), c.getNode(2), c.getNode(3)
-	outdated.Transport.GetVersions().SetClusterVersion(version.V3)
 	outdated.stop()
 	// Only the spot host, which stores no signing key, learns of the rotation before the signing node is lost.
 	signer.stop()

@@ -60,7 +60,7 @@ type Member struct {
 	// LacksSigningKeys is set on a spot host that has left the cluster's keys to the stable nodes.
 	LacksSigningKeys bool `cbor:"80,keyasint,omitempty"`
 	// LacksNewestKey is set on a signing node that has missed a rotation. It admits hosts, but issues no token.
-	LacksNewestKey bool `cbor:"81,keyasint,omitempty" since:"3"`
+	LacksNewestKey bool `cbor:"81,keyasint,omitempty"`
 	// Alive is the view of gossip.
 	Alive bool `cbor:"13,keyasint,omitempty"`
 	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.
@@ -72,7 +72,7 @@ type Member struct {
 	// IsDrainAdvisory is set if the host is Leaving only because of Conditions. It still takes a VM that has no other host.
 	IsDrainAdvisory bool `cbor:"71,keyasint,omitempty"`
 	// IsUnfitVoter is set while Conditions keep the host from storing Raft entries or from vouching for routes.
-	IsUnfitVoter bool `cbor:"72,keyasint,omitempty" since:"3"`
+	IsUnfitVoter bool `cbor:"72,keyasint,omitempty"`
 }
 
 // ConditionSet has one bit for each health.Kind.

@@ -10,7 +10,7 @@
 // GetFailure reports what they cannot repair.
 //
 //	vms/VM-IMAGE      CBOR of a Document, with both IDs in hexadecimal
-//	min-versions/VM   CBOR of Document.MinVersion, at cluster version 2
+//	min-versions/VM   CBOR of Document.MinVersion, only in a bucket of version 2
 //	copied/VM         CBOR of the version that a restore has copied to another VM of this bucket
 //	images/index      CBOR of an imageIndex
 package backup
@@ -83,7 +83,6 @@ type Service struct {
 // leaderState holds what is known to be done. Each field is accessed only by the handler of one queue.
 type leaderState struct {
 	document       publication
-	minVersion     publication
 	scrub          scrubState
 	scheduleResult taskResult
 	snapshotTime   time.Time

@@ -43,9 +43,9 @@ type Document struct {
 	ImportID vmrecord.ImportID `cbor:"10,keyasint,omitempty"`
 	// MinVersion is a lower bound on the version of a current checkpoint. It keeps a snapshot from passing for a
 	// latest checkpoint whose manifest is lost, and a disk for one that an import has since begun to overwrite.
-	MinVersion uint64 `cbor:"11,keyasint,omitempty" since:"3"`
+	MinVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// SourceVM is the VM from whose checkpoint the latest import has restored this one, or zero.
-	SourceVM ids.VMID `cbor:"12,keyasint,omitempty" since:"3"`
+	SourceVM ids.VMID `cbor:"12,keyasint,omitempty"`
 
 	// modifiedTime is set only by listDocuments.
 	modifiedTime time.Time
@@ -58,16 +58,6 @@ type imageIndex struct {
 
 func (d Document) getName() string {
 	return fmt.Sprintf(documentNameFormat, uint64(d.ID), uint64(d.ImageID))
-}
-
-// ValidateImportPublished returns nil if the stored document of record reports its unfinished import. At cluster
-// version 2, nothing else keeps a restore from taking a checkpoint with a part of that import for a whole disk.
-func ValidateImportPublished(ctx context.Context, store *objectstore.Store, record vmrecord.Record) error {
-	stored, err := loadObject[Document](ctx, store, Document{ID: record.ID, ImageID: record.ImageID}.getName())
-	if objectstore.IsObjectLost(err) || err == nil && (!stored.IsImporting || stored.ImportID != record.ImportID) {
-		return fmt.Errorf("the spec of VM %s in the object store does not report its import yet", record.Spec.Name)
-	}
-	return err
 }
 
 func getDocumentPrefix(vm ids.VMID) string { return checkpoint.GetMarkerName(documentPrefix, vm) }
@@ -106,9 +96,7 @@ func (s *Service) buildImportDocument(ctx context.Context, record vmrecord.Recor
 	if disk.Checkpoints.Latest.Version == 0 && record.ImageID == 0 && record.ImportState == vmrecord.ImportNone {
 		document.IsEmpty = record.BootID == 0 || hasDisk && s.Provisioner.Disks.IsBlank(ctx, record.ID, disk)
 	}
-	if s.isVersion3Enabled() {
-		document.MinVersion, document.SourceVM = computeMinVersion(record, isImporting, disk.Checkpoints), vmrecord.ParseSourceVM(record.ID, record.ImportSource)
-	}
+	document.MinVersion, document.SourceVM = computeMinVersion(record, isImporting, disk.Checkpoints), vmrecord.ParseSourceVM(record.ID, record.ImportSource)
 	return document
 }
 
@@ -136,29 +124,10 @@ func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Re
 		}
 		return nil
 	})
-	return errors.Join(err, s.publishMinVersion(ctx, record, &state.minVersion))
+	return err
 }
 
 func getMinVersionName(vm ids.VMID) string { return checkpoint.GetMarkerName(minVersionPrefix, vm) }
-
-// publishMinVersion stores the bound of a disk with pins or a recovery at cluster version 2. A release of that version
-// rejects Document.MinVersion, but never reads this object. Either bound differs between two recoveries, and so reveals the other.
-func (s *Service) publishMinVersion(ctx context.Context, record vmrecord.Record, state *publication) error {
-	disk, _, _ := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
-	if s.isVersion3Enabled() || len(disk.Checkpoints.Pins) == 0 && disk.Checkpoints.FirstVersion == 0 {
-		return state.result.recordResult(nil)
-	}
-	store, name, content := s.Objects.GetStore(), getMinVersionName(record.ID), wire.Encode(computeMinVersion(record, false, disk.Checkpoints))
-	return state.publishIfDue(content, func() error {
-		stored, _, err := readBack(ctx, store, name)
-		if err != nil || bytes.Equal(stored, content) {
-			return err
-		} else if err := s.validateReplacement(ctx, record.ID, stored); err != nil {
-			return err
-		}
-		return store.PutVerified(ctx, name, content, metadataPriority)
-	})
-}
 
 // validateReplacement returns an error if the record of vm may be older than the object with the content stored.
 func (s *Service) validateReplacement(ctx context.Context, vm ids.VMID, stored []byte) error {

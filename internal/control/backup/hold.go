@@ -13,11 +13,10 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/checkpoint"
-	"evac/internal/format/version"
 )
 
 // This file keeps a snapshot for its readers. An export or a copy has a hold, which expires if its host fails. A restore
-// discards the disk, so the snapshot itself stays until an import has finished. Cluster version 2 has no holds.
+// discards the disk, so the snapshot itself stays until an import has finished.
 
 const (
 	holdPrefix        = "reader/"
@@ -26,8 +25,6 @@ const (
 	// holdTimeout bounds a renewal or a release.
 	holdTimeout = 5 * time.Second
 )
-
-func (s *Service) isVersion3Enabled() bool { return s.Transport.GetVersions().IsEnabled(version.V3) }
 
 // OpenSnapshot returns a reader whose traffic is background work. Its objects outlast the snapshot until release is called.
 func (s *Service) OpenSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapshot) (_ *checkpoint.Reader, release func(), err error) {
@@ -44,9 +41,6 @@ func (s *Service) OpenSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapsh
 
 // holdSnapshot renews the hold until release is called, also after the end of ctx.
 func (s *Service) holdSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapshot) (release func(), err error) {
-	if !s.isVersion3Enabled() {
-		return func() {}, nil
-	}
 	id := holdPrefix + rand.Text()
 	renewHold := func(ctx context.Context) error {
 		return s.changePins(ctx, vm, snapshot, diskrecord.HoldCheckpoint(id, snapshot.Version, time.Now().Add(holdLifetime)))
@@ -90,12 +84,8 @@ func (s *Service) releaseExpiredHolds(ctx context.Context, vm ids.VMID, disk dis
 	return err
 }
 
-// reserveSnapshot precedes the BeginImport that is conditional on record. At cluster version 2 it only finds the snapshot.
+// reserveSnapshot precedes the BeginImport that is conditional on record.
 func (s *Service) reserveSnapshot(ctx context.Context, record vmrecord.Record, snapshot Snapshot) error {
-	if !s.isVersion3Enabled() {
-		_, err := s.FindSnapshot(ctx, record, snapshot.Name, snapshot.Version)
-		return err
-	}
 	return s.changePins(ctx, record.ID, snapshot, diskrecord.ReservePin(pinPrefix+snapshot.Name, snapshot.Version, record.LastEpoch))
 }
 
@@ -104,7 +94,7 @@ func (s *Service) reserveSnapshot(ctx context.Context, record vmrecord.Record, s
 func (s *Service) DeleteSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapshot) error {
 	record, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
 	for err == nil {
-		if record.ImportState == vmrecord.ImportIncomplete && (record.ImportSource == snapshot.Manifest || !s.isVersion3Enabled()) {
+		if record.ImportState == vmrecord.ImportIncomplete && record.ImportSource == snapshot.Manifest {
 			return fmt.Errorf("snapshot %s is kept until the restore or import of VM %s has finished; wait for it, or repeat it: %w", snapshot.Name, record.Spec.Name, vmrecord.ErrConflict)
 		}
 		if err = s.changePins(ctx, vm, snapshot, diskrecord.RemovePinOfVersion(pinPrefix+snapshot.Name, snapshot.Version, record.LastEpoch)); !errors.Is(err, diskrecord.ErrPinReserved) {

@@ -259,7 +259,7 @@ func (r *restoration) copyDisk(ctx context.Context, disk storedDisk) (err error)
 func (r *restoration) mayHaveOutdatedCopy() bool {
 	importID := r.Entry.Record.ImportID
 	lacksLatest := r.stored.defect != nil || r.stored.isOutdated(r.stored.latestName)
-	return importID.IsOutdatedCopy() || lacksLatest && (importID.IsCopy() || !r.service.isVersion3Enabled())
+	return importID.IsOutdatedCopy() || lacksLatest && importID.IsCopy()
 }
 
 func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err error) {

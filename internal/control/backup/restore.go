@@ -30,8 +30,6 @@ const (
 	// One read covers up to copyExtentCount consecutive extents, and costs a request per layer.
 	copyExtentCount = 16
 	copyConcurrency = 8
-	// formerDiskPrefix begins the names of the snapshots that saveFormerDisk takes.
-	formerDiskPrefix = "before-restore-"
 )
 
 var (
@@ -84,12 +82,12 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
 	}
 	var former formerDisk
-	defer func() { s.releaseFormerDisk(ctx, record, former) }()
+	defer func() { former.releaseHold() }()
 	record, err = s.importCheckpoint(ctx, entry, entry.Record.ImportID.NewSuccessor(), Source{}, snapshot.Manifest, func(current vmrecord.Record) (err error) {
 		if err := cmp.Or(precondition(current), current.ValidateStopped()); err != nil {
 			return err
 		}
-		s.releaseFormerDisk(ctx, current, former)
+		former.releaseHold()
 		if former, err = s.saveFormerDisk(ctx, current); err != nil {
 			return fmt.Errorf("the disk of VM %s cannot be saved before the restore, so it is unchanged: %w", current.Spec.Name, err)
 		}
@@ -107,31 +105,30 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 	return record, fmt.Errorf("snapshot %s cannot be read, so the disk has its former content: %w", snapshot.Name, errors.Unwrap(err))
 }
 
-// formerDisk is the content that a restore discards. A hold keeps it. At cluster version 2, which has no holds, it is a
-// snapshot with a name.
+// formerDisk is the content that a restore discards. The zero value has no content.
 type formerDisk struct {
 	Snapshot
-	releaseHold func()
+	release func()
 }
 
-// saveFormerDisk uploads the disk that a restore is about to discard, and keeps it until releaseFormerDisk. It returns
+// releaseHold is safe during an import, because the disk's record keeps a whole checkpoint until that has finished.
+func (f formerDisk) releaseHold() {
+	if f.release != nil {
+		f.release()
+	}
+}
+
+// saveFormerDisk uploads the disk that a restore is about to discard, and keeps it until releaseHold. It returns
 // the zero value for a disk that is known not to be whole, which may be the reason for the restore.
 func (s *Service) saveFormerDisk(ctx context.Context, record vmrecord.Record) (former formerDisk, err error) {
 	if record.HasUnfinishedImport() {
 		return formerDisk{}, nil
 	}
-	disks := s.Provisioner.Disks
-	if !s.isVersion3Enabled() {
-		former.Name = fmt.Sprintf("%s%08x", formerDiskPrefix, rand.Uint32())
-		former.Checkpoint, err = disks.PinCheckpoint(ctx, record.ID, pinPrefix+former.Name)
-	}
-	if former.Name == "" || errors.Is(err, diskrecord.ErrTooManyPins) {
-		former, err = s.holdCurrentDisk(ctx, record.ID)
-	}
+	former, err = s.holdCurrentDisk(ctx, record.ID)
 	switch {
 	case err == nil:
 		return former, nil
-	case errors.Is(err, diskrecord.ErrCorruptCheckpoint), errors.Is(err, replicastore.ErrIncomplete), disks.HasLostObjects(ctx, record.ID):
+	case errors.Is(err, diskrecord.ErrCorruptCheckpoint), errors.Is(err, replicastore.ErrIncomplete), s.Provisioner.Disks.HasLostObjects(ctx, record.ID):
 		return formerDisk{}, nil
 	}
 	return formerDisk{}, err
@@ -145,23 +142,9 @@ func (s *Service) holdCurrentDisk(ctx context.Context, vm ids.VMID) (former form
 		} else if former.HasCorruptBlocks {
 			return former, diskrecord.ErrCorruptCheckpoint
 		}
-		former.releaseHold, err = s.holdSnapshot(ctx, vm, former.Snapshot)
+		former.release, err = s.holdSnapshot(ctx, vm, former.Snapshot)
 	}
 	return former, err
-}
-
-// releaseFormerDisk takes a result of saveFormerDisk. The snapshot stays if it is the only whole state of the disk.
-// The hold need not: at cluster version 3 the disk's record keeps a whole checkpoint until an import has finished.
-func (s *Service) releaseFormerDisk(ctx context.Context, record vmrecord.Record, former formerDisk) {
-	if former.releaseHold != nil {
-		former.releaseHold()
-	}
-	if former.Name == "" || record.ID == 0 || record.HasUnfinishedImport() {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), holdTimeout)
-	defer cancel()
-	_ = s.DeleteSnapshot(ctx, record.ID, former.Snapshot) // Otherwise the operator can delete it.
 }
 
 // requireImport accepts a record whose latest import is that of expected.
@@ -209,25 +192,19 @@ func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
 // importCheckpoint takes the name of a manifest, or that of a disk's prefix to empty the disk.
 func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, importID vmrecord.ImportID, source Source, name string, precondition provision.Precondition) (vmrecord.Record, error) {
 	return s.importDisk(ctx, entry.Record.ID, importID, name, precondition, func(request copyRequest) error {
-		host := s.chooseCopyHost(entry)
-		if request.Source = source; source == (Source{}) && !s.isVersion3Enabled() {
-			host = s.Transport.GetHost() // An earlier release begins by discarding the disk, which undoCopy cannot undo.
-		}
-		_, err := copyMethod.Call(ctx, s.Transport, host, request)
+		request.Source = source
+		_, err := copyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), request)
 		return err
 	})
 }
 
 // importDisk calls overwriteDisk between the beginning and the end of an import of name.
 func (s *Service) importDisk(ctx context.Context, vm ids.VMID, importID vmrecord.ImportID, name string, precondition provision.Precondition, overwriteDisk func(copyRequest) error) (vmrecord.Record, error) {
-	request, recordedName := copyRequest{VM: vm}, ""
+	request := copyRequest{VM: vm}
 	if checkpoint.IsManifestName(name) {
 		request.Manifest = name
 	}
-	if s.isVersion3Enabled() {
-		recordedName = name
-	}
-	record, err := s.Provisioner.BeginImport(ctx, vm, importID, recordedName, precondition)
+	record, err := s.Provisioner.BeginImport(ctx, vm, importID, name, precondition)
 	if err != nil {
 		return record, err
 	}
@@ -241,8 +218,8 @@ func (s *Service) importDisk(ctx context.Context, vm ids.VMID, importID vmrecord
 // handleCopy returns the error of a read only if every block has either its former value or that of the checkpoint.
 func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequest) (_ struct{}, err error) {
 	defer func() {
-		// Only the first class of an error reaches the caller, which needs this one for storedVM.isUnreadable.
-		if errors.Is(err, objectstore.ErrInterrupted) && request.Source != (Source{}) && s.isVersion3Enabled() {
+		// Only the first class of an error reaches the caller, which needs this one for isUnreadable.
+		if errors.Is(err, objectstore.ErrInterrupted) && request.Source != (Source{}) {
 			err = &wire.Error{Code: wire.ConvertError(objectstore.ErrInterrupted).Code, Message: err.Error()}
 		}
 	}()

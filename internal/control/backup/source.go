@@ -186,8 +186,6 @@ type storedVM struct {
 	isBlank bool
 	// hasDiverged reports that the disk has last run on a history that lacks latestName.
 	hasDiverged bool
-	// isCopyReplaceable reports that this cluster records the source of a copy.
-	isCopyReplaceable bool
 	// defect is the first reason to pass over a checkpoint.
 	defect error
 }
@@ -219,7 +217,7 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 	if len(listed) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("VM %v: %w", vm, ErrNotFound))
 	}
-	v := &storedVM{store: store, documentTime: listed[0].modifiedTime, unprovenNames: map[string]bool{}, isCopyReplaceable: s.isVersion3Enabled()}
+	v := &storedVM{store: store, documentTime: listed[0].modifiedTime, unprovenNames: map[string]bool{}}
 	if v.document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
 		return nil, err
 	}
@@ -276,7 +274,7 @@ func (v *storedVM) sortManifests(ctx context.Context) error {
 			continue
 		}
 		manifest, err := checkpoint.LoadManifest(ctx, v.store, name, copyPriority)
-		if v.isUnreadable(err) {
+		if isUnreadable(err) {
 			manifest.Stamp.Epoch = math.MaxUint64
 		} else if err != nil {
 			return err
@@ -344,15 +342,15 @@ func (v *storedVM) validateCheckpoint(ctx context.Context, reader *checkpoint.Re
 	return reader.Verify(ctx)
 }
 
-// isUnreadable reports whether err justifies an earlier checkpoint. An object that may only be unavailable does so
-// if a repetition can replace that checkpoint.
-func (v *storedVM) isUnreadable(err error) bool {
-	return objectstore.IsObjectLost(err) || v.isCopyReplaceable && objectstore.MayObjectBeLost(err)
+// isUnreadable reports whether err justifies an earlier checkpoint. An object that may only be unavailable does so,
+// because a repetition can replace that checkpoint.
+func isUnreadable(err error) bool {
+	return objectstore.IsObjectLost(err) || objectstore.MayObjectBeLost(err)
 }
 
 // recordDefect reports whether err is a property of a checkpoint. An outage is no reason to go back to an older state.
 func (v *storedVM) recordDefect(err error) bool {
-	isDefect := v.isUnreadable(err) || errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, errImportUnfinished)
+	isDefect := isUnreadable(err) || errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, errImportUnfinished)
 	if isDefect && v.defect == nil {
 		v.defect = err
 	}

@@ -28,11 +28,11 @@ type linkClaim struct {
 	PlannedBytes []int64       `cbor:"2,keyasint,omitempty"`
 	TimeToStop   time.Duration `cbor:"3,keyasint,omitempty"`
 	// RestartBytes is what the target would receive if all of the source's VMs for it started over.
-	RestartBytes int64 `cbor:"4,keyasint,omitempty" since:"3"`
+	RestartBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MaxDelay is how much later the source's own rate lets them start over. It is zero without a deadline.
-	MaxDelay time.Duration `cbor:"5,keyasint,omitempty" since:"3"`
+	MaxDelay time.Duration `cbor:"5,keyasint,omitempty"`
 	// OtherPriorities holds the PlannedBytes of the source's other priorities, whose VMs may have no lease yet.
-	OtherPriorities map[int32][]int64 `cbor:"6,keyasint,omitempty" since:"3"`
+	OtherPriorities map[int32][]int64 `cbor:"6,keyasint,omitempty"`
 }
 
 type receivedClaim struct {

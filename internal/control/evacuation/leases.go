@@ -9,7 +9,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
-	"evac/internal/format/version"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -21,9 +20,9 @@ type leaseRequest struct {
 	MinRate int64 `cbor:"2,keyasint,omitempty"`
 	// TimeToGoal, unless it is zero, makes the request conditional on canAdmitLoad.
 	TimeToGoal time.Duration `cbor:"3,keyasint,omitempty"`
-	Claim      linkClaim     `cbor:"4,keyasint,omitzero" since:"3"`
+	Claim      linkClaim     `cbor:"4,keyasint,omitzero"`
 	// IsAdmission marks the request of a migration that has not started. It is refused if Claim must yield.
-	IsAdmission bool `cbor:"5,keyasint,omitempty" since:"3"`
+	IsAdmission bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (r leaseRequest) isAcceptable(offer linksched.Offer) bool {
@@ -52,7 +51,7 @@ type leaseReply struct {
 	IsGranted  bool            `cbor:"2,keyasint,omitempty"`
 	IsDegraded bool            `cbor:"3,keyasint,omitempty"`
 	// MustYield answers a request with a Claim.
-	MustYield bool `cbor:"4,keyasint,omitempty" since:"3"`
+	MustYield bool `cbor:"4,keyasint,omitempty"`
 }
 
 var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.lease-link", Class: linksched.ClassControl}
@@ -81,9 +80,6 @@ func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request le
 func (e *Evacuator) requestLease(target vmrecord.Owner, request leaseRequest, timeout time.Duration) (leaseReply, error) {
 	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
-	if !e.Transport.GetVersions().IsEnabled(version.V3) {
-		request.Claim, request.IsAdmission = linkClaim{}, false
-	}
 	return leaseMethod.Call(ctx, e.Transport, target.Host, request)
 }
 
@@ -200,7 +196,7 @@ func (e *Evacuator) YieldLinkToDeadlines(key migration.Key, target vmrecord.Owne
 		// A move that ends within minSetupTime endangers nothing. A deadline adopts the migration, and its lease.
 		for workqueue.Sleep(ctx, minSetupTime) == nil {
 			status, err := e.Supervisor.GetInstanceStatus(key)
-			if err != nil || status.Outgoing == nil || e.hasDeadline() || !e.Transport.GetVersions().IsEnabled(version.V3) {
+			if err != nil || status.Outgoing == nil || e.hasDeadline() {
 				continue
 			}
 			snapshot := e.takeSnapshot([]supervisor.InstanceStatus{status}, noDeadline)

@@ -12,7 +12,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 	"evac/internal/route/routelease"
@@ -87,9 +86,6 @@ func (m *Monitor) IsCutFromGateways(ctx context.Context, member membership.Membe
 // isGatewayStable reports whether gateway keeps its paths to the agents. An overloaded one loses other hosts at each
 // moment, which no sample of hosts shows, and would lose the target of a move as well.
 func (m *Monitor) isGatewayStable(ctx context.Context, gateway ids.HostID) bool {
-	if !m.Transport.GetVersions().IsEnabled(version.V3) {
-		return true
-	}
 	stalledCount, err := routelease.StalledAgentCountMethod.Call(ctx, m.Transport, gateway, struct{}{})
 	return err == nil && stalledCount <= getPartialCutLimit(len(m.Members.ListMembers()))
 }

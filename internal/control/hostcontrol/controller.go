@@ -27,7 +27,6 @@ import (
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/objectstore"
-	"evac/internal/format/version"
 	"evac/internal/memory/standby"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -178,11 +177,7 @@ func (c *Controller) saveState() {
 	c.mu.Lock()
 	current := savedState{stateInputs: c.inputs.rebaseTimes(time.Now(), 0), pendingEvents: extractEvents(c.outbox.listPending())}
 	c.mu.Unlock()
-	if c.Transport.GetVersions().IsEnabled(version.V3) {
-		current.boot = c.ReadBoot()
-	} else {
-		current.isCordonedByCloud, current.isDrainedByCloud = false, false
-	}
+	current.boot = c.ReadBoot()
 	if current.getState().IsLeaving() {
 		current.recordedDisks = c.recordedDisks.listDisks()
 	}

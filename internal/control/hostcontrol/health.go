@@ -6,7 +6,6 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/health"
-	"evac/internal/format/version"
 )
 
 // ApplyConditions applies the host's current conditions, and reports those that begin or end its degradation.
@@ -15,7 +14,7 @@ func (c *Controller) ApplyConditions(conditions []health.Condition) {
 	defer c.mu.Unlock()
 	inputs := c.inputs
 	inputs.severity, inputs.conditions = health.SummarizeConditions(conditions)
-	inputs.isUnfitVoter = health.IsUnfitVoter(conditions) && c.Transport.GetVersions().IsEnabled(version.V3)
+	inputs.isUnfitVoter = health.IsUnfitVoter(conditions)
 	if inputs == c.inputs || c.ctx.Err() != nil {
 		return
 	}

@@ -159,7 +159,7 @@ type stateFile struct {
 	PendingEvents []byte `json:"pending_events,omitempty"`
 	// RecordedDisks holds the disks whose records may name the host while it is leaving.
 	RecordedDisks []ids.VMID `json:"recorded_disks,omitempty"`
-	// The remaining fields are set from cluster version 3 on.
+	// The remaining fields are absent from the files of cluster version 2.
 	IsCordonedByCloud bool `json:"cloud_cordon,omitempty"`
 	IsDrainedByCloud  bool `json:"cloud_drain,omitempty"`
 	Boot              Boot `json:"boot,omitzero"`

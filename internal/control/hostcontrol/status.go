@@ -11,7 +11,6 @@ import (
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -25,7 +24,7 @@ type StatusRequest struct {
 	// Notice, if positive, asks for a projection of a notice that is given now.
 	Notice time.Duration
 	// RevokedHosts holds all hosts that get that notice.
-	RevokedHosts []ids.HostID `cbor:"1,keyasint,omitempty" since:"3"`
+	RevokedHosts []ids.HostID `cbor:"1,keyasint,omitempty"`
 }
 
 // Status is a host's report about itself. It has durations instead of times, because clocks differ.
@@ -44,7 +43,7 @@ type Status struct {
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
 	// LastCopyTime is for how long the last copies of disks take the uplink. It is set if the request has RevokedHosts.
-	LastCopyTime time.Duration `cbor:"97,keyasint,omitempty" since:"3"`
+	LastCopyTime time.Duration `cbor:"97,keyasint,omitempty"`
 	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk, group or gateway needs it.
 	VMsEvacuated, Released bool               `cbor:",omitempty"`
 	Migrations             []Migration        `cbor:",omitempty"`
@@ -88,7 +87,7 @@ type Instance struct {
 	MemoryBytes    int64
 	Running        bool
 	HasProbePassed bool `cbor:"200,keyasint,omitempty"`
-	HasProbeFailed bool `cbor:"201,keyasint,omitempty" since:"3"`
+	HasProbeFailed bool `cbor:"201,keyasint,omitempty"`
 }
 
 // Detail holds a host's inventory and its counters since the agent started.
@@ -203,7 +202,7 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 		spec := instance.Record.Spec
 		detail.Instances = append(detail.Instances, Instance{
 			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running, HasProbePassed: instance.HasProbePassed,
-			HasProbeFailed: instance.HasProbeFailed && c.Transport.GetVersions().IsEnabled(version.V3),
+			HasProbeFailed: instance.HasProbeFailed,
 		})
 	}
 	detail.StandbyCopies, detail.StandbyCrossZoneBytes = c.Standby.ListHeldCopies(), c.Standby.GetCrossZoneBytes()

@@ -32,8 +32,6 @@ type Request struct {
 
 	// replacedVM, unless it is zero, limits the creation to the time in which that VM has a catalog.PendingReplacement.
 	replacedVM ids.VMID
-	// placeholder, unless it is zero, limits the creation to the lifetime of that entry. See registerPlaceholder.
-	placeholder ids.VMID
 }
 
 func (r Request) needsOwner() bool { return !r.IsStopped && !r.AwaitsImport }
@@ -107,12 +105,6 @@ func (p *Provisioner) attemptCreation(ctx context.Context, c *creation) (catalog
 	defer p.chooseZones(ctx, c)()
 	if err := p.allocateResources(ctx, c); err != nil {
 		return catalog.Entry{}, err
-	}
-	if c.placeholder != 0 {
-		if err := p.requireCreating(ctx, c.Spec.Name, c.placeholder); err != nil {
-			p.cancelCreation(ctx, c, false)
-			return catalog.Entry{}, err
-		}
 	}
 	if err := p.activateCreation(ctx, c); err != nil && p.cancelCreation(ctx, c, true) {
 		return catalog.Entry{}, fmt.Errorf("%w: %w", errRetry, err)

@@ -23,7 +23,6 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/image"
-	"evac/internal/format/version"
 )
 
 const (
@@ -158,11 +157,9 @@ type intentChange struct {
 func (p *Provisioner) buildIntentCommand(record vmrecord.Record, change intentChange) vmrecord.Command {
 	command := vmrecord.SetIntent(record.Revision, change.intent)
 	command.ShutdownTimeout = change.shutdownTimeout
-	if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
-		command.Successor, command.Replacement = change.successor, change.replacement
-		if change.intent == vmrecord.IntentRunning && record.IsShuttingDown() {
-			command.CanceledStopEnd = command.Time.Add(vmrecord.MaxShutdownTimeout)
-		}
+	command.Successor, command.Replacement = change.successor, change.replacement
+	if change.intent == vmrecord.IntentRunning && record.IsShuttingDown() {
+		command.CanceledStopEnd = command.Time.Add(vmrecord.MaxShutdownTimeout)
 	}
 	return command
 }
@@ -223,9 +220,8 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 		var command vmrecord.Command
 		if command, err = buildCommand(record); err != nil {
 			break
-		} else if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
-			command = vmrecord.IdentifyChange(command)
 		}
+		command = vmrecord.IdentifyChange(command)
 		if record, err = vmrecord.Type.Propose(ctx, p.Groups, vm, command); err == nil {
 			noteEffect(ctx)
 		}
@@ -254,12 +250,6 @@ func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, importID vmr
 func (p *Provisioner) DeleteVM(ctx context.Context, lastKnown vmrecord.Record, precondition Precondition) error {
 	name, wasProposed := lastKnown.Spec.Name, false
 	record, err := p.SetIntentIf(ctx, lastKnown, vmrecord.IntentDeleted, 0, precondition.recordVerdict(&wasProposed))
-	if (err == nil || errors.Is(err, multiraft.ErrGroupNotFound) && wasProposed) && !p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
-		successor, err := p.waitForSuccessor(ctx, lastKnown)
-		if record.Successor = successor; err != nil {
-			return fmt.Errorf("delete VM %s: %w", name, err)
-		}
-	}
 	if ignoreMissingGroup(err) == nil && record.Successor != 0 {
 		return fmt.Errorf("VM %s is being replaced by the VM with ID %s: %w", name, record.Successor, vmrecord.ErrConflict)
 	}

@@ -16,7 +16,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -108,9 +107,7 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 		case ids.KindVM:
 			summary.Record.LastEpoch += ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)) * lostGenerationEpochGap
 			report := vmrecord.ReportRecovery(computeRecoveryEpoch(summary))
-			if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
-				report = report.WithDiskBytes(p.Disks.FetchLargestSize(ctx, summary.Record.ID))
-			}
+			report = report.WithDiskBytes(p.Disks.FetchLargestSize(ctx, summary.Record.ID))
 			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(report)}
 		case ids.KindAddress:
 			// The owner of a superseded generation may be running, and must not get the route under its old epoch.
@@ -226,7 +223,7 @@ func (p *Provisioner) reportRecovery(ctx context.Context, summary catalog.Summar
 // findMissedGrowth returns the size of a disk that awaits its recovery if that exceeds the size in record, and otherwise zero.
 // The disk may come from a checkpoint, or from a replica that has appeared since the recovery of the VM's group.
 func (p *Provisioner) findMissedGrowth(ctx context.Context, record vmrecord.Record, disk diskrecord.Record) int64 {
-	if record.Booted || !disk.Lost && !disk.Checkpoints.IsSuspended() || !p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
+	if record.Booted || !disk.Lost && !disk.Checkpoints.IsSuspended() {
 		return 0
 	}
 	if sizeBytes := max(disk.SizeBytes, p.Disks.FetchLargestSize(ctx, record.ID)); sizeBytes > record.GetDesiredSpec().DiskBytes {

@@ -16,7 +16,6 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/image"
-	"evac/internal/format/version"
 )
 
 const (
@@ -30,8 +29,6 @@ const (
 var refusalClasses = []error{
 	placement.ErrNoCapacity, blockstore.ErrNoCapacity, catalog.ErrNoAddresses, catalog.ErrAddressTaken, image.ErrNotFound, vmrecord.ErrInvalidSpec,
 }
-
-var errClaimEnded = errors.New("the replacement took too long to exclude a concurrent deletion")
 
 // ReplaceVM deletes replaced, if precondition accepts it, and creates a VM under its name. The new
 // VM holds its address, memory and disk, under a staging name, before the deletion is proposed.
@@ -55,31 +52,19 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		p.cancelCreation(ctx, c, false)
 		return catalog.Entry{}, err
 	}
-	if c.replaced.Replacement != nil {
-		request.replacedVM = replaced.ID
-	}
+	request.replacedVM = replaced.ID
 	mayRun := p.inheritAddress(ctx, c) == nil && p.Catalog.Unstage(ctx, name, vm, request.replacedVM) == nil
 	if mayRun && p.activateCreation(ctx, c) == nil {
 		noteEffect(ctx)
 		return c.entry, nil
 	}
 	// A chosen host has failed, or a concurrent request has taken the name.
-	if request.replacedVM == 0 {
-		request.placeholder = ids.New[ids.VMID]()
-		defer p.removePlaceholder(ctx, request)
-		err = p.registerPlaceholder(ctx, c, request.placeholder)
-	}
 	if !p.cancelCreation(ctx, c, mayRun) {
 		noteEffect(ctx)
 		return c.entry, nil
 	}
-	var entry catalog.Entry
-	var isCreated bool
-	if err == nil {
-		entry, isCreated, err = p.CreateVM(ctx, request)
-	}
-	// Without a pending replacement, only another request can have created the VM.
-	if errors.Is(err, vmrecord.ErrConflict) || err == nil && !isCreated && request.replacedVM == 0 {
+	entry, _, err := p.CreateVM(ctx, request)
+	if errors.Is(err, vmrecord.ErrConflict) {
 		return entry, fmt.Errorf("VM %s was deleted, and another request or a recovery has ended its replacement: %w", name, catalog.ErrNotFound)
 	} else if err != nil {
 		return entry, fmt.Errorf("VM %s was deleted, and its replacement does not exist yet; create it again: %w", name, err)
@@ -87,73 +72,18 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	return entry, nil
 }
 
-// registerPlaceholder stands for a catalog.PendingReplacement at cluster version 2. It stages an entry without
-// resources, which makes waitForSuccessor wait between two attempts. It fails if the entry of c has ended before
-// that, because a deletion may then have succeeded.
-func (p *Provisioner) registerPlaceholder(ctx context.Context, c *creation, placeholder ids.VMID) error {
-	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
-	defer cancel()
-	summary := catalog.Summary{Record: vmrecord.Record{ID: placeholder, Spec: c.Spec}, Voters: c.entry.Voters}
-	// The catalog allocates no address for a spec that requests one.
-	summary.Record.Spec.Name, summary.Record.Spec.Address = catalog.GetStagingName(c.Spec.Name, placeholder), c.replaced.Address.String()
-	if _, err := p.Catalog.Register(ctx, summary, 0); err != nil {
-		return err
-	}
-	return p.requireCreating(ctx, c.Spec.Name, c.vm)
-}
-
-func (p *Provisioner) removePlaceholder(ctx context.Context, request Request) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-	defer cancel()
-	_ = p.Catalog.Remove(ctx, request.Spec.Name, request.placeholder, nil) // Otherwise the leader of the shard abandons it.
-}
-
-// requireCreating returns errClaimEnded unless vm has an entry in catalog.EntryCreating that claims name.
-func (p *Provisioner) requireCreating(ctx context.Context, name string, vm ids.VMID) error {
-	entries, err := p.Catalog.ListClaimants(ctx, name)
-	if err == nil && !slices.ContainsFunc(entries, func(entry catalog.Entry) bool { return entry.Record.ID == vm && entry.State == catalog.EntryCreating }) {
-		return errClaimEnded
-	}
-	return err
-}
-
 // deleteReplacedVM fails if another request has deleted the VM. Unlike a deletion, a replacement is not idempotent:
 // it would bring back a VM whose deletion was acknowledged.
 func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precondition Precondition) error {
-	// Before version 3 no successor is recorded, and the request whose VM takes the name succeeds. See waitForSuccessor.
-	recordsSuccessor, wasProposed := p.Placer.Transport.GetVersions().IsEnabled(version.V3), false
-	if recordsSuccessor {
-		c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, CreateTime: time.Now()}
-	}
+	var wasProposed bool
+	c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, CreateTime: time.Now()}
 	change := intentChange{intent: vmrecord.IntentDeleted, successor: c.vm, replacement: c.replaced.Replacement}
 	record, err := p.proposeIntent(ctx, c.replaced, change, precondition.recordVerdict(&wasProposed))
 	isDeleted := err == nil || errors.Is(err, multiraft.ErrGroupNotFound)
-	if isDeleted && !wasProposed || err == nil && recordsSuccessor && record.Successor != c.vm {
+	if isDeleted && !wasProposed || err == nil && record.Successor != c.vm {
 		return fmt.Errorf("another request has deleted or replaced VM %s: %w", c.Spec.Name, catalog.ErrNotFound)
 	}
 	return p.completeDeletion(ctx, c.replaced, err)
-}
-
-// waitForSuccessor stands for vmrecord.Record.Successor at cluster version 2. Each replacement that may have deleted
-// the VM was staged before that commit, and has an entry until it takes the name or gives up.
-func (p *Provisioner) waitForSuccessor(ctx context.Context, deleted vmrecord.Record) (ids.VMID, error) {
-	for {
-		entries, err := p.Catalog.ListClaimants(ctx, deleted.Spec.Name)
-		entries = slices.DeleteFunc(entries, func(entry catalog.Entry) bool {
-			return entry.Record.ID == deleted.ID || entry.State == catalog.EntryAbandoned
-		})
-		if len(entries) == 0 {
-			return 0, err
-		}
-		for _, entry := range entries {
-			if entry.State == catalog.EntryActive {
-				return entry.Record.ID, nil
-			}
-		}
-		if err := workqueue.Sleep(ctx, creationPollInterval); err != nil {
-			return 0, err
-		}
-	}
 }
 
 // ResumeReplacement creates the VM of a replacement that has been pending for age.

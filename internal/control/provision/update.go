@@ -10,7 +10,6 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
-	"evac/internal/format/version"
 )
 
 // UpdateSpec makes spec the desired one of a VM whose record precondition accepts. The disk grows first, so
@@ -36,14 +35,10 @@ func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeByt
 	if err := p.validateDiskRisk(ctx, entry.ListCompleteHosts(), sizeBytes); err != nil {
 		return nil, err
 	}
-	var claimCount uint64
-	if err := p.Disks.GrowDisk(ctx, entry.Record.ID, sizeBytes, sync.OnceValue(func() (err error) {
-		if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
-			claimCount = 1
-			_, err = p.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
-				return vmrecord.ClaimRevision(record.Revision), precondition(record)
-			})
-		}
+	if err := p.Disks.GrowDisk(ctx, entry.Record.ID, sizeBytes, sync.OnceValue(func() error {
+		_, err := p.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+			return vmrecord.ClaimRevision(record.Revision), precondition(record)
+		})
 		return err
 	})); err != nil {
 		return nil, err
@@ -53,7 +48,8 @@ func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeByt
 		if record.Intent == vmrecord.IntentDeleted {
 			return fmt.Errorf("VM %s is being deleted: %w", record.Spec.Name, catalog.ErrNotFound)
 		}
-		if record.ChangeCount -= claimCount; precondition(record) != nil {
+		record.ChangeCount-- // The claim is a counted change.
+		if precondition(record) != nil {
 			return fmt.Errorf("the disk of VM %s has grown, but the VM changed before its spec was stored; repeat the update", record.Spec.Name)
 		}
 		return nil
@@ -68,7 +64,7 @@ func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record
 	}
 	record, err := p.ChangeRecord(ctx, observed.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
 		command := vmrecord.Restart(record.Revision, observed.BootID, shutdownTimeout)
-		command.AppliesNextSpec = p.Placer.Transport.GetVersions().IsEnabled(version.V3)
+		command.AppliesNextSpec = true
 		return command, precondition(record)
 	})
 	if err != nil {

@@ -13,7 +13,6 @@ import (
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -56,7 +55,7 @@ func (r *Reconciler) limitDiskCut(request lostOwnerRequest) {
 // reconcileDiskCut returns an error while this voter has lost the owner, so that the leader repeats its check.
 func (r *Reconciler) reconcileDiskCut(ctx context.Context, vm ids.VMID) (err error) {
 	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
-	if !record.HasOwner() || !r.Transport.GetVersions().IsEnabled(version.V3) {
+	if !record.HasOwner() {
 		return nil
 	}
 	status := r.Liveness.GetStatus(record.Owner.Host)

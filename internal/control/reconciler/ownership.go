@@ -17,7 +17,6 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
-	"evac/internal/format/version"
 )
 
 const (
@@ -103,8 +102,7 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 // isOwnerDeadlineOutdated is false for a VM with the default failover timeout, whose restart a deadline does not advance.
 func (r *Reconciler) isOwnerDeadlineOutdated(record vmrecord.Record, status liveness.Status) bool {
 	isRelevant := record.Spec.GetFailoverTimeout() > liveness.FailureTimeout || !record.OwnerDeadline.IsZero()
-	return isRelevant && status.Incarnation != 0 && !status.Suspect && status.Deadline.Sub(record.OwnerDeadline).Abs() > deadlineTolerance &&
-		r.Transport.GetVersions().IsEnabled(version.V3)
+	return isRelevant && status.Incarnation != 0 && !status.Suspect && status.Deadline.Sub(record.OwnerDeadline).Abs() > deadlineTolerance
 }
 
 // syncOwner sends record to its owner, and evicts an owner whose agent has restarted without the guest.

@@ -10,7 +10,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/memory/migration"
 	"evac/internal/route/firewall"
@@ -50,7 +49,7 @@ const (
 	wordMissingSet
 )
 
-// The indexes of the words that follow the flow table, from cluster version 3 on.
+// The indexes of the words that follow the flow table.
 const (
 	// wordExpectedShutdownEnd is in Unix nanoseconds.
 	wordExpectedShutdownEnd = iota
@@ -118,11 +117,7 @@ func (i *instance) keepGuest() (err error) {
 		Version: descriptionVersion, Owner: i.Local, Key: i.key, IsMigrationTarget: i.incoming != nil, Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM)),
 		Record: vmrecord.Record{ID: record.ID, Spec: record.Spec, Address: record.Address},
 	}
-	wordCount := getTrailingOffset(record)
-	if i.Transport.GetVersions().IsEnabled(version.V3) {
-		wordCount += trailingWordCount
-	}
-	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), wordCount, i.guest, i.region)
+	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), getTrailingOffset(record)+trailingWordCount, i.guest, i.region)
 	return err
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
@@ -79,12 +78,7 @@ func (i *instance) superviseProcess(checker driver.HealthChecker) {
 
 // superviseProbe stops the instance when the probe of its spec fails. A changed probe starts like a new boot's.
 func (i *instance) superviseProbe() {
-	var startTime time.Time
-	// Below cluster version 3, the source does not say whether the probe has passed since the boot.
-	if i.incoming != nil && i.adoption.orphan == nil && !i.Transport.GetVersions().IsEnabled(version.V3) {
-		startTime = i.getRecord().BootTime
-	}
-	for ; i.ctx.Err() == nil; startTime = (time.Time{}) {
+	for i.ctx.Err() == nil {
 		ctx, cancel := context.WithCancel(i.ctx)
 		i.mu.Lock()
 		probe := i.record.Spec.Probe
@@ -93,11 +87,7 @@ func (i *instance) superviseProbe() {
 		i.hasProbeFailed.Store(false)
 		i.storeStartedProbe(probe, i.startedProbeHash.Load() == hashProbe(probe))
 		if probe.Port != 0 {
-			startTimeout := probe.StartTimeout
-			if !startTime.IsZero() {
-				startTimeout -= time.Since(startTime)
-			}
-			if failure := i.newProbeCheck(probe, startTimeout).WaitForFailure(ctx); failure != nil {
+			if failure := i.newProbeCheck(probe).WaitForFailure(ctx); failure != nil {
 				i.requestStop(&stopReason{cause: vmrecord.CauseProbeFailure, message: fmt.Sprintf("the probe of port %d failed: %v", probe.Port, failure)})
 			}
 		}
@@ -121,7 +111,7 @@ func (i *instance) storeStartedProbe(probe vmrecord.Probe, hasPassed bool) {
 	}
 }
 
-func (i *instance) newProbeCheck(probe vmrecord.Probe, startTimeout time.Duration) guestcheck.Check {
+func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
 	return guestcheck.Check{
 		PID: i.pid, Requests: &i.requests, IsSuspended: i.isProbeSuspended,
 		Run: func(ctx context.Context) error {
@@ -140,7 +130,7 @@ func (i *instance) newProbeCheck(probe vmrecord.Probe, startTimeout time.Duratio
 			if i.startedProbeHash.Load() != 0 {
 				return probe.FailureTimeout
 			}
-			return max(startTimeout, probe.FailureTimeout)
+			return max(probe.StartTimeout, probe.FailureTimeout)
 		},
 	}
 }

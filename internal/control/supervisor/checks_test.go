@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/vm/driver"
 )
 
@@ -114,8 +113,6 @@ func TestChangedProbeGetsStartTimeoutAndCountsTowardBackoff(t *testing.T) {
 
 func TestChangedProbeKeepsItsStartTimeoutAcrossMigration(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
-		f.source.Transport.GetVersions().SetClusterVersion(version.V3)
-		f.target.Transport.GetVersions().SetClusterVersion(version.V3)
 		f.syncOwner()
 		time.Sleep(2 * time.Minute)
 		f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: time.Minute})
@@ -170,8 +167,6 @@ func TestProbeWaitsForTheShutdownOfACanceledStop(t *testing.T) {
 	}{"guest stays": {false, 3 * time.Minute}, "guest moves": {true, restartShutdownTime}} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(_ *testing.T, f *fixture) {
-				f.source.Transport.GetVersions().SetClusterVersion(version.V3)
-				f.target.Transport.GetVersions().SetClusterVersion(version.V3)
 				f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: 10 * time.Second})
 				f.setIntent(vmrecord.IntentStopped, test.shutdownTimeout)
 				time.Sleep(time.Second)

@@ -10,7 +10,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 	"evac/internal/route/firewall"
@@ -44,9 +43,6 @@ func TestLabelRulesFollowVMWithoutAGateway(t *testing.T) {
 		changes.Handle(f.target.Transport, func(context.Context, ids.HostID, [catalog.ShardCount]uint64) (map[catalog.Shard]catalog.Listing, error) {
 			return map[catalog.Shard]catalog.Listing{0: {Digest: 1, VMs: []catalog.ListedVM{client}}}, nil
 		})
-		for _, host := range []*Supervisor{f.source, f.target} {
-			host.Transport.GetVersions().SetClusterVersion(version.V3)
-		}
 		f.source.directory.InheritListings(t.Context(), f.target.Local.Host)
 		record := f.readRecord()
 		record.Spec.Ingress = []string{"udp/7 from app=client"}

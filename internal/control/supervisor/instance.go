@@ -11,7 +11,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
-	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -193,7 +192,7 @@ func (i *instance) isMemoryNeededNext(reason *stopReason) bool {
 func (i *instance) releaseEpoch(reason *stopReason) {
 	command := vmrecord.Release(i.key.Epoch, reason.cause, reason.message)
 	command.FailedHost, command.Shutdown = reason.failedHost, reason.shutdown
-	command.KeepsFormerSpec = i.Transport.GetVersions().IsEnabled(version.V3)
+	command.KeepsFormerSpec = true
 	_, _ = i.proposeUntilDecided(i.Supervisor.ctx, i.key.VM, command)
 }
 

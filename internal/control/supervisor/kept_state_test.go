@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/vm/driver"
 )
@@ -42,7 +41,6 @@ func TestNextAgentKnowsAnUncommittedWarning(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		keeper := &fakeKeeper{}
 		f.source.Keeper = keeper
-		f.source.Transport.GetVersions().SetClusterVersion(version.V3)
 		record := f.syncOwner()
 		f.source.WarnGuest(sourceKey, Warning{RestartTime: time.Now().Add(time.Minute)})
 		adopted := newInstance(f.source, sourceKey, record, nil)
@@ -62,10 +60,8 @@ func TestProbeThatHasPassedGetsNoSecondStartTimeout(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		keeper := &fakeKeeper{}
 		f.source.Keeper = keeper
-		f.source.Transport.GetVersions().SetClusterVersion(version.V3)
-		f.target.Transport.GetVersions().SetClusterVersion(version.V3)
 		f.syncOwner()
-		f.setProbe(vmrecord.Probe{Port: 80, FailureTimeout: 10 * time.Second})
+		f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: time.Hour, FailureTimeout: 10 * time.Second})
 		time.Sleep(time.Second)
 		owner, err := f.source.getInstance(sourceKey)
 		f.requireNoError(err)
@@ -75,7 +71,7 @@ func TestProbeThatHasPassedGetsNoSecondStartTimeout(t *testing.T) {
 		adopted := newInstance(f.source, sourceKey, record, nil)
 		adopted.adoption.orphan, adopted.kept = keeper, keeper
 		adopted.restoreTrailingWords()
-		if timeout := adopted.newProbeCheck(record.Spec.Probe, time.Hour).GetTimeout(nil); timeout != 10*time.Second {
+		if timeout := adopted.newProbeCheck(record.Spec.Probe).GetTimeout(nil); timeout != 10*time.Second {
 			t.Errorf("the timeout after an adoption is %v, expected the failure timeout", timeout)
 		}
 		f.requireNoError(f.migrateVM())

@@ -12,7 +12,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
-	"evac/internal/format/version"
 	"evac/internal/memory/migration"
 )
 
@@ -106,9 +105,7 @@ func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	o.updateRecord(record)
 	record.Events = nil
 	request := prepareRequest{Record: record, Voters: o.Groups.GetHints(o.key.VM.GetGroup(ids.KindVM)), CanAdopt: !o.isStreamed()}
-	if o.Transport.GetVersions().IsEnabled(version.V3) {
-		request.StartedProbeHash = o.startedProbeHash.Load()
-	}
+	request.StartedProbeHash = o.startedProbeHash.Load()
 	reply, err := prepareMethod.Call(ctx, o.Transport, target.Host, request)
 	if err != nil {
 		return fmt.Errorf("prepare the target: %w", err)

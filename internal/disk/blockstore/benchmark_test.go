@@ -28,7 +28,6 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -79,7 +78,6 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		})
 		requireNoError(b, err)
 		b.Cleanup(func() { endpoint.Close() })
-		endpoint.GetVersions().SetClusterVersion(version.Supported.Max)
 		addresses.Store(host, endpoint.GetAddress())
 		monitor := liveness.New(endpoint, ids.New[ids.Incarnation]())
 		b.Cleanup(monitor.Close)

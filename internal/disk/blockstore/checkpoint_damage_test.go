@@ -12,7 +12,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 )
 
 // backNewReplicas replaces the first holders, and stalls the store so that their successors fetch no block.
@@ -286,14 +285,8 @@ func takeOverBesideSilentFullReplicas(c *testCluster) *Device {
 	return device
 }
 
-func TestTakeoverKeepsBatchOfSilentFullReplicasIfCheckpointHasLostObjects(t *testing.T) {
-	runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: version.V2}, func(_ *testing.T, c *testCluster, _ *Device) {
-		c.requireBlock(takeOverBesideSilentFullReplicas(c), 7, 3)
-	})
-}
-
-// From version 3, the undo log has the previous value. Either head is right, but the choice must be final.
-func TestTakeoverBesideSilentFullReplicasChoosesOneValueAtVersion3(t *testing.T) {
+// The undo log has the previous value. Either head is right, but the choice must be final.
+func TestTakeoverBesideSilentFullReplicasChoosesOneValue(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
 		device, data, expected := takeOverBesideSilentFullReplicas(c), makeBlock(0), uint64(3)
 		if requireNoError(t, device.ReadAt(c.newContext(time.Minute), data, 7*blockSize)); slices.Equal(data, makeBlock(1)) {

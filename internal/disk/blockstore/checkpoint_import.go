@@ -10,7 +10,6 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
 // This file decides whether a checkpoint may have only a part of an import. Each import writes under an epoch of its
@@ -18,18 +17,11 @@ import (
 
 // importObservation is what is known of a disk's imports before an upload pins its first block.
 type importObservation struct {
-	// isSelfDescribing is false at cluster version 2. An epoch then counts as whole once the VM's document reports its
-	// import, which precedes its first checkpoint.
-	isSelfDescribing bool
 	// If hasWholeEpoch, no state that the disk has from now on is partial while its stamp is within wholeEpoch.
 	hasWholeEpoch bool
 	wholeEpoch    ids.Epoch
 	// vm is nil unless its record was read.
 	vm *vmrecord.Record
-}
-
-func (s *Store) hasSelfDescribingManifests() bool {
-	return s.config.Transport.GetVersions().IsEnabled(version.V3)
 }
 
 func (s *Store) readVM(ctx context.Context, disk ids.VMID) (vmrecord.Record, error) {
@@ -47,28 +39,23 @@ func (s *Store) readVM(ctx context.Context, disk ids.VMID) (vmrecord.Record, err
 
 // observeImports takes the committed record of disk, and the manifest that the upload extends.
 func (s *Store) observeImports(ctx context.Context, disk ids.VMID, record diskrecord.Record, parent checkpoint.Manifest) (importObservation, error) {
-	o := importObservation{isSelfDescribing: s.hasSelfDescribingManifests(), wholeEpoch: parent.Stamp.Epoch}
-	if o.hasWholeEpoch = !o.isSelfDescribing || parent.IsSelfDescribing() && !parent.IsImporting; o.hasWholeEpoch && record.Epoch <= o.wholeEpoch {
+	o := importObservation{wholeEpoch: parent.Stamp.Epoch}
+	if o.hasWholeEpoch = parent.IsSelfDescribing() && !parent.IsImporting; o.hasWholeEpoch && record.Epoch <= o.wholeEpoch {
 		return o, nil
 	}
 	vm, err := s.readVM(ctx, disk)
-	if o.vm = &vm; !vm.HasUnfinishedImport() || !o.isSelfDescribing {
+	if o.vm = &vm; !vm.HasUnfinishedImport() {
 		o.hasWholeEpoch, o.wholeEpoch = true, vm.LastEpoch
-	}
-	if err == nil && vm.HasUnfinishedImport() && !o.isSelfDescribing && s.config.ValidateImportPublished != nil {
-		err = s.config.ValidateImportPublished(ctx, s.getObjectStore(), vm)
 	}
 	return o, err
 }
 
 // describeManifest completes the manifest of a disk whose last pin began at pinTime.
 func (s *Store) describeManifest(ctx context.Context, disk ids.VMID, before importObservation, manifest *checkpoint.Manifest, pinTime time.Time) error {
-	if before.isSelfDescribing {
-		manifest.Time = pinTime
-	}
+	manifest.Time = pinTime
 	switch {
 	case before.hasWholeEpoch && manifest.Stamp.Epoch <= before.wholeEpoch:
-	case before.vm == nil || !before.isSelfDescribing:
+	case before.vm == nil:
 		return fmt.Errorf("the writer of epoch %d has attached during the upload: %w", manifest.Stamp.Epoch, replicastore.ErrChanged)
 	case before.vm.HasUnfinishedImport():
 		manifest.IsImporting = true

@@ -15,7 +15,6 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -154,9 +153,7 @@ func (s *Store) PinLatestCheckpoint(ctx context.Context, disk ids.VMID, id strin
 
 func (s *Store) addPin(ctx context.Context, disk ids.VMID, id string, minVersion uint64) (diskrecord.Checkpoint, error) {
 	command := diskrecord.AddPin(id, minVersion)
-	if s.config.Transport.GetVersions().IsEnabled(version.V3) {
-		command.PinTime = time.Now()
-	}
+	command.PinTime = time.Now()
 	record, err := s.proposeCommand(ctx, disk, command)
 	pinned, _ := record.Checkpoints.GetPin(id)
 	return pinned, err
@@ -181,10 +178,8 @@ func (s *Store) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, o
 		Store: store, Prefix: checkpoint.GetDiskPrefix(disk), Version: 1, Priority: objectstore.FixedPriority(linksched.ClassGuestIO),
 	})
 	defer writer.Abort()
-	if s.hasSelfDescribingManifests() {
-		manifest.Time = time.Now()
-	}
-	name, err := writer.PutManifestWithTime(manifest, time.Now())
+	manifest.Time = time.Now()
+	name, err := writer.PutManifest(manifest)
 	if err != nil {
 		return fmt.Errorf("store the first manifest of disk %s: %w", disk, err)
 	}

@@ -272,7 +272,7 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		err = a.confirmMembership(ctx)
 	}
 	if err == nil {
-		name, err = a.writer.PutManifestWithTime(a.manifest, a.pinTime)
+		name, err = a.writer.PutManifest(a.manifest)
 	}
 	written := a.writer.Abort()
 	if err != nil {

@@ -31,12 +31,10 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport/simnet"
 )
@@ -71,8 +69,6 @@ type clusterOptions struct {
 	// bucket, if set, receives a checkpoint every second.
 	bucket        *objectstoretest.Bucket
 	scrubInterval time.Duration
-	// clusterVersion is the latest one if it is zero.
-	clusterVersion version.Number
 	// losesOnlyTable makes loseTable keep the journal key and the slots, from which the undo log restores the last writes.
 	losesOnlyTable bool
 }
@@ -189,7 +185,6 @@ func (c *testCluster) startHost(number hostNumber) {
 	scheduler := linksched.New(c.options.linkRate)
 	endpoint, err := c.network.NewPacedTransport(id, scheduler)
 	requireNoError(t, err)
-	endpoint.GetVersions().SetClusterVersion(cmp.Or(c.options.clusterVersion, version.Supported.Max))
 	directory := c.members.Join(membership.Member{
 		ID: id, Name: number.String(), Zone: fmt.Sprint(uint64(number % 3)), Cordoned: number >= controlHosts[0],
 	})
@@ -222,11 +217,6 @@ func (c *testCluster) startHost(number hostNumber) {
 	if c.options.bucket != nil {
 		objects := c.options.bucket.OpenStore(scheduler)
 		config.GetObjectStore, config.CheckpointInterval = func() *objectstore.Store { return objects }, time.Second
-	}
-	if c.options.clusterVersion == version.V2 { // An upload then requires that the VM has issued the writer's epoch.
-		config.ReadVM = func(context.Context, ids.VMID) (vmrecord.Record, error) {
-			return vmrecord.Record{LastEpoch: 1 << 20}, nil
-		}
 	}
 	if c.options.hasWitness {
 		config.FS, config.WitnessPath = witnessFS{config.FS, host.groupFS}, witnessDirectory+"/progress"

@@ -45,8 +45,6 @@ type Device struct {
 	// waitStartTime is when the pipeline last completed a round or ceased to be idle. It is nil while idle.
 	waitStartTime atomic.Pointer[time.Time]
 
-	accessed accessSet
-
 	// encodeMu is held from the dequeuing of writes until their data has been copied.
 	encodeMu sync.Mutex
 

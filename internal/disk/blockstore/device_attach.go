@@ -12,7 +12,6 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
 const (
@@ -46,22 +45,18 @@ func (d *Device) attemptAttachment(batches *pipeline) error {
 	record, _ := d.getState()
 	stamp := diskrecord.Stamp{Epoch: d.epoch, Sequence: record.AttachCount << replicastore.WriterShift}
 	batches.acknowledged = head
-	// A lineage also proves version 3 to a host that has not learned it yet.
-	if batches.lineage != (replicastore.Lineage{}) || d.store.config.Transport.GetVersions().IsEnabled(version.V3) {
-		batches.lineage = batches.lineage.ContinueChain(head, record)
-	}
+	batches.lineage = batches.lineage.ContinueChain(head, record)
 	if err := batches.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head}); err != nil {
 		return err
 	}
 	batches.surveyTickCounts = nil
-	d.watchDiscardedWrites(head)
 	return nil
 }
 
 func (d *Device) commitAttachment() error {
 	attachID, attachCount := ids.New[uint64](), uint64(0)
 	// The final stamp of a lost disk lets a single holder return, so only an attachment that finds a replica clears it.
-	for keepsFinalStamp := d.store.config.Transport.GetVersions().IsEnabled(version.V3); ; {
+	for keepsFinalStamp := true; ; {
 		command := diskrecord.Attach(d.store.host, d.epoch, attachID, attachCount)
 		if keepsFinalStamp {
 			command = command.KeepFinalStamp()

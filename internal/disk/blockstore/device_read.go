@@ -66,15 +66,10 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 // readBlocks combines the intact blocks of as many complete replicas as necessary.
 func (d *Device) readBlocks(ctx context.Context, first, count int64) ([]replicastore.Block, error) {
 	var blocks []replicastore.Block
-	// phase is that of d.accessed before the first of blocks was read.
-	var phase uint64
 	// No former replica under exhaustedVersion can supply more.
 	var exhaustedVersion diskrecord.Version
 	for start := time.Now(); ; {
 		record, acknowledged := d.getState()
-		if blocks == nil {
-			phase = d.accessed.getPhase()
-		}
 		hosts, corruptCounts := d.orderReadHosts(record), make([]int, count)
 		for _, host := range hosts {
 			received, ok := d.readReplica(ctx, host, readRequest{Disk: d.disk, First: first, Count: count}, acknowledged)
@@ -95,10 +90,7 @@ func (d *Device) readBlocks(ctx context.Context, first, count int64) ([]replicas
 			}
 		}
 		if blocks != nil && !slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return !block.IsIntact() }) {
-			if d.accessed.addRead(first, count, phase) {
-				return blocks, nil
-			}
-			blocks = nil
+			return blocks, nil
 		}
 		if position := slices.Index(corruptCounts, len(hosts)); position >= 0 {
 			mayBeRepaired := len(record.FormerHosts) > 0 && record.GetVersion() != exhaustedVersion && time.Since(start) < lossTimeout

@@ -89,15 +89,6 @@ func (d *Device) submitWrites(ctx context.Context, writes ...pendingWrite) error
 	if err := d.Err(); err != nil {
 		return err
 	}
-	d.accessed.mu.Lock()
-	writes = d.enqueueWritesLocked(ctx, writes...)
-	d.accessed.mu.Unlock()
-	return d.waitForWrites(ctx, writes)
-}
-
-// enqueueWritesLocked requires d.accessed.mu, and returns the argument of waitForWrites.
-func (d *Device) enqueueWritesLocked(ctx context.Context, writes ...pendingWrite) []pendingWrite {
-	d.accessed.addWritesLocked(writes)
 	for index := range writes {
 		writes[index].canceled, writes[index].done = ctx.Done(), make(chan struct{})
 	}
@@ -105,7 +96,7 @@ func (d *Device) enqueueWritesLocked(ctx context.Context, writes ...pendingWrite
 	d.writes = append(d.writes, writes...)
 	d.mu.Unlock()
 	d.submitted.Notify()
-	return writes
+	return d.waitForWrites(ctx, writes)
 }
 
 func (d *Device) waitForWrites(ctx context.Context, writes []pendingWrite) error {

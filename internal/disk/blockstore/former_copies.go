@@ -39,15 +39,15 @@ func canSupplyBlocks(status replicastore.Status) bool {
 }
 
 // canOfferTail reports whether a replica has batches after a gap. They can supply blocks, and prove the values that a resync has saved current.
-func (s *Store) canOfferTail(status replicastore.Status) bool {
-	return !status.First.IsZero() && s.canCopyTails()
+func canOfferTail(status replicastore.Status) bool {
+	return !status.First.IsZero()
 }
 
 // offerTail precedes the preparation of a former host, whose next gap discards its batches.
 func (s *Store) offerTail(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) error {
 	statusCtx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	if !s.canOfferTail(s.fetchStatuses(statusCtx, disk, []ids.HostID{host})[host]) {
+	if !canOfferTail(s.fetchStatuses(statusCtx, disk, []ids.HostID{host})[host]) {
 		return nil
 	}
 	_, err := s.offerRepair(ctx, disk, host, slices.DeleteFunc(record.ListCompleteHosts(), s.isSuspect)...)
@@ -153,7 +153,7 @@ func (s *Store) offerRepair(ctx context.Context, disk ids.VMID, source ids.HostI
 	if errors.Is(err, replicastore.ErrNotFound) { // A new replica does not overwrite orphaned files.
 		return false, nil
 	}
-	if err != nil || !canSupplyBlocks(status) && !s.canOfferTail(status) {
+	if err != nil || !canSupplyBlocks(status) && !canOfferTail(status) {
 		return false, err
 	}
 	for _, host := range hosts {
@@ -187,7 +187,7 @@ func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request rep
 	if err = copier.repairExtents(ctx); errors.Is(err, replicastore.ErrIncomplete) && copier.queue.isExhausted(copier.getAllSources()) {
 		err = nil
 	}
-	if s.canOfferTail(source) {
+	if canOfferTail(source) {
 		defer replica.ReleaseFormerImage()
 		err = errors.Join(err, replica.RepairFromFormerImage(ctx, func(first, count int64) ([]replicastore.Block, replicastore.Status, error) {
 			status, blocks, err := fetchBlocks[replicastore.Status](ctx, s, readMethod, request.Source, readRequest{Disk: request.Disk, First: first, Count: count})

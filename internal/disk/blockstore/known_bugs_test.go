@@ -190,19 +190,6 @@ func TestFormerCopyRepairsBlocksAfterLongAbsenceOfTailHolder(t *testing.T) {
 	})
 }
 
-func TestFullReplicaSuppliesReadBlockAndKeepsOverwrittenOneAfterDiscardedWrite(t *testing.T) {
-	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
-		device, _ := discardWriteOfFullReplicas(c)
-		c.writeBlock(device, 8, 4)
-		device.accessed.addRead(9, 1, 0) // As if the store had served it through a replica that is gone.
-		loseBlockObjects(c)
-		c.requireBlock(device, 6, 1)
-		c.requireBlock(device, 7, 1)
-		c.requireBlock(device, 8, 4)
-		c.requireBlock(device, 9, 1)
-	})
-}
-
 func TestLeaderThatIsCutFromWriterAddsNoUnreachableReplica(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 9, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)

@@ -10,7 +10,6 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
 // A merge completes a rebuilding replica without a trusted source. It takes the older blocks from any replica that once
@@ -120,10 +119,6 @@ func (w *replicaWorker) joinChain(ctx context.Context, replica *replicastore.Rep
 		return
 	}
 	if source := result.statuses[result.trusted[0]]; local.Progress.IsBefore(source.Progress) {
-		// Without State.GapStart, a gap would end the use of the replica as a merge source.
-		if local.First.IsZero() && hasWholeProgress(local) && !s.config.Transport.GetVersions().IsEnabled(version.V3) {
-			return
-		}
 		attempt := &rebuildAttempt{worker: w, replica: replica}
 		if _, err := attempt.catchUpWithSource(ctx, copySource{result.trusted[0], source.Generation}, diskrecord.Version{}, false); err != nil {
 			return

@@ -11,7 +11,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
 // changeRecord commits the result of buildCommand for the current version.
@@ -50,29 +49,27 @@ func (c *testCluster) startUnacknowledgedWrite(device *Device, writer hostNumber
 	c.crashHost(writer)
 }
 
-func TestGapStartIsStoredOnlyAtVersion3(t *testing.T) {
-	for _, clusterVersion := range []version.Number{version.V2, version.V3} {
-		runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster) {
-			device := c.attachDisk(1, 1)
-			c.fillDisk(device, 1)
-			c.crashHost(3)
-			c.writeBlock(device, 0, 2)
-			c.startHost(3)
-			release := c.blockRebuilds(3)
-			c.waitUntil("host 3 has a gap", func() bool {
-				c.writeBlock(device, 1, 3)
-				return !c.getStatus(3).First.IsZero()
-			})
-			if status := c.getStatus(3); status.GapStart.Stamp.IsZero() != (clusterVersion == version.V2) {
-				t.Fatalf("status is %+v at cluster version %d", status, clusterVersion)
-			}
-			release()
-			c.crashHost(3)
-			c.startHost(3)
-			c.waitUntilReplicasAre(1, 2, 3)
-			c.requireIdenticalReplicas(device)
+func TestGapStartIsStored(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.crashHost(3)
+		c.writeBlock(device, 0, 2)
+		c.startHost(3)
+		release := c.blockRebuilds(3)
+		c.waitUntil("host 3 has a gap", func() bool {
+			c.writeBlock(device, 1, 3)
+			return !c.getStatus(3).First.IsZero()
 		})
-	}
+		if status := c.getStatus(3); status.GapStart.Stamp.IsZero() {
+			t.Fatalf("status is %+v, expected a GapStart", status)
+		}
+		release()
+		c.crashHost(3)
+		c.startHost(3)
+		c.waitUntilReplicasAre(1, 2, 3)
+		c.requireIdenticalReplicas(device)
+	})
 }
 
 // Eight later removals drop host 2 from Record.FormerHosts.
@@ -156,37 +153,31 @@ func TestEarliestRebuildStaysWhileOnlyFormerCopyOutlastsNotices(t *testing.T) {
 
 // Only host 2 stores a write to block 5, which a takeover discards. Host 1, which has the earlier value, then crashes.
 func TestMergeWithDiscardedBatchLosesOnlyItsBlocks(t *testing.T) {
-	for _, clusterVersion := range []version.Number{version.V2, version.V3} {
-		runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8, clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster) {
-			device := c.attachDisk(controlHosts[1], 1)
-			c.fillDisk(device, 1)
-			c.blockRebuilds(4)
-			c.crashHost(3)
-			c.writeBlock(device, 0, 2)
-			c.waitUntil("host 4 is in the set", func() bool { return c.readRecord().HasReplica(4) })
-			c.writeBlock(device, 1, 3)
-			c.setBlocked(2, 4, true) // A rebuild that waits for its turn may still be fetching the last batch.
-			c.startUnacknowledgedWrite(device, controlHosts[1], 5, 4, 1, 4)
-			c.crashHost(2)
-			c.setBlocked(2, 4, false)
-			device = c.attachDisk(1, 2)
-			c.writeBlock(device, 2, 5)
-			c.crashHost(1)
-			c.crashHost(4)
-			c.startHost(4)
-			c.startHost(2)
-			requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(5*time.Minute), testDisk))
-			device = c.attachDisk(4, 3)
-			for index, expected := range []uint64{2, 3, 5, 1, 1} {
-				c.requireBlock(device, int64(index), expected)
-			}
-			if clusterVersion == version.V3 { // Host 2 has an undo log.
-				c.requireBlock(device, 5, 1)
-			} else if blocks := c.readLocalBlocks(4); !blocks[5].Corrupt {
-				t.Fatalf("block 5 has stamp %s, expected it to be corrupt", blocks[5].Stamp)
-			}
-		})
-	}
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.fillDisk(device, 1)
+		c.blockRebuilds(4)
+		c.crashHost(3)
+		c.writeBlock(device, 0, 2)
+		c.waitUntil("host 4 is in the set", func() bool { return c.readRecord().HasReplica(4) })
+		c.writeBlock(device, 1, 3)
+		c.setBlocked(2, 4, true) // A rebuild that waits for its turn may still be fetching the last batch.
+		c.startUnacknowledgedWrite(device, controlHosts[1], 5, 4, 1, 4)
+		c.crashHost(2)
+		c.setBlocked(2, 4, false)
+		device = c.attachDisk(1, 2)
+		c.writeBlock(device, 2, 5)
+		c.crashHost(1)
+		c.crashHost(4)
+		c.startHost(4)
+		c.startHost(2)
+		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(5*time.Minute), testDisk))
+		device = c.attachDisk(4, 3)
+		for index, expected := range []uint64{2, 3, 5, 1, 1} {
+			c.requireBlock(device, int64(index), expected)
+		}
+		c.requireBlock(device, 5, 1) // Host 2 has an undo log.
+	})
 }
 
 func TestForcedRecoveryFailsUntilMergeHasEnded(t *testing.T) {
@@ -364,26 +355,12 @@ func (c *testCluster) requireIdenticalBlocks(host hostNumber, expected map[int64
 	}
 }
 
-// An unacknowledged batch has overwritten blocks 7 and 8 on every full replica, and the store loses their previous values after the takeover.
-func TestDiscardedWriteIsRepeatedIfEarlierValueIsLostAndUnobserved(t *testing.T) {
-	runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: version.V2}, func(t *testing.T, c *testCluster, _ *Device) {
-		device, _ := discardWriteOfFullReplicas(c)
-		c.writeBlock(device, 8, 4)
-		device.accessed.addRead(9, 1, 0) // As if the store had served it through a replica that is gone.
-		loseBlockObjects(c)
-		c.requireBlock(device, 6, 1)
-		c.requireBlock(device, 7, 3)
-		c.requireBlock(device, 8, 4)
-		requireError(t, device.ReadAt(c.newContext(time.Minute), make([]byte, blockSize), 9*blockSize), context.DeadlineExceeded)
-	})
-}
-
-// The faults are those of the previous test. From version 3, no discarded value appears and no read waits.
+// An unacknowledged batch has overwritten blocks 7 and 8 on every full replica, and the store loses their previous values
+// after the takeover. No discarded value appears and no read waits.
 func TestUndoLogSuppliesEarlierValueThatStoreHasLost(t *testing.T) {
 	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
 		device, _ := discardWriteOfFullReplicas(c)
 		c.writeBlock(device, 8, 4)
-		device.accessed.addRead(9, 1, 0)
 		loseBlockObjects(c)
 		for offset, expected := range []uint64{1, 1, 4, 1} {
 			c.requireBlock(device, int64(6+offset), expected)

@@ -9,7 +9,6 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -19,9 +18,6 @@ import (
 // of the replicas on all agents, so that no device can attach to an older one.
 func (s *Store) BuildRecoveryCommands(ctx context.Context, disk ids.VMID) [][]byte {
 	commands := [][]byte{wire.Encode(diskrecord.SuspendCheckpoints(time.Now()))}
-	if !s.config.Transport.GetVersions().IsEnabled(version.V3) {
-		return commands
-	}
 	statuses := s.fetchStatuses(ctx, disk, membership.ListAgents(s.config.Members))
 	ordered := maps.Clone(statuses)
 	maps.DeleteFunc(ordered, func(_ ids.HostID, status replicastore.Status) bool { return hasForkedHistory(status, statuses) })

@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/format/version"
 )
 
 // recoverGroupOnControlHost continues the disk's group from the first control host, which has missed later commits. A
@@ -36,17 +35,14 @@ func (c *testCluster) bypassHolders(device *Device, outdatedHosts ...hostNumber)
 
 // One write separates the copies, so no replica knows that it was acknowledged.
 func TestRecoveryFromOutdatedRecordTakesLaterCopy(t *testing.T) {
-	for _, test := range []struct {
-		clusterVersion version.Number
-		outdatedHosts  []hostNumber
-	}{{version.V2, []hostNumber{3}}, {version.V3, []hostNumber{3}}, {version.V3, []hostNumber{2, 3}}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true, clusterVersion: test.clusterVersion}, func(t *testing.T, c *testCluster) {
+	for _, outdatedHosts := range [][]hostNumber{{3}, {2, 3}} {
+		t.Run(fmt.Sprint(outdatedHosts), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 				device := c.attachDisk(1, 1)
 				c.fillDisk(device, 1)
-				c.bypassHolders(device, test.outdatedHosts...)
+				c.bypassHolders(device, outdatedHosts...)
 				c.startHostWithFiles(6, c.copyDiskFiles(1))
-				device = c.recoverGroupOnControlHost(test.outdatedHosts...)
+				device = c.recoverGroupOnControlHost(outdatedHosts...)
 				requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
 				c.startHost(7)
 				device.Close()

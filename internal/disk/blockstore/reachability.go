@@ -9,7 +9,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -71,8 +70,7 @@ func (s *Store) listDisputedHosts(ctx context.Context, disk ids.VMID, hosts []id
 // isCutFromWriter reports whether a replica on host would only stall the writer until that removes it. A disk
 // without a lasting copy takes any host. The other voters relay the request to a writer that the local host suspects.
 func (s *Store) isCutFromWriter(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) bool {
-	if _, isMember := s.config.Members.GetMember(record.Owner); !isMember ||
-		!s.config.Transport.GetVersions().IsEnabled(version.V3) || !slices.ContainsFunc(record.ListCompleteHosts(), s.isStable) {
+	if _, isMember := s.config.Members.GetMember(record.Owner); !isMember || !slices.ContainsFunc(record.ListCompleteHosts(), s.isStable) {
 		return false
 	}
 	request := unreachableRequest{Disk: disk, Host: host}

@@ -10,7 +10,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
 // fillFileSystems makes the storage of hosts fail at the fence of another disk, while testDisk is idle.
@@ -210,19 +209,17 @@ func TestForcedRecoveryFailsWhileEveryHolderIsReadOnly(t *testing.T) {
 
 // No other host can take a copy, and the record keeps host 4 because it counts as the second one.
 func TestFormerHolderIsResynchronizedBesideReadOnlyTailHolder(t *testing.T) {
-	for _, clusterVersion := range []version.Number{version.V2, version.V3} {
-		runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster) {
-			device := c.attachDisk(1, 1)
-			c.fillDisk(device, 1)
-			c.blockRebuilds(4)
-			c.crashHosts(2, 3)
-			c.writeBlock(device, 0, 2)
-			c.hosts[4].isFull.Store(true)
-			requireError(t, device.WriteAt(c.newContext(15*time.Second), makeBlock(3), 0), context.DeadlineExceeded)
-			c.startHost(2)
-			c.waitUntilComplete(2)
-			c.writeBlock(device, 0, 4)
-			c.requireIdenticalReplicas(device)
-		})
-	}
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.blockRebuilds(4)
+		c.crashHosts(2, 3)
+		c.writeBlock(device, 0, 2)
+		c.hosts[4].isFull.Store(true)
+		requireError(t, device.WriteAt(c.newContext(15*time.Second), makeBlock(3), 0), context.DeadlineExceeded)
+		c.startHost(2)
+		c.waitUntilComplete(2)
+		c.writeBlock(device, 0, 4)
+		c.requireIdenticalReplicas(device)
+	})
 }

@@ -17,7 +17,6 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -48,7 +47,7 @@ func (s *Store) AdoptStoredCheckpoint(ctx context.Context, disk ids.VMID, record
 func (s *Store) buildAdoptionCommand(ctx context.Context, disk ids.VMID, statuses map[ids.HostID]replicastore.Status) (_ diskrecord.Command, ok bool) {
 	store, replicas := s.getObjectStore(), slices.Collect(maps.Values(statuses))
 	startTime, silenceTime := time.Now(), s.checkpoints.recoverySilenceTime.Load()
-	if store == nil || !s.config.Transport.GetVersions().IsEnabled(version.V3) ||
+	if store == nil ||
 		silenceTime != nil && startTime.Sub(*silenceTime) < silentStoreBackoff && store.GetStatistics().LastError != nil {
 		return diskrecord.Command{}, false
 	}
@@ -144,7 +143,7 @@ func (s *Store) ValidateRecoveryFinished(ctx context.Context, disk ids.VMID) err
 // findReplicaBehindCheckpoint returns a recorded replica that only the latest checkpoint proves outdated, unless a former copy is more recent.
 func (s *Store) findReplicaBehindCheckpoint(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) (ids.HostID, bool) {
 	latest, hasLostObject := record.Checkpoints.Latest.Stamp, record.Checkpoints.NeedsRewrite && !record.Checkpoints.IsSuspended()
-	if latest.IsBefore(result.committed) || hasLostObject || !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+	if latest.IsBefore(result.committed) || hasLostObject {
 		return 0, false
 	}
 	for _, host := range record.ListCompleteHosts() {

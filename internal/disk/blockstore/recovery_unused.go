@@ -12,7 +12,6 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -23,9 +22,6 @@ var initializeMethod = transport.Method[ids.VMID, struct{}]{Name: "disk.v3.initi
 // RecoverUnusedDisk follows ErrDiskLost from ForceRecoverDisk, for a disk that is not known to have had a writer. Such a
 // disk is as it was created, so a new replica is as good as a lost one.
 func (s *Store) RecoverUnusedDisk(ctx context.Context, disk ids.VMID) (err error) {
-	if err := s.config.Transport.GetVersions().RequireEnabled(version.V3); err != nil {
-		return fmt.Errorf("create the unused disk %s again: %w", disk, err)
-	}
 	for err = diskrecord.ErrVersionMismatch; errors.Is(err, diskrecord.ErrVersionMismatch); {
 		err = s.initializeReplica(ctx, disk)
 	}

@@ -9,7 +9,6 @@ import (
 	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -132,7 +131,7 @@ func (s *Store) handleSeal(ctx context.Context, _ ids.HostID, request sealReques
 	}
 	if worker := s.getWorker(request.Disk); worker != nil {
 		worker.describeCheckpointState(&status)
-		status.IsRebuildStalled = status.Rebuilding && worker.isRebuildStalled() && s.config.Transport.GetVersions().IsEnabled(version.V3)
+		status.IsRebuildStalled = status.Rebuilding && worker.isRebuildStalled()
 	}
 	return status, err
 }

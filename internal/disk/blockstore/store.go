@@ -77,8 +77,6 @@ type Config struct {
 	GetObjectStore func() *objectstore.Store
 	// ReadVM returns the committed record of a disk's VM. If it is nil, no disk has imports.
 	ReadVM func(context.Context, ids.VMID) (vmrecord.Record, error)
-	// ValidateImportPublished, if set, is the function of package backup. Only cluster version 2 needs it.
-	ValidateImportPublished func(context.Context, *objectstore.Store, vmrecord.Record) error
 	// CheckpointInterval is the time after which even a short tail is uploaded. Zero selects a minute.
 	CheckpointInterval time.Duration
 	// JournalSegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
@@ -155,7 +153,7 @@ func Open(config Config) (*Store, error) {
 	damageFound := workqueue.NewSignal()
 	engine, err := replicastore.Open(replicastore.Config{
 		FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes,
-		SegmentBytes: config.JournalSegmentBytes, Logger: config.Logger, OnDamage: damageFound.Notify, Versions: config.Transport.GetVersions(),
+		SegmentBytes: config.JournalSegmentBytes, Logger: config.Logger, OnDamage: damageFound.Notify,
 	})
 	if err != nil {
 		return nil, err

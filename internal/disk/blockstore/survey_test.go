@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"evac/internal/cluster/membership"
-	"evac/internal/format/version"
 )
 
 // Host 3 is revoked, and host 4 replaces it. Host 1 then crashes for good, and host 2 restarts.
@@ -88,7 +87,7 @@ func TestRestartedRebuildingReplicaConfirmsRestartedOneUnlessItIsOld(t *testing.
 // Host 3 has not restarted since its removal, and has exactly the batches to which host 2 is rolled back. At
 // version 2, a resync that waits fetches no batch.
 func TestResyncThatHasReceivedNoBatchConfirmsNoReplica(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, clusterVersion: version.V2}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
 		c.writeBlock(device, 0, 1)
 		oldFiles := c.copyDiskFiles(2)

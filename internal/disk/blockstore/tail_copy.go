@@ -10,7 +10,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -36,13 +35,8 @@ func (s *Store) handleTail(ctx context.Context, _ ids.HostID, disk ids.VMID) (re
 	return status, nil
 }
 
-func (s *Store) canCopyTails() bool { return s.config.Transport.GetVersions().IsEnabled(version.V3) }
-
 // fetchTails returns the results of tailMethod from the rebuilding replicas other than that on target.
 func (s *Store) fetchTails(ctx context.Context, disk ids.VMID, record diskrecord.Record, target ids.HostID) map[ids.HostID]replicastore.Status {
-	if !s.canCopyTails() {
-		return nil
-	}
 	hosts := subtractHosts(record.ListHosts(), append(record.ListCompleteHosts(), target)...)
 	return fetchResponses(ctx, s, tailMethod, slices.DeleteFunc(hosts, s.isSuspect), disk)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
 // prepareDegradedDisk returns a device whose record has host 1 complete and host 4 rebuilding.
@@ -68,18 +67,16 @@ func TestTakeoverKeepsBatchesThatOnlyRebuildingReplicaHas(t *testing.T) {
 	}
 }
 
-// At version 3, the undo log restores the batch.
+// The undo log restores the batch.
 func TestTakeoverDoesNotReplicateCorruptBatchInFlight(t *testing.T) {
-	for clusterVersion, expected := range map[version.Number]uint64{version.V2: 1, version.V3: 2} {
-		runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster) {
-			interruptWrite(c, 2)
-			c.corruptBlock(1, 0)
-			device := c.attachDisk(2, 2)
-			c.requireBlock(device, 0, expected)
-			c.waitUntilReplicasAre(1, 2, 3)
-			c.requireIdenticalReplicas(device)
-		})
-	}
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		interruptWrite(c, 2)
+		c.corruptBlock(1, 0)
+		device := c.attachDisk(2, 2)
+		c.requireBlock(device, 0, 2)
+		c.waitUntilReplicasAre(1, 2, 3)
+		c.requireIdenticalReplicas(device)
+	})
 }
 
 // Host 1 has four batches in flight, host 2 two and host 3 none. Each overwrites a block of its predecessor.

@@ -29,7 +29,7 @@ func (s *Store) handleEarlierBlocks(_ context.Context, _ ids.HostID, payload []b
 	return replicastore.EncodeMessage(status, blocks), err
 }
 
-// copyUndoValues calls CopyUndoValues, which sends no request before cluster version 3 because the undo log is empty. A failure
+// copyUndoValues calls CopyUndoValues. A failure
 // does not delay the rebuild, whose source may be gone. It costs the values that the unacknowledged batches have replaced.
 func (a *rebuildAttempt) copyUndoValues(ctx context.Context, source copySource, generation uint64, firstStamp diskrecord.Stamp) {
 	s, disk := a.worker.store, a.worker.disk

@@ -6,12 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
 	"evac/internal/testing/knownbug"
 )
 
@@ -218,22 +224,19 @@ func TestOnlyCheckpointIsNotUsedIfItLacksLocalWrite(t *testing.T) {
 }
 
 func TestOnlyCheckpointIsNotUsedIfItLacksAbsentWrite(t *testing.T) {
-	for _, clusterVersion := range []version.Number{version.V2, version.V3} {
-		for _, writerEpoch := range divergenceTestEpochs {
-			runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster, _ *Device) {
-				backed := recoverTwiceIndependently(c, writerEpoch, true, true)
-				time.Sleep(2 * time.Minute)
-				if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
-					t.Fatalf("block 9 has the value of batch %s, expected it to stay absent", block.Stamp)
-				}
-				if failure := c.hosts[backed].store.GetCheckpointUsage().Failure; !strings.Contains(failure, errForeignCheckpoints.Error()) {
-					t.Errorf("the reported failure is %q, expected %q", failure, errForeignCheckpoints)
-				}
-				if c.startHost(2); clusterVersion == version.V3 || writerEpoch < RecoveryEpochGap {
-					requireBlocksOfSecondRecovery(c, backed)
-				}
-			})
-		}
+	for _, writerEpoch := range divergenceTestEpochs {
+		runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+			backed := recoverTwiceIndependently(c, writerEpoch, true, true)
+			time.Sleep(2 * time.Minute)
+			if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
+				t.Fatalf("block 9 has the value of batch %s, expected it to stay absent", block.Stamp)
+			}
+			if failure := c.hosts[backed].store.GetCheckpointUsage().Failure; !strings.Contains(failure, errForeignCheckpoints.Error()) {
+				t.Errorf("the reported failure is %q, expected %q", failure, errForeignCheckpoints)
+			}
+			c.startHost(2)
+			requireBlocksOfSecondRecovery(c, backed)
+		})
 	}
 }
 
@@ -286,9 +289,29 @@ func uploadCheckpointAfterRecovery(c *testCluster) {
 	c.pinCheckpoint("recovered")
 }
 
+// removeManifestLineages gives the stored manifests the form of version 2.
+func removeManifestLineages(c *testCluster) {
+	store := c.options.bucket.OpenStore(nil)
+	for _, object := range c.options.bucket.ListObjects() {
+		if !strings.HasSuffix(object.Name, ".manifest") {
+			continue
+		}
+		data, err := store.Get(c.t.Context(), object.Name, objectstore.FixedPriority(linksched.ClassControl))
+		requireNoError(c.t, err)
+		encoded, err := snappy.Decode(nil, data[1:])
+		requireNoError(c.t, err)
+		manifest, err := wire.Decode[checkpoint.Manifest](encoded)
+		requireNoError(c.t, err)
+		manifest.Lineage = replicastore.Lineage{}
+		data = append(data[:1], snappy.Encode(nil, wire.Encode(manifest))...)
+		requireNoError(c.t, store.Put(c.t.Context(), object.Name, data, objectstore.FixedPriority(linksched.ClassControl)))
+	}
+}
+
 func TestSurvivingRecordProvesCheckpointWithoutLineage(t *testing.T) {
-	runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: version.V2}, func(t *testing.T, c *testCluster, _ *Device) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
 		uploadCheckpointAfterRecovery(c)
+		removeManifestLineages(c)
 		c.loseFullReplicas(func() {
 			_, err := c.getObserver().proposeCommand(c.newContext(time.Minute), testDisk, diskrecord.SuspendCheckpoints(time.Now()))
 			requireNoError(t, err)
@@ -304,9 +327,11 @@ func TestSurvivingRecordProvesCheckpointWithoutLineage(t *testing.T) {
 }
 
 func TestBackedReplicaUsesItsCheckpointAfterSecondRecovery(t *testing.T) {
-	for _, clusterVersion := range []version.Number{version.V2, version.V3} {
-		runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: clusterVersion}, func(t *testing.T, c *testCluster, _ *Device) {
-			uploadCheckpointAfterRecovery(c)
+	for _, isOfVersion2 := range []bool{true, false} {
+		runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+			if uploadCheckpointAfterRecovery(c); isOfVersion2 {
+				removeManifestLineages(c)
+			}
 			backed := crashAllHostsWhileBacked(c)
 			c.options.bucket.SetFaults(objectstoretest.Faults{})
 			recoverWithoutGroup(c, backed)
@@ -317,7 +342,7 @@ func TestBackedReplicaUsesItsCheckpointAfterSecondRecovery(t *testing.T) {
 					t.Errorf("block 9 has stamp %s and isIntact=%t, expected value 4", block.Stamp, block.IsIntact())
 				}
 			}
-			if clusterVersion == version.V2 {
+			if isOfVersion2 {
 				knownbug.ExpectFailure(t, "second-recovery-at-version-2", checkBlock)
 			} else {
 				checkBlock(t)

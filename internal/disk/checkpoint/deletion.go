@@ -24,7 +24,7 @@ func GetMarkerName(prefix string, disk ids.VMID) string {
 func GetDeletionName(disk ids.VMID) string { return GetMarkerName(DeletionPrefix, disk) }
 
 // RecordDeletion precedes the removal of the latest checkpoint of a deleted disk, so that the restore of a cluster does
-// not take what remains for the disk. A release of cluster version 2 ignores the marker.
+// not take what remains for the disk.
 func RecordDeletion(ctx context.Context, store *objectstore.Store, disk ids.VMID) error {
 	return store.Put(ctx, GetDeletionName(disk), nil, markerPriority)
 }

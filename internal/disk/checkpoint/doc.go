@@ -11,7 +11,7 @@
 //	frame                             Snappy of a replicastore message: a frameHeader and the blocks with data
 //
 // VERSION is that of the checkpoint for which the object was written, and ID is random, so no name is reused.
-// At cluster version 2, a hyphen and Manifest.Time in Unix milliseconds follow the ID of a disk's manifest.
+// In a bucket of version 2, a hyphen and Manifest.Time in Unix milliseconds follow the ID of a disk's manifest.
 // Package objectstore encrypts each object and authenticates it together with its name.
 //
 // # Layers

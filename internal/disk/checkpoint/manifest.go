@@ -42,11 +42,11 @@ type Manifest struct {
 	// NextSection is where the next compaction begins.
 	NextSection int64 `cbor:"4,keyasint,omitempty"`
 	// Time is that of the uploader's clock. The checkpoint has every write that was acknowledged before it.
-	Time time.Time `cbor:"5,keyasint,omitzero" since:"3"`
+	Time time.Time `cbor:"5,keyasint,omitzero"`
 	// IsImporting reports that the disk may have had only a part of an import.
-	IsImporting bool `cbor:"6,keyasint,omitempty" since:"3"`
+	IsImporting bool `cbor:"6,keyasint,omitempty"`
 	// Lineage is that of the uploader's replica, whose chain has Stamp.
-	Lineage replicastore.Lineage `cbor:"7,keyasint,omitzero" since:"3"`
+	Lineage replicastore.Lineage `cbor:"7,keyasint,omitzero"`
 }
 
 // IsSelfDescribing reports whether Time and IsImporting are valid. Manifests of cluster version 2 and of images lack them.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -127,19 +126,7 @@ func (w *Writer) Flush() (objects []Object, err error) {
 
 // PutManifest follows Flush, and returns the name of the stored manifest.
 func (w *Writer) PutManifest(manifest Manifest) (string, error) {
-	return w.putManifestObjects(manifest, manifestSuffix)
-}
-
-// PutManifestWithTime is PutManifest for a disk that has every write acknowledged before contentTime. See ParseContentTime.
-func (w *Writer) PutManifestWithTime(manifest Manifest, contentTime time.Time) (string, error) {
-	if manifest.IsSelfDescribing() {
-		return w.PutManifest(manifest)
-	}
-	return w.putManifestObjects(manifest, fmt.Sprintf("-%d%s", contentTime.UnixMilli(), manifestSuffix))
-}
-
-func (w *Writer) putManifestObjects(manifest Manifest, suffix string) (string, error) {
-	name, data := w.reserveName(suffix), encodeManifest(manifest)
+	name, data := w.reserveName(manifestSuffix), encodeManifest(manifest)
 	w.names = append(w.names, GetCopyName(name))
 	var puts errgroup.Group
 	for _, name := range []string{name, GetCopyName(name)} {

@@ -14,7 +14,7 @@ import (
 
 // missDiscard returns a replica whose gap has a discard of the first two extents, and its content before that gap.
 func missDiscard(t *testing.T, fileSystem vfs.FS) (replica, source *Replica, former modelDisk) {
-	replica, source = openVersion3Replica(t, fileSystem, State{Rebuilding: true}), createTestReplica(t, State{})
+	replica, source = openTestReplica(t, fileSystem, State{Rebuilding: true}), createTestReplica(t, State{})
 	first, second := makeDiscard(1, 0, 2*ExtentBlockCount), makeBatch(2, ExtentBlockCount)
 	writeBatches(t, source, first, second, makeDiscard(3, 0, 2*ExtentBlockCount), makeBatch(4))
 	writeBatches(t, replica, first, second, makeBatch(4))

@@ -38,7 +38,7 @@
 //     writes them to their other positions, syncs the files and replaces the manifest.
 //  4. Only then are replaced slots and the journal segment reused.
 //
-// From cluster version 3, what a batch replaces and writes is kept until that batch is acknowledged; see undo.go and redo.go.
+// What a batch replaces and writes is kept until that batch is acknowledged; see undo.go and redo.go.
 //
 // After an I/O error the replicas can only be read, sealed and deleted, until a replay of the journal
 // succeeds. Block data in the journal and the manifest is encrypted with a key that only the replica's index file

@@ -17,7 +17,6 @@ import (
 
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 )
 
 const (
@@ -39,8 +38,6 @@ type Config struct {
 	// SegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
 	SegmentBytes int64
 	Logger       *slog.Logger
-	// Versions selects the fields that are stored. Nil selects those of version 2.
-	Versions *version.Tracker
 	// OnDamage is called when a replica finds a damaged extent. It must neither block nor call the Engine.
 	OnDamage func()
 }
@@ -249,8 +246,4 @@ func (e *Engine) validateCapacityLocked(sizeBytes int64) error {
 		return fmt.Errorf("%d bytes requested, %d of %d bytes free: %w", sizeBytes, max(freeBytes, 0), e.config.CapacityBytes, ErrNoCapacity)
 	}
 	return nil
-}
-
-func (e *Engine) isVersionEnabled(number version.Number) bool {
-	return e.config.Versions != nil && e.config.Versions.IsEnabled(number)
 }

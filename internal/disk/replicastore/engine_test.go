@@ -137,18 +137,21 @@ func TestLargeDiskIsSparseAndPrivate(t *testing.T) {
 }
 
 func TestWholeExtentsBypassJournalAndSpaceIsReturned(t *testing.T) {
-	const extentCount, spareSlotCount = 16, 4
+	const extentCount, spareSlotCount = 16, 5 // The undo log holds one slot until its batch is acknowledged.
 	runOnRealFiles(t, extentCount*ExtentBytes, func(t *testing.T, replica *Replica, path string) {
 		sequence := uint64(1)
 		for ; sequence <= 3*extentCount; sequence++ {
 			first := int64(sequence % extentCount * ExtentBlockCount)
 			writeBatches(t, replica, makeBatch(sequence, listIndexes(first, first+ExtentBlockCount)...))
+			releaseUndoLog(replica)
 			synctest.Wait()
 		}
 		if byteCount, limit := sumAllocatedBytes(t, path), int64(extentCount+spareSlotCount)*slotBytes; byteCount > limit {
 			t.Errorf("a disk that was written three times takes %d bytes, expected at most %d", byteCount, limit)
 		}
 		writeBatches(t, replica, makeDiscard(sequence, 0, extentCount*ExtentBlockCount))
+		releaseUndoLog(replica)
+		replica.engine.journal.requestCommit()
 		synctest.Wait()
 		if byteCount := sumAllocatedBytes(t, path); byteCount > spareSlotCount*slotBytes || len(readSequences(t, replica)) > 0 {
 			t.Errorf("a discarded disk takes %d bytes, or has data", byteCount)

@@ -36,7 +36,7 @@ const (
 
 type formerHeader struct {
 	// ZeroRanges are whole extents that were discarded or never written.
-	ZeroRanges []BlockRange `cbor:"1,keyasint,omitempty" since:"3"`
+	ZeroRanges []BlockRange `cbor:"1,keyasint,omitempty"`
 }
 
 // HasUnfilledGap reports whether the replica may lack a write from before the end of its gap.

@@ -23,7 +23,7 @@ func requireNoFormerImage(t *testing.T, replica *Replica) {
 func TestUnfinishedResyncReturnsToFormerImage(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		memory, expected := vfs.NewCrashableMem(), modelDisk{}
-		source, replica := createTestReplica(t, State{}), openVersion3Replica(t, memory, State{Rebuilding: true})
+		source, replica := createTestReplica(t, State{}), openTestReplica(t, memory, State{Rebuilding: true})
 		for sequence := uint64(1); sequence <= 13; sequence++ {
 			batch := drawBatch(random, makeStamp(sequence), makeStamp(sequence-1))
 			if writeBatches(t, source, batch); sequence <= 4 {
@@ -37,7 +37,7 @@ func TestUnfinishedResyncReturnsToFormerImage(t *testing.T) {
 		}
 		hasLostPower := random.IntN(3) == 0
 		if replica = reopenReplica(t, replica); hasLostPower {
-			replica = openVersion3Replica(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 99, RNG: random}), State{})
+			replica = openTestReplica(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 99, RNG: random}), State{})
 		}
 		requireNoError(t, replica.RestoreFormerImage(t.Context(), getStatus(t, replica).Generation))
 		// The file stays only for the repair of corrupt blocks.
@@ -66,7 +66,7 @@ func TestUnfinishedResyncReturnsToFormerImage(t *testing.T) {
 // The replica has missed batch 2, and batch 3 replaces its outdated block 0. The second extent has not changed.
 func TestGapIsFilledBeforeCurrentExtentsAreVerified(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, replica := createTestReplica(t, State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+		source, replica := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
 		first, missed := makeBatch(1, 0, 1, ExtentBlockCount), makeBatch(2, 0, 1)
 		writeBatches(t, source, first, missed, makeBatch(3, 0))
 		writeBatches(t, replica, first, makeBatch(3, 0))
@@ -92,9 +92,10 @@ func TestFormerImageRepairsOnlyWhatATailProvesCurrent(t *testing.T) {
 		for sequence := uint64(2); sequence <= 8; sequence++ {
 			batches = append(batches, drawBatch(random, makeStamp(sequence), makeStamp(sequence-1)))
 		}
-		expected, source, replica := createTestReplica(t, State{}), createReplicaWithoutUndoLog(t, State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+		expected, source, replica := createTestReplica(t, State{}), createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
 		writeBatches(t, expected, batches...)
 		writeBatches(t, source, batches...)
+		releaseUndoLog(source)
 		source = reopenReplica(t, source)
 		for _, value := range source.table.iterateRows(0, source.GetExtentCount()) {
 			if value.Slot != noSlot {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"flag"
 	"slices"
 	"testing"
 
@@ -13,7 +12,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/format/version"
 )
 
 const (
@@ -38,20 +36,8 @@ func requireError(t testing.TB, err, expected error) {
 	}
 }
 
-var testClusterVersion = version.V3
-
-// TestMain runs the tests with the undo log of cluster version 3, and then without it.
-func TestMain(m *testing.M) {
-	if m.Run() == 0 && flag.Lookup("test.fuzz").Value.String()+flag.Lookup("test.bench").Value.String() == "" {
-		testClusterVersion = version.V2
-		m.Run()
-	}
-}
-
 func newTestConfig(fileSystem vfs.FS) Config {
-	versions := version.NewTracker(version.Supported)
-	versions.SetClusterVersion(testClusterVersion)
-	return Config{FS: fileSystem, Directory: testDirectory, CapacityBytes: 16 * testSizeBytes, SegmentBytes: 16 * BlockSize, Versions: versions}
+	return Config{FS: fileSystem, Directory: testDirectory, CapacityBytes: 16 * testSizeBytes, SegmentBytes: 16 * BlockSize}
 }
 
 // openEngine returns an engine that is closed at the end of the test at the latest.
@@ -76,11 +62,11 @@ func createTestReplica(t testing.TB, state State) *Replica {
 	return createReplica(t, openEngine(t, vfs.NewMem()), state)
 }
 
-func createReplicaWithoutUndoLog(t testing.TB, state State) *Replica {
-	t.Helper()
-	engine := openEngine(t, vfs.NewMem())
-	engine.config.Versions = nil
-	return createReplica(t, engine, state)
+// releaseUndoLog has the effect of an acknowledgement of every batch on the undo log of replica.
+func releaseUndoLog(replica *Replica) {
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
+	replica.releaseUndoLocked(func(diskrecord.Stamp) bool { return true })
 }
 
 // reopenReplica closes the engine of replica and returns the replica after a replay.

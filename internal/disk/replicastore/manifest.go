@@ -44,7 +44,7 @@ type manifestReplica struct {
 	// GrownBytes, unless zero, replaces Identity.SizeBytes as the size of the disk.
 	GrownBytes int64 `cbor:"6,keyasint,omitempty"`
 	// Undo is omitted from the description in the index file.
-	Undo []undoBatch `cbor:"7,keyasint,omitempty" since:"3"`
+	Undo []undoBatch `cbor:"7,keyasint,omitempty"`
 }
 
 func newReplicaIdentity(id fileID, disk ids.VMID, sizeBytes int64) replicaIdentity {

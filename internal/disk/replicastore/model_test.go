@@ -88,11 +88,10 @@ func drawBatch(random *rand.Rand, stamp, previous diskrecord.Stamp) Batch {
 
 // faultyHost runs one engine at a time on a file system that fails operations and loses power.
 type faultyHost struct {
-	t         *testing.T
-	random    *rand.Rand
-	memory    *vfs.MemFS
-	epoch     ids.Epoch
-	newConfig func(vfs.FS) Config
+	t      *testing.T
+	random *rand.Rand
+	memory *vfs.MemFS
+	epoch  ids.Epoch
 	// disks has the content after each batch that was ever sent.
 	disks map[diskrecord.Stamp]modelDisk
 
@@ -158,7 +157,7 @@ func (h *faultyHost) runUntilCrash() {
 	for !h.hasCrashed() {
 		var err error
 		if engine == nil {
-			engine, err = Open(h.newConfig(errorfs.Wrap(h.memory, errorfs.InjectorFunc(h.injectFault))))
+			engine, err = Open(newTestConfig(errorfs.Wrap(h.memory, errorfs.InjectorFunc(h.injectFault))))
 		} else {
 			err = h.runWriter(engine)
 		}
@@ -240,7 +239,7 @@ func (h *faultyHost) checkContent(replica *Replica) (damagedCount int) {
 }
 
 func newFaultyHost(t *testing.T, random *rand.Rand) *faultyHost {
-	return &faultyHost{t: t, random: random, memory: vfs.NewCrashableMem(), newConfig: newTestConfig, disks: map[diskrecord.Stamp]modelDisk{{}: {}}}
+	return &faultyHost{t: t, random: random, memory: vfs.NewCrashableMem(), disks: map[diskrecord.Stamp]modelDisk{{}: {}}}
 }
 
 func TestPowerLossAndIOErrorsKeepAcknowledgedBatches(t *testing.T) {

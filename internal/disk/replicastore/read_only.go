@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"evac/internal/format/version"
 )
 
 // A replay writes, so it fails for as long as a file system is full or read-only. The engine then replays
@@ -111,10 +109,8 @@ func (r *Replica) deleteWithoutRecord(ctx context.Context, deletion *change, pre
 		return r.describeStorageFailure(err)
 	}
 	r.engine.unrecordedDeletions = append(r.engine.unrecordedDeletions, r.identity)
-	if r.engine.isVersionEnabled(version.V3) {
-		if err := r.engine.directory.createDeletionMarker(r.identity.FileID); err != nil {
-			r.engine.config.Logger.Warn("the deletion of a disk replica is not durable yet", "disk", r.GetDisk(), "error", err)
-		}
+	if err := r.engine.directory.createDeletionMarker(r.identity.FileID); err != nil {
+		r.engine.config.Logger.Warn("the deletion of a disk replica is not durable yet", "disk", r.GetDisk(), "error", err)
 	}
 	return r.applyChange(deletion)
 }

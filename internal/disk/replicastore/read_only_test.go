@@ -104,11 +104,11 @@ func TestDeletionOnFullFileSystemRemovesFilesPermanently(t *testing.T) {
 func TestDeletionOnFullFileSystemOutlastsPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := vfs.NewCrashableMem()
-		written := openVersion3Replica(t, memory, State{})
+		written := openTestReplica(t, memory, State{})
 		writeBatches(t, written, makeBatch(1, 3))
 		written.engine.Close()
 		earlierFiles := readFiles(t, directory{memory, testDirectory})
-		engine, err := Open(newVersion3Config(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		engine, err := Open(newTestConfig(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWriteAt {
 				return syscall.ENOSPC
 			}
@@ -126,7 +126,7 @@ func TestDeletionOnFullFileSystemOutlastsPowerLoss(t *testing.T) {
 		for name, content := range earlierFiles {
 			requireNoError(t, restored.replaceFile(name, content))
 		}
-		if sequences := readSequences(t, openVersion3Replica(t, restored.fs, State{})); sequences[3] != 1 {
+		if sequences := readSequences(t, openTestReplica(t, restored.fs, State{})); sequences[3] != 1 {
 			t.Fatalf("the restored replica has the blocks %v, expected block 3", sequences)
 		}
 	})

@@ -27,11 +27,12 @@ func startRebuild(t *testing.T, source *Replica, batch Batch) (target *Replica, 
 
 func TestCopiedBlocksNeverOverwriteLiveWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source := createReplicaWithoutUndoLog(t, State{})
+		source := createTestReplica(t, State{})
 		writeBatches(t, source, makeBatch(1, 0, 1, 2))
 		target, generation := startRebuild(t, source, makeBatch(2, 1))
 		// The target has not received this batch, which may be discarded.
 		writeBatches(t, source, makeBatch(3, 2))
+		releaseUndoLog(source)
 		copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptCorruptBlocks)
 		if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2}; !maps.Equal(actual, expected) {
 			t.Fatalf("blocks are %v, expected %v", actual, expected)
@@ -98,7 +99,7 @@ func TestResyncVerifiesTheBlocksThatItKeeps(t *testing.T) {
 
 func TestRepairTakesNeitherLaterNorOlderValues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		target, source := createTestReplica(t, State{}), createReplicaWithoutUndoLog(t, State{})
+		target, source := createTestReplica(t, State{}), createTestReplica(t, State{})
 		writeBatches(t, target, makeBatch(1, 3, 4), makeBatch(2, 3, 4))
 		corruptBlock(t, target, 3)
 		corruptBlock(t, target, 4)
@@ -107,6 +108,7 @@ func TestRepairTakesNeitherLaterNorOlderValues(t *testing.T) {
 			expectedMissingCount int
 		}{{[]Batch{makeBatch(1, 3, 4)}, 2}, {[]Batch{makeBatch(2, 3, 4), makeBatch(3, 4)}, 1}} {
 			writeBatches(t, source, step.batches...)
+			releaseUndoLog(source)
 			if missingCount := copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptNoLoss); missingCount != step.expectedMissingCount {
 				t.Fatalf("%d blocks are missing, expected %d", missingCount, step.expectedMissingCount)
 			}
@@ -210,17 +212,16 @@ func checkTailCopy(t *testing.T, hasUndoLog bool) {
 			batches = append(batches, drawBatch(random, diskrecord.Stamp{Epoch: ids.Epoch(sequence + 1), Sequence: 1}, diskrecord.Stamp{Epoch: ids.Epoch(sequence), Sequence: min(sequence, 1)}))
 		}
 		join := func(index int) (replica *Replica, hasDiscardedBatch bool) {
-			if hasUndoLog {
-				replica = openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
-			} else {
-				replica = createReplicaWithoutUndoLog(t, State{Rebuilding: true})
-			}
+			replica = createTestReplica(t, State{Rebuilding: true})
 			writeBatches(t, replica, batches[:random.IntN(index)]...)
 			if head := getStatus(t, replica).Progress; !head.IsZero() && random.IntN(2) == 0 {
 				writeBatches(t, replica, drawBatch(random, GetNextStamp(head), head))
 				hasDiscardedBatch = true
 			}
 			writeBatches(t, replica, batches[index:]...)
+			if !hasUndoLog {
+				releaseUndoLog(replica)
+			}
 			return replica, hasDiscardedBatch
 		}
 		complete, older := createTestReplica(t, State{}), createTestReplica(t, State{})

@@ -29,12 +29,12 @@ type record struct {
 	// GrownBytes, unless zero, is the size of the disk. It takes effect first.
 	GrownBytes int64 `cbor:"10,keyasint,omitempty"`
 	// KeepsUndo adds what the record replaces to the undo log. UndoIndexes are those of its undoBatch.
-	KeepsUndo   bool    `cbor:"11,keyasint,omitempty" since:"3"`
-	UndoIndexes []int64 `cbor:"12,keyasint,omitempty" since:"3"`
+	KeepsUndo   bool    `cbor:"11,keyasint,omitempty"`
+	UndoIndexes []int64 `cbor:"12,keyasint,omitempty"`
 	// AmendsUndo makes Blocks replace values of the undo log instead of the current ones; see CopyUndoValues.
-	AmendsUndo bool `cbor:"13,keyasint,omitempty" since:"3"`
+	AmendsUndo bool `cbor:"13,keyasint,omitempty"`
 	// CopiedUndoStart is set by narrowGap. The undo log has no outdated value for the batches from that stamp on.
-	CopiedUndoStart OptionalStamp `cbor:"14,keyasint,omitzero" since:"3"`
+	CopiedUndoStart OptionalStamp `cbor:"14,keyasint,omitzero"`
 
 	// data is the body of the record: the ciphertext of those Blocks that have data, and then of UndoIndexes.
 	data []byte

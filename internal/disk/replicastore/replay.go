@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 )
 
 // journalLog is the content of the journal from the start that the manifest names.
@@ -128,7 +127,7 @@ func (r *recovery) replayJournal(log *journalLog) error {
 			return fmt.Errorf("replay journal of disk %s: %w", replica.GetDisk(), err)
 		}
 		hasLostRecords, mayLackRecords := log.hasLostFrames && (hasGap || log.hasInvalidFrame[id]), hasUnattributedLoss && !log.hasFrameAfterLoss[id]
-		if mayLackRecords && !hasLostRecords && r.isVersionEnabled(version.V3) {
+		if mayLackRecords && !hasLostRecords {
 			r.config.Logger.Error("replica may have lost its last journal records", "disk", replica.GetDisk(), "progress", replica.state.Progress)
 			replica.state.MayLackRecords = true
 		} else if hasLostRecords || mayLackRecords {

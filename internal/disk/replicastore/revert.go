@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/format/version"
 )
 
 // A takeover may discard the last batches of a replica that has a gap. A second gap would also forfeit the batches that the
@@ -23,7 +22,7 @@ var errNotRevertible = errors.New("undo log lacks a value, or the values exceed 
 func (r *Replica) needsReversion(s State, batch Batch) bool {
 	head := batch.Previous
 	return !s.First.IsZero() && s.Base.IsBefore(head) && head.IsBefore(s.Progress) && s.Progress.IsBefore(batch.Stamp) &&
-		IsAttachmentStamp(batch.Stamp) && len(batch.Blocks)+len(batch.Ranges) == 0 && s.hasChainFrom(head) && r.engine.isVersionEnabled(version.V3)
+		IsAttachmentStamp(batch.Stamp) && len(batch.Blocks)+len(batch.Ranges) == 0 && s.hasChainFrom(head)
 }
 
 // hasSameChain reports whether s and other have the same gap and the same batches.

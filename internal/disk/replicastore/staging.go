@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/format/version"
 )
 
 // stageBatch fills c with the changes of batch. Whole extents become durable in free slots, and the
@@ -40,7 +39,7 @@ func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error 
 // stageRecord completes the record of a batch, whose rows are those of images.
 func (r *Replica) stageRecord(ctx context.Context, c *record, images []slotImage) error {
 	err := r.cachePages(c)
-	if err == nil && r.engine.isVersionEnabled(version.V3) {
+	if err == nil {
 		r.stageUndoData(c)
 	}
 	c.encryptData(r.files)

@@ -33,11 +33,11 @@ type undoBatch struct {
 	Data    []byte  `cbor:"6,keyasint,omitempty"`
 	Nonce   []byte  `cbor:"7,keyasint,omitempty"`
 	// HasGap reports that the replica had a gap. A copy may then have replaced the blocks that the batch has not changed.
-	HasGap bool `cbor:"8,keyasint,omitempty" since:"3"`
+	HasGap bool `cbor:"8,keyasint,omitempty"`
 	// The remaining stored fields are the changes of the batch's record; see redo.go.
-	WrittenRanges []rangeChange `cbor:"9,keyasint,omitempty" since:"3"`
-	WrittenRows   []rowChange   `cbor:"10,keyasint,omitempty" since:"3"`
-	WrittenBlocks []blockChange `cbor:"11,keyasint,omitempty" since:"3"`
+	WrittenRanges []rangeChange `cbor:"9,keyasint,omitempty"`
+	WrittenRows   []rowChange   `cbor:"10,keyasint,omitempty"`
+	WrittenBlocks []blockChange `cbor:"11,keyasint,omitempty"`
 
 	// rebuiltExtents has those of Extents that a rebuild is known to have copied or found equal before the batch.
 	rebuiltExtents map[int64]bool

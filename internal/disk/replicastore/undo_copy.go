@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/format/version"
 )
 
 // A copy skips the blocks that a batch after the gap has written. If that batch is unacknowledged, the undo log has the
@@ -169,9 +168,7 @@ func (r *Replica) narrowGap(ctx context.Context, firstStamp diskrecord.Stamp, pr
 				start = GetNextStamp(batch.Stamp)
 			}
 		}
-		if r.engine.isVersionEnabled(version.V3) {
-			c.record.CopiedUndoStart.Stamp = start
-		}
+		c.record.CopiedUndoStart.Stamp = start
 		return needsRecord, err
 	})
 }

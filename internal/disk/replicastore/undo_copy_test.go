@@ -38,14 +38,14 @@ func newStalledChain(t *testing.T, random *rand.Rand) *stalledChain {
 }
 
 func (c *stalledChain) createWholeReplica(batchCount int) *Replica {
-	replica := openVersion3Replica(c.t, vfs.NewMem(), State{})
+	replica := openTestReplica(c.t, vfs.NewMem(), State{})
 	writeBatches(c.t, replica, c.batches[:batchCount]...)
 	return replica
 }
 
 // createLaggingReplica returns a rebuilding replica that has fewer than batchCount batches.
 func (c *stalledChain) createLaggingReplica(batchCount int) *Replica {
-	replica := openVersion3Replica(c.t, vfs.NewCrashableMem(), State{Rebuilding: true})
+	replica := openTestReplica(c.t, vfs.NewCrashableMem(), State{Rebuilding: true})
 	writeBatches(c.t, replica, c.batches[:c.random.IntN(batchCount)]...)
 	return replica
 }
@@ -55,7 +55,7 @@ func (c *stalledChain) drawRestart(replica *Replica) *Replica {
 	for range c.random.IntN(3) { // After the second start, the undo log comes from the manifest alone.
 		crashed := losePower(c.t, replica.engine.config.FS.(*vfs.MemFS), c.random)
 		replica.engine.Close()
-		replica = openVersion3Replica(c.t, crashed, State{})
+		replica = openTestReplica(c.t, crashed, State{})
 	}
 	return replica
 }
@@ -156,7 +156,7 @@ func TestRebuiltReplicaSuppliesEveryPossibleHead(t *testing.T) {
 // Batch 4 is staged before batch 3 has written the value that the takeover keeps.
 func TestTailSurvivesTakeoverBetweenOverlappingWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		holder, discarded := openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true}), makeBatch(4, 0)
+		holder, discarded := createTestReplica(t, State{Rebuilding: true}), makeBatch(4, 0)
 		writeBatches(t, holder, makeBatch(2, 0))
 		discarded.IsPipelined = true
 		result := make(chan error)
@@ -190,7 +190,7 @@ func TestUndoLogRestoresWritesInFlightAfterLossOfTable(t *testing.T) {
 // The holder has fetched batches 3 and 4 as one, and the takeover keeps only the first of them.
 func TestTailSurvivesTakeoverInsideMergedBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		holder := openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+		holder := createTestReplica(t, State{Rebuilding: true})
 		fetched, kept := makeBatch(4, 0), makeBatch(3, 0)
 		fetched.Previous, fetched.IsMerged, kept.IsMerged = kept.Previous, true, true
 		writeBatches(t, holder, makeBatch(2, 1), fetched, kept, Batch{Stamp: diskrecord.Stamp{Epoch: 2}, Previous: kept.Stamp})
@@ -225,7 +225,7 @@ func TestTailSurvivesTakeoverDuringItsRebuild(t *testing.T) {
 // The discard leaves the content of block 0 in a slot that the copy replaces. Batch 4 takes the first free slot.
 func TestTailSurvivesTakeoverAfterCopyOfPartlyDiscardedExtent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, holder := openVersion3Replica(t, vfs.NewMem(), State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+		source, holder := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
 		writeBatches(t, source, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
 		writeBatches(t, holder, makeBatch(2, 0), makeDiscard(3, 0, 1))
 		requireNoError(t, holder.CommitExtents(t.Context(), stageFrom(t, holder, source, 0, diskrecord.Stamp{}, AcceptNoLoss)))

@@ -11,23 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/format/version"
 )
 
-func newVersion3Config(fileSystem vfs.FS) Config {
-	config := newTestConfig(fileSystem)
-	config.Versions = version.NewTracker(version.Supported)
-	config.Versions.SetClusterVersion(version.V3)
-	return config
-}
-
-// openVersion3Replica returns the replica of disk 1, which it creates with state if there is none.
-func openVersion3Replica(t *testing.T, fileSystem vfs.FS, state State) *Replica {
+// openTestReplica returns the replica of disk 1, which it creates with state if there is none.
+func openTestReplica(t *testing.T, fileSystem vfs.FS, state State) *Replica {
 	t.Helper()
-	engine, err := Open(newVersion3Config(fileSystem))
-	requireNoError(t, err)
-	t.Cleanup(engine.Close)
-	return createReplica(t, engine, state)
+	return createReplica(t, openEngine(t, fileSystem), state)
 }
 
 // checkDiskAsOf copies source to a new replica whose first batch follows head. It compares the blocks that source
@@ -65,10 +54,9 @@ func (h *faultyHost) listPossibleHeads(status Status) (heads []diskrecord.Stamp)
 func TestReplicaSuppliesEveryPossibleHeadAfterPowerLoss(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h := newFaultyHost(t, random)
-		h.newConfig = newVersion3Config
 		for range 5 {
 			h.runUntilCrash()
-			replica := openVersion3Replica(t, h.memory.CrashClone(vfs.CrashCloneCfg{}), State{})
+			replica := openTestReplica(t, h.memory.CrashClone(vfs.CrashCloneCfg{}), State{})
 			status := getStatus(t, replica)
 			if damagedCount := h.checkContent(replica); damagedCount > 0 || status.Rebuilding || status.Progress.IsBefore(h.durable) {
 				t.Fatalf("%d damaged blocks and status %+v after batch %s was acknowledged", damagedCount, status, h.durable)
@@ -91,7 +79,6 @@ func TestReplicaSuppliesEveryPossibleHeadAfterPowerLoss(t *testing.T) {
 func TestDamagedReplicaSuppliesNoWrongValueAndOmitsNoChange(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h := newFaultyHost(t, random)
-		h.newConfig = newVersion3Config
 		openEngine(t, h.memory).Close()
 		h.runUntilCrash()
 		older := readFiles(t, directory{h.memory, testDirectory})
@@ -99,7 +86,7 @@ func TestDamagedReplicaSuppliesNoWrongValueAndOmitsNoChange(t *testing.T) {
 		for range 1 + random.IntN(3) {
 			damageFile(t, random, directory{h.memory, testDirectory}, older)
 		}
-		replica := openVersion3Replica(t, h.memory, State{})
+		replica := openTestReplica(t, h.memory, State{})
 		h.checkContent(replica)
 		status := getStatus(t, replica)
 		for _, head := range h.listPossibleHeads(status) {
@@ -122,7 +109,7 @@ func TestDamagedReplicaSuppliesNoWrongValueAndOmitsNoChange(t *testing.T) {
 
 func TestResyncKeepsWhatDiscardedBatchesHaveReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replica, filled := openVersion3Replica(t, vfs.NewMem(), State{}), makeBatch(1, listIndexes(0, testBlockCount)...)
+		replica, filled := createTestReplica(t, State{}), makeBatch(1, listIndexes(0, testBlockCount)...)
 		writeBatches(t, replica, filled, makeBatch(2, listIndexes(0, ExtentBlockCount+1)...), makeDiscard(3, 2*ExtentBlockCount, 4))
 		requireNoError(t, replica.BeginRebuild(t.Context(), testVersion))
 		previous := diskrecord.Stamp{Epoch: 2}
@@ -136,7 +123,7 @@ func TestResyncKeepsWhatDiscardedBatchesHaveReplaced(t *testing.T) {
 // Batch 3 replaces block 0 before the rebuild has copied it.
 func TestRebuiltReplicaSuppliesNoValueFromItsGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, rebuilt := createTestReplica(t, State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+		source, rebuilt := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
 		writeBatches(t, source, makeBatch(1, 0), makeBatch(2), makeBatch(3, 0))
 		writeBatches(t, rebuilt, makeBatch(2), makeBatch(3, 0))
 		copyAllExtents(t, rebuilt, source, diskrecord.Stamp{}, AcceptNoLoss)
@@ -149,7 +136,7 @@ func TestRebuiltReplicaSuppliesNoValueFromItsGap(t *testing.T) {
 func TestRebuiltReplicaSuppliesValueBeforeBatchInFlight(t *testing.T) {
 	for _, endGap := range []func(*Replica, context.Context, uint64) error{(*Replica).MarkGapFilled, (*Replica).CloseGap, (*Replica).FinishRebuild} {
 		synctest.Test(t, func(t *testing.T) {
-			source, rebuilt := createTestReplica(t, State{}), openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+			source, rebuilt := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
 			writeBatches(t, source, makeBatch(1, 0), makeBatch(2))
 			writeBatches(t, rebuilt, makeBatch(2))
 			copyAllExtents(t, rebuilt, source, diskrecord.Stamp{}, AcceptNoLoss)
@@ -165,7 +152,7 @@ func TestRebuiltReplicaSuppliesValueBeforeBatchInFlight(t *testing.T) {
 
 func TestAcknowledgementReleasesUndoLogAndItsSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replica := openVersion3Replica(t, vfs.NewMem(), State{})
+		replica := createTestReplica(t, State{})
 		writeBatches(t, replica, makeBatch(1, listIndexes(0, 2*ExtentBlockCount)...), makeBatch(2, 0), makeDiscard(3, 0, 2*ExtentBlockCount))
 		replica = reopenReplica(t, replica)
 		_, stored, err := unpackManifest(readFiles(t, replica.engine.directory)[manifestName])

@@ -145,6 +145,7 @@ func TestOverwrittenMigratedReplicaStaysWithinItsSize(t *testing.T) {
 		requireNoError(t, err)
 		defer engine.Close()
 		writeBatches(t, engine.ListReplicas()[0], makeBatch(2, listIndexes(0, extentCount*ExtentBlockCount)...))
+		releaseUndoLog(engine.ListReplicas()[0])
 		engine.journal.requestCommit()
 		synctest.Wait()
 		if byteCount, limit := sumAllocatedBytes(t, d.path), int64(extentCount+spareSlotCount)*slotBytes; byteCount > limit {

@@ -14,12 +14,15 @@ const (
 	V1 Number = iota + 1
 	// V2 keys fields by number, and introduces the cluster version.
 	V2
-	// V3 adds the fields and operations that have it in their since tags and version tables.
+	// V3 adds undo logs, packet permits and self-describing checkpoints.
 	V3
+	// V4 changes the disk and packet protocols, so its processes cannot be members beside those of earlier versions.
+	V4
 )
 
-// Supported holds the cluster versions at which this release can be a member.
-var Supported = Range{Min: V2, Max: V3}
+// Supported holds the cluster versions at which this release can be a member. It also reads the stored data of every
+// earlier version.
+var Supported = Range{Min: V4, Max: V4}
 
 // Range holds the versions from Min to Max, both included.
 type Range struct {

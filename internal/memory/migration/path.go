@@ -34,10 +34,10 @@ type relayRequest struct {
 	Target          ids.HostID      `cbor:"1,keyasint"`
 	Class           linksched.Class `cbor:"2,keyasint,omitempty"`
 	IsProbe         bool            `cbor:"3,keyasint,omitempty"`
-	IsMonitorResume bool            `cbor:"4,keyasint,omitempty" since:"3"`
+	IsMonitorResume bool            `cbor:"4,keyasint,omitempty"`
 }
 
-// OpenMonitorResumeStream needs cluster version 3.
+// OpenMonitorResumeStream opens the stream that replaces a broken one of a streamed migration.
 func (e *Engine) OpenMonitorResumeStream(ctx context.Context, path Path) (*transport.Stream, error) {
 	return e.openRequestedStream(ctx, path.Relay, relayRequest{Target: path.Target, Class: linksched.ClassMigration, IsMonitorResume: true})
 }

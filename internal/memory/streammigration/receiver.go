@@ -6,7 +6,6 @@ import (
 	"math"
 	"sync/atomic"
 
-	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/transport"
@@ -47,9 +46,6 @@ func (e *Engine) Receive(key migration.Key, guest driver.IncomingStream) *Receiv
 // relayStream reports no errors: when either side ends early, the monitor fails its migration.
 func (r *Receiver) relayStream(first *transport.Stream) {
 	stream := newResumableStream(first, requestHistoryBytes, func(broken *connection, cause error) error {
-		if !r.engine.transport.GetVersions().IsEnabled(version.V3) {
-			return cause
-		}
 		return broken.waitUntilReplaced(r.ctx)
 	})
 	if !r.stream.CompareAndSwap(nil, stream) {

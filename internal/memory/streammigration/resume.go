@@ -9,7 +9,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/format/version"
 	"evac/internal/memory/migration"
 	"evac/internal/network/transport"
 )
@@ -36,7 +35,7 @@ type resumeHeader struct {
 
 // canResumeLocked is false before the pause, when a failure leaves the guest running on its source.
 func (s *Sender) canResumeLocked() bool {
-	return s.isGuestWaiting && s.engine.transport.GetVersions().IsEnabled(version.V3)
+	return s.isGuestWaiting
 }
 
 // resumeStream retries until the target refuses or the Sender is closed.

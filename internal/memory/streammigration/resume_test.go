@@ -7,13 +7,10 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 	"evac/internal/memory/migration"
 )
 
 func beginPostcopy(t *testing.T, f fixture) {
-	f.sender.engine.transport.GetVersions().SetClusterVersion(version.V3)
-	f.receiver.engine.transport.GetVersions().SetClusterVersion(version.V3)
 	close(f.source.converged)
 	requireNoError(t, f.sender.Precopy(t.Context()))
 	requireRelayed(t, f.source, f.target, []byte("pages"))

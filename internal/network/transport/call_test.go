@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -50,10 +49,6 @@ func TestCallErrorsKeepTheirClass(t *testing.T) {
 			})
 			_, err = method.Call(t.Context(), c.hosts[1], to, 0)
 			requireError(t, err, sentinel)
-			_, err = method.Call(t.Context(), c.hosts[1], to, transport.MaxVersion2PayloadBytes)
-			requireError(t, err, transport.ErrTooLarge)
-			_, err = echoMethod.Call(t.Context(), c.hosts[1], to, make([]byte, transport.MaxVersion2PayloadBytes))
-			requireError(t, err, transport.ErrTooLarge)
 		}
 		_, err := echoMethod.Call(t.Context(), c.hosts[1], 99, nil)
 		requireError(t, err, transport.ErrUnreachable)
@@ -63,16 +58,13 @@ func TestCallErrorsKeepTheirClass(t *testing.T) {
 	})
 }
 
-func TestVersion3RaisesTheSizeLimit(t *testing.T) {
+func TestCallsAreLimitedToMaxPayloadBytes(t *testing.T) {
 	// framingBytes covers the encoding of a byte slice and the header of a call.
 	const framingBytes = 64
 	defer debug.SetGCPercent(debug.SetGCPercent(10)) // Each call copies its payload several times.
 	runCluster(t, 2, 0, func(t *testing.T, c cluster) {
 		upload, download := transport.Method[[]byte, int]{Name: "upload"}, transport.Method[int, []byte]{Name: "download"}
 		payload := make([]byte, 256<<20)
-		for _, host := range c.hosts[1:] {
-			host.GetVersions().SetClusterVersion(version.V3)
-		}
 		upload.Handle(c.hosts[2], func(_ context.Context, _ ids.HostID, request []byte) (int, error) { return len(request), nil })
 		download.Handle(c.hosts[2], func(_ context.Context, _ ids.HostID, length int) ([]byte, error) { return payload[:length], nil })
 		for length, expected := range map[int]error{len(payload) - framingBytes: nil, len(payload): transport.ErrTooLarge} {

@@ -13,8 +13,6 @@ const (
 	// MaxPayloadBytes limits an encoded request, an encoded response and a message.
 	// It holds a catalog shard of 2,000 VMs that have the largest labels.
 	MaxPayloadBytes = 256 << 20
-	// MaxVersion2PayloadBytes replaces it for a sender before version.V3.
-	MaxVersion2PayloadBytes = 16 << 20
 
 	maxNameBytes    = 255
 	frameHeaderSize = 14

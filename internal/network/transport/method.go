@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 )
@@ -75,16 +74,9 @@ func (t *Transport) startCall(ctx context.Context, to ids.HostID, class linksche
 	}
 }
 
-func (t *Transport) getPayloadLimit() int {
-	if t.config.Versions.IsEnabled(version.V3) {
-		return MaxPayloadBytes
-	}
-	return MaxVersion2PayloadBytes
-}
-
 func (t *Transport) validateRequest(request frame, class linksched.Class) error {
-	if len(request.payload) > t.getPayloadLimit() {
-		return fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(request.payload), t.getPayloadLimit())
+	if len(request.payload) > MaxPayloadBytes {
+		return fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(request.payload), MaxPayloadBytes)
 	}
 	return validateNameAndClass(request.name, class)
 }
@@ -115,8 +107,8 @@ func (t *Transport) runHandler(ctx context.Context, from ids.HostID, request fra
 		return newErrorFrame(request.value, err)
 	}
 	response, err := handler(ctx, from, request.payload)
-	if len(response) > t.getPayloadLimit() {
-		err = fmt.Errorf("%w: response of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(response), t.getPayloadLimit())
+	if len(response) > MaxPayloadBytes {
+		err = fmt.Errorf("%w: response of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(response), MaxPayloadBytes)
 	}
 	if err != nil {
 		return newErrorFrame(request.value, err)
@@ -148,8 +140,8 @@ func decodeResponse(response frame) ([]byte, error) {
 // Send queues a copy of payload for the handler name on host to, in ClassControl. It never blocks.
 // The message is dropped if it is too large, the queue is full or the connection fails.
 func (t *Transport) Send(to ids.HostID, name string, payload []byte) {
-	if len(payload) > t.getPayloadLimit() || len(name) > maxNameBytes {
-		t.config.Logger.Error("dropped oversized message", "name", name, "bytes", len(payload), "limit", t.getPayloadLimit())
+	if len(payload) > MaxPayloadBytes || len(name) > maxNameBytes {
+		t.config.Logger.Error("dropped oversized message", "name", name, "bytes", len(payload), "limit", MaxPayloadBytes)
 		return
 	}
 	message := frame{kind: frameMessage, name: name, payload: bytes.Clone(payload)}

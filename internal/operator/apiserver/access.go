@@ -13,7 +13,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/operator/clusterstate"
 )
@@ -162,11 +161,6 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 	caller := getCaller(ctx).DescribeCaller()
 	if err = s.Keys.RemoveHost(ctx, id, caller); host.Member.Role == membership.RoleGateway {
 		err = s.Keys.RemoveHost(ctx, id.GetGatewayID(), caller) // Its success also stores and spreads the first removal.
-		// Version 3 excludes such a release.
-		if member, _ := s.Members.GetMember(id); err == nil && !member.Versions.Contains(version.V3) && !s.Transport.GetVersions().IsEnabled(version.V3) {
-			return nil, newError(connect.CodeFailedPrecondition,
-				"ID %s is removed, but gateway %s can rejoin with a new ID unless it has been upgraded; erase its data directory or rotate the keys", id, host.Member.Name)
-		}
 	}
 	return &evacv1.RemoveHostResponse{HostId: id.String()}, err
 }

@@ -10,7 +10,7 @@ import (
 	"evac/internal/control/backup"
 )
 
-// This file bounds the time of a change that has stored none, as at cluster version 2: it precedes the first
+// This file bounds the time of a change that has stored none, such as one of cluster version 2: it precedes the first
 // observation of its result by this agent.
 
 // maxObservationCount bounds the memory. A dropped observation costs one refusal.

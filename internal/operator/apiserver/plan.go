@@ -16,7 +16,6 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/supervisor"
-	"evac/internal/format/version"
 	"evac/internal/operator/clusterstate"
 )
 
@@ -39,10 +38,8 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	}
 	response := &evacv1.PlanEvacuationResponse{}
 	statusRequest := hostcontrol.StatusRequest{Notice: request.Notice.AsDuration()}
-	if s.Transport.GetVersions().IsEnabled(version.V3) {
-		for _, member := range selected {
-			statusRequest.RevokedHosts = append(statusRequest.RevokedHosts, member.ID)
-		}
+	for _, member := range selected {
+		statusRequest.RevokedHosts = append(statusRequest.RevokedHosts, member.ID)
 	}
 	reports := s.Cluster.FetchHosts(ctx, selected, statusRequest)
 	receiveTime := estimateReceiveTime(reports, fleet)

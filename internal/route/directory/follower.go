@@ -10,7 +10,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
-	"evac/internal/format/version"
 	"evac/internal/network/transport"
 )
 
@@ -62,9 +61,6 @@ func (f *Follower) Refresh(ctx context.Context) (changeCount uint64) {
 // InheritListings precedes the arrival of a VM with label rules from source, so that the labels that the VM last
 // knew apply if no gateway knows later ones. It keeps the shards that the agent's other VMs are following.
 func (f *Follower) InheritListings(ctx context.Context, source ids.HostID) {
-	if !f.Transport.GetVersions().IsEnabled(version.V3) {
-		return
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for f.awaitPollLocked() {

@@ -29,7 +29,7 @@ func TestFollowerReceivesMoreLabelsThanFitOneMessage(t *testing.T) {
 		network := simnet.New(1)
 		defer network.Close()
 		var source Directory
-		labels := map[string]string{"app": "client", "padding": strings.Repeat("x", transport.MaxVersion2PayloadBytes/catalog.ShardCount)}
+		labels := map[string]string{"app": "client", "padding": strings.Repeat("x", (16<<20)/catalog.ShardCount)}
 		for shard := range catalog.Shard(catalog.ShardCount) {
 			vm := catalog.ListedVM{Name: "vm", Address: netip.AddrFrom4([4]byte{10, 0, 0, byte(shard)}), Labels: labels}
 			source.storeListing(shard, catalog.Listing{Digest: 1, VMs: []catalog.ListedVM{vm}})

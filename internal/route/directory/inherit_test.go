@@ -11,7 +11,6 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -42,7 +41,6 @@ func runFollowers(t *testing.T, test func(t *testing.T, agents, gateways []*Foll
 			if err != nil {
 				t.Fatal(err)
 			}
-			peers.GetVersions().SetClusterVersion(version.V3)
 			nodes = append(nodes, NewFollower(peers, members.Join(membership.Member{ID: peers.GetHost(), Role: role})))
 		}
 		test(t, nodes[:2], nodes[2:])

@@ -75,7 +75,6 @@ type testAgent struct {
 type testCluster struct {
 	testing.TB
 	authority *pki.Authority
-	version   version.Number
 	agents    []*testAgent
 }
 
@@ -104,13 +103,11 @@ func getVMAddress(vm ids.VMID) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, 200, byte(offset >> 8), byte(offset)})
 }
 
-func startCluster(t testing.TB) *testCluster { return startClusterAtVersion(t, version.Supported.Max) }
-
-func startClusterAtVersion(t testing.TB, number version.Number) *testCluster {
+func startCluster(t testing.TB) *testCluster {
 	if os.Getenv(namespaceVariable) == "" {
 		t.Skip("needs root, a network namespace and " + tunControlPath)
 	}
-	c := &testCluster{TB: t, version: number}
+	c := &testCluster{TB: t}
 	loopback, err := netlink.LinkByName("lo")
 	c.requireSuccess(err)
 	c.requireSuccess(netlink.LinkSetUp(loopback))
@@ -140,7 +137,7 @@ func (c *testCluster) startAgent(address netip.AddrPort) *testAgent {
 	c.requireSuccess(err)
 	a := &testAgent{id: id}
 	a.members, err = membership.Start(membership.Config{
-		Local: membership.Member{ID: id, Address: address, ClusterVersion: c.version}, Seeds: []string{getNodeAddress(0).String()}, Authority: c.authority, Scheduler: scheduler,
+		Local: membership.Member{ID: id, Address: address, ClusterVersion: version.Supported.Max}, Seeds: []string{getNodeAddress(0).String()}, Authority: c.authority, Scheduler: scheduler,
 	})
 	c.requireSuccess(err)
 	c.Cleanup(a.members.Close)
@@ -150,7 +147,6 @@ func (c *testCluster) startAgent(address netip.AddrPort) *testAgent {
 	})
 	c.requireSuccess(err)
 	c.Cleanup(func() { a.transport.Close() })
-	a.transport.GetVersions().SetClusterVersion(c.version)
 	monitor := liveness.New(a.transport, 1)
 	c.Cleanup(monitor.Close)
 	a.groups, err = multiraft.Open(multiraft.Config{

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 	"evac/internal/route/overlay/tunnel"
 )
 
@@ -56,7 +55,7 @@ func TestGatewayReportsBlockedFencePort(t *testing.T) {
 func TestRepeatedRedirectFencesFrozenGatewayAfterLostAnnouncement(t *testing.T) {
 	const targetEpoch ids.Epoch = 2
 	const lostRedirectCount = 2
-	c := startClusterAtVersion(t, version.V2)
+	c := startCluster(t)
 	runWhileFrozen := c.startGatewayProcess()
 	client, source := c.startMarkerClient()
 	getDropCount, unblock := c.blockFencePort()

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"evac/internal/format/version"
 	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
@@ -24,7 +23,6 @@ type forwarder struct {
 	table               *routelease.Table
 	path                *kernelPath
 	guestFilter         *guestfilter.Filter
-	versions            *version.Tracker
 	// packetHeld is ready after a packet was put on hold.
 	packetHeld chan struct{}
 

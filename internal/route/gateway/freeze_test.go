@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/route/overlay"
 	"evac/internal/route/overlay/tunnel"
@@ -158,11 +157,10 @@ func TestFrozenGatewayPassesNoPacketOfSupersededEpoch(t *testing.T) {
 	}
 }
 
-// Cluster version 2 has no permits.
 func TestFenceSocketStopsPacketOfSupersededEpoch(t *testing.T) {
 	for name, fillerCount := range map[string]int{"socket has room": 0, "socket is full": 30000} {
 		t.Run(name, func(t *testing.T) {
-			c := startClusterAtVersion(t, version.V2)
+			c := startCluster(t)
 			runWhileFrozen := c.startGatewayProcess()
 			client, source := c.startMarkerClient()
 			const targetEpoch ids.Epoch = 2

@@ -14,8 +14,7 @@
 // sender (package overlay), which ends before a successor runs. A packet without one is held, and its sender is asked.
 //
 // Each announcement also goes to a fence socket, which the gateway reads before it forwards, so that a backlog
-// keeps no route on an old owner for more than 40 ms. At cluster version 2, which has no permits, only that
-// stops the delayed packets of a migration's source.
+// keeps no route on an old owner for more than 40 ms.
 //
 // The lease, the fences and the permit are checked for each packet immediately before its write to the device. The
 // process can be stopped between the two, so the kernel checks the expiry of the lease and the permit again. Packets
@@ -39,7 +38,6 @@ import (
 	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -107,7 +105,7 @@ type Stats struct {
 	// ForwardingFailure says why no packets pass between clients and VMs. It is empty while they do.
 	ForwardingFailure string
 	// SupersededRouteCount is the current number of VMs without a route because a recovery has superseded all their running voters.
-	SupersededRouteCount int `cbor:",omitempty" since:"3"`
+	SupersededRouteCount int `cbor:",omitempty"`
 }
 
 // StatsMethod returns the Stats of a gateway.
@@ -185,12 +183,10 @@ func Run(ctx context.Context, config Config) error {
 	defer members.Subscribe(probes.removeAgentIfDead)()
 
 	f := newForwarder(device, socket, fenceSocket, leases, probes, path)
-	f.guestFilter, f.versions = guestfilter.New(members, config.GuestAllowed), peers.GetVersions()
+	f.guestFilter = guestfilter.New(members, config.GuestAllowed)
 	getStats := func() Stats {
 		stats := f.getStats()
-		if f.versions.IsEnabled(version.V3) {
-			stats.SupersededRouteCount = f.table.CountSupersededRoutes()
-		}
+		stats.SupersededRouteCount = f.table.CountSupersededRoutes()
 		for _, member := range members.ListMembers() {
 			if member.Role == membership.RoleAgent {
 				stats.AgentCount++

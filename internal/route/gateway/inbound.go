@@ -4,7 +4,6 @@ import (
 	"net/netip"
 
 	"evac/internal/base/workqueue"
-	"evac/internal/format/version"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -34,7 +33,7 @@ func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Messag
 func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
 	route, ok := s.inboundRoutes.GetRoute(destination)
 	if ok {
-		if message.Kind == tunnel.KindFromGuest && s.versions.IsEnabled(version.V3) {
+		if message.Kind == tunnel.KindFromGuest {
 			tunnel.AddSenderTag(message.Payload, message.VM, message.Epoch)
 		}
 		s.writer.Append(route.Owner, tunnel.Record{Kind: tunnel.KindToGuest, VM: route.VM, Epoch: route.Epoch, Payload: message.Payload})

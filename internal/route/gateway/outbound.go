@@ -5,7 +5,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/format/version"
 	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
@@ -103,7 +102,7 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 // tryWriteLocked writes a permitted packet to the device, or returns false if its lease or its permit expires first.
 func (s *shard) tryWriteLocked(message tunnel.Message) bool {
 	expiry := s.outboundRoutes.GetExpiry(message.VM, message.Epoch)
-	if state := s.permits.states[instanceKey{message.VM, message.Epoch}]; state != nil && s.versions.IsEnabled(version.V3) && state.expiryTime.Before(expiry) {
+	if state := s.permits.states[instanceKey{message.VM, message.Epoch}]; state != nil && state.expiryTime.Before(expiry) {
 		expiry = state.expiryTime
 	}
 	isWritten, hasExpired := s.queue.writePacketBefore(message.Payload, expiry)

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -73,9 +72,6 @@ func (s *permitState) acceptPermit(permit tunnel.Permit) bool {
 
 // isPermittedLocked requires outboundMu. The answer holds for the moment of the call.
 func (s *shard) isPermittedLocked(message tunnel.Message) bool {
-	if !s.versions.IsEnabled(version.V3) {
-		return true
-	}
 	state := s.permits.states[instanceKey{message.VM, message.Epoch}]
 	return state != nil && !routelease.HasExpired(state.expiryTime)
 }
@@ -89,9 +85,7 @@ func (s *shard) requestPermitLocked(message tunnel.Message) {
 }
 
 func (s *shard) sendClockLocked(to ids.HostID) {
-	if s.versions.IsEnabled(version.V3) {
-		s.replyLocked(to, tunnel.Record{Kind: tunnel.KindClock, Epoch: ids.Epoch(readClock())})
-	}
+	s.replyLocked(to, tunnel.Record{Kind: tunnel.KindClock, Epoch: ids.Epoch(readClock())})
 }
 
 // queueMessages applies permits ahead of the backlog, in which they would expire. A revocation waits there, behind

@@ -37,7 +37,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 	"evac/internal/route/overlay/tunnel"
@@ -82,10 +81,9 @@ type Stats struct {
 
 // Endpoint is an agent's end of the overlay.
 type Endpoint struct {
-	socket   *tunnel.Socket
-	voucher  *routelease.Voucher
-	members  membership.Directory
-	versions *version.Tracker
+	socket  *tunnel.Socket
+	voucher *routelease.Voucher
+	members membership.Directory
 	// inheritedPermitExpiry is when the permits of a previous agent process have expired.
 	inheritedPermitExpiry time.Time
 	gateways              gatewaySet
@@ -117,7 +115,7 @@ func Start(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{
-		socket: socket, members: config.Members, versions: config.Transport.GetVersions(), ports: make(map[ids.VMID][]*Port),
+		socket: socket, members: config.Members, ports: make(map[ids.VMID][]*Port),
 		inheritedPermitExpiry: time.Now().Add(addClockMargin(tunnel.MaxPermitLifetime)),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())

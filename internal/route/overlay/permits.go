@@ -9,7 +9,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
-	"evac/internal/format/version"
 	"evac/internal/route/overlay/tunnel"
 )
 
@@ -155,7 +154,7 @@ func (p *Port) ensureIssuedPermitsLocked(gateway ids.HostID) *issuedPermits {
 		s.issued = slices.DeleteFunc(s.issued, func(issued issuedPermits) bool {
 			return time.Since(getLaterTime(issued.formerExpiry, issued.currentExpiry)) > gatewayRetention
 		})
-	} else if e.versions.IsEnabled(version.V3) {
+	} else {
 		added.formerExpiry = e.inheritedPermitExpiry
 	}
 	s.issued = append(s.issued, added)
@@ -191,8 +190,8 @@ func (p *Port) sendPermits(kind tunnel.Kind, gateways ...ids.HostID) {
 	}
 }
 
-// issuePermit returns a permit without an Expiry if permits are revoked, if the gateway's clock is unknown, as
-// it is before cluster version 3, or if isRenewal is set and no renewal is due.
+// issuePermit returns a permit without an Expiry if permits are revoked, if the gateway's clock is unknown,
+// or if isRenewal is set and no renewal is due.
 func (p *Port) issuePermit(gateway ids.HostID, isRenewal bool) tunnel.Permit {
 	s := &p.permits
 	s.mu.Lock()

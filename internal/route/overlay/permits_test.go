@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
-	"evac/internal/format/version"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -48,9 +47,8 @@ func TestChangeOfPermitsOutlastsThemOnASlowClock(t *testing.T) {
 func TestAgentThatHasNotJoinedGossipWaitsOutInheritedPermits(t *testing.T) {
 	e := &Endpoint{
 		ports: make(map[ids.VMID][]*Port), members: membership.NewStatic().Join(membership.Member{ID: 1}),
-		versions: &version.Tracker{}, inheritedPermitExpiry: time.Now().Add(time.Hour),
+		inheritedPermitExpiry: time.Now().Add(time.Hour),
 	}
-	e.versions.SetClusterVersion(version.V3)
 	port := e.OpenPort(1, netip.Addr{}, 1)
 	port.setPermitMode(permitsRevoked)
 	if gateways, expiry := port.listUnacknowledgedGateways(); len(gateways) == 0 || !expiry.Equal(e.inheritedPermitExpiry) {

@@ -13,7 +13,7 @@ import (
 const stallRetention = time.Minute
 
 // StalledAgentCountMethod returns the number of running agents that the called gateway has recently lost and then
-// reached again. Many of them show that the gateway or its link is overloaded. It needs cluster version 3.
+// reached again. Many of them show that the gateway or its link is overloaded.
 var StalledAgentCountMethod = transport.Method[struct{}, int]{Name: "routelease.stalled-agent-count", Class: linksched.ClassControl}
 
 func (c *Client) recordStallEnd(agent ids.HostID) {

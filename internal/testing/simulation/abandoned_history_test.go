@@ -10,7 +10,6 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 )
 
@@ -22,8 +21,8 @@ func (b *backupCluster) recoverSubjectVM() {
 
 // runTwoRecoveries calls finish once the first of two independent recoveries has prevailed. Two copies of one data
 // directory stand for the two sides, so that no random generation decides that.
-func runTwoRecoveries(t *testing.T, number version.Number, finish func(b *backupCluster, secondData *vfs.MemFS)) *objectstoretest.Bucket {
-	return runBackupClusterWithOptions(t, Options{HostCount: 1, ClusterVersion: number}, nil, func(b *backupCluster) {
+func runTwoRecoveries(t *testing.T, finish func(b *backupCluster, secondData *vfs.MemFS)) *objectstoretest.Bucket {
+	return runBackupClusterWithOptions(t, Options{HostCount: 1}, nil, func(b *backupCluster) {
 		host := b.ListHosts()[0]
 		b.createFilledVM(1)
 		firstData, secondData := host.CopyData(), host.CopyData()
@@ -66,16 +65,15 @@ func TestClusterRestoreStartsNoVMOnTheHistoryOfAnAbandonedRecovery(t *testing.T)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runAtEachVersion(t, func(t *testing.T, number version.Number) {
-				runBackupCluster(t, runTwoRecoveries(t, number, finish), (*backupCluster).requireReportedLoss)
-			})
+			t.Parallel()
+			runBackupCluster(t, runTwoRecoveries(t, finish), (*backupCluster).requireReportedLoss)
 		})
 	}
 }
 
 func TestClusterRestoreAcceptsTheHistoryThatAnOperatorHasChosen(t *testing.T) {
 	t.Parallel()
-	requireRestoredDisk(t, runTwoRecoveries(t, version.V3, func(b *backupCluster, _ *vfs.MemFS) {
+	requireRestoredDisk(t, runTwoRecoveries(t, func(b *backupCluster, _ *vfs.MemFS) {
 		b.recoverSubjectVM()
 		time.Sleep(time.Minute)
 	}), firstHistoryValue)
@@ -88,7 +86,7 @@ func TestDivergenceMarkerIsCollected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runTwoRecoveries(t, version.V3, func(b *backupCluster, secondData *vfs.MemFS) {
+			runTwoRecoveries(t, func(b *backupCluster, secondData *vfs.MemFS) {
 				b.RequireNoError(validateObjectCount(b.Cluster, checkpoint.DivergencePrefix, 1))
 				endDivergence(b, secondData)
 				b.WaitUntil(3*time.Minute, func() error { return validateObjectCount(b.Cluster, checkpoint.DivergencePrefix, 0) })

@@ -6,14 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 )
 
 func TestClusterRestoreReportsADiskWhoseFirstUploadWasUnfinished(t *testing.T) {
@@ -95,10 +92,9 @@ func TestClusterRestoreOrdersTheManifestsOfOneVersion(t *testing.T) {
 	}), 2)
 }
 
-func TestClusterRestoreOmitsADeletedVM(t *testing.T) { runAtEachVersion(t, runDeletedVMTest) }
-
-func runDeletedVMTest(t *testing.T, number version.Number) {
-	source := runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+func TestClusterRestoreOmitsADeletedVM(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createBusyVM()
 		waitForCollection()
 		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
@@ -134,16 +130,6 @@ func TestClusterRestoreDetectsAnImportThatTheDocumentLacks(t *testing.T) {
 		b.requireReportedLoss()
 		b.requireDisk(1)
 	})
-}
-
-func TestNoCheckpointOfAnImportPrecedesItsDocumentAtVersion2(t *testing.T) {
-	t.Parallel()
-	requireRestoredDisk(t, runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
-		b.createFilledVM(1)
-		b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
-		b.startHalfImport(2)
-		time.Sleep(publicationTime)
-	}), 1)
 }
 
 func TestMetadataInTheBucketIsRepaired(t *testing.T) {
@@ -214,11 +200,7 @@ func TestUnreadableObjectCostsOnlyWhatItDescribes(t *testing.T) {
 }
 
 func TestClusterRestoreReturnsTheTimeOfTheContent(t *testing.T) {
-	checkContentTime(t, restoreAfterSlowPuts(t, version.V3))
-}
-
-func TestClusterRestoreReturnsTheTimeOfTheContentAtVersion2(t *testing.T) {
-	checkContentTime(t, restoreAfterSlowPuts(t, version.V2))
+	checkContentTime(t, restoreAfterSlowPuts(t))
 }
 
 // contentTimes has the time that a restore has returned, and an upper bound on that of its disk.
@@ -230,10 +212,10 @@ func checkContentTime(t testing.TB, times contentTimes) {
 	}
 }
 
-func restoreAfterSlowPuts(t *testing.T, number version.Number) (times contentTimes) {
+func restoreAfterSlowPuts(t *testing.T) (times contentTimes) {
 	t.Parallel()
 	const putDuration = 5 * time.Second
-	source := runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createBusyVM()
 		b.setHook(func(operation objectstore.Operation, name string) error {
 			if operation == objectstore.OperationPut && strings.HasSuffix(name, ".blocks") {
@@ -268,71 +250,24 @@ func TestClusterRestoreReportsADiskWhoseDocumentIsLost(t *testing.T) {
 	})
 }
 
-func TestClusterRestoreReturnsTheDiskBeforeAnImportAtVersion2(t *testing.T) {
-	for name, test := range map[string]struct {
-		hasSnapshot, uploadsImport bool
-		expectedValue              byte
-	}{
-		"snapshot beside a part of the import":  {true, true, 1},
-		"snapshot beside an unproven successor": {true, false, 1},
-		"only an unproven checkpoint":           {false, false, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			source := runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
-				if b.createFilledVM(1); test.hasSnapshot {
-					createSnapshot(b.Cluster, subjectVM, "old")
-				}
-				if b.fillDisk(2); !test.uploadsImport {
-					b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
-				}
-				b.startHalfImport(3)
-				time.Sleep(2 * publicationTime)
-			})
-			runAtEachVersion(t, func(t *testing.T, number version.Number) {
-				runBackupClusterWithOptions(t, Options{ClusterVersion: number}, source, func(b *backupCluster) {
-					requireErrorCode(b.Cluster, connect.CodeDataLoss, getError(b.restoreBackup()))
-					if getError(b.restoreBackup()) == nil {
-						b.t.Error("the repetition succeeded")
-					}
-					b.requireDisk(test.expectedValue)
-				})
-			})
-		})
-	}
-}
-
-func TestClusterRestoreSkipsAPartOfAnImportAtVersion2(t *testing.T) {
-	t.Parallel()
-	source := runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
-		b.createVMForImport()
-		b.startHalfImport(1)
-		time.Sleep(2 * publicationTime)
-	})
-	runBackupCluster(t, source, func(b *backupCluster) {
-		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
-	})
-}
-
 // The document is never updated, as if the cluster were lost before that.
 func TestClusterRestoreInfersALostCheckpointFromLaterBlocks(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		var oldestManifests []string
-		source := runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-			b.createFilledVM(1)
-			createSnapshot(b.Cluster, subjectVM, "old")
-			oldestManifests = listObjectNames(b.Cluster, ".manifest")
-			document := listObjectNames(b.Cluster, "vms/")[0]
-			var content []byte
-			b.bucket.EditObject(document, func(data []byte) []byte { content = data; return data })
-			b.fillDisk(2)
-			b.fillDisk(3)
-			b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
-			b.bucket.EditObject(document, func([]byte) []byte { return content })
-		})
-		editObjects(source, ".manifest", oldestManifests, removeContent)
-		runBackupCluster(t, source, (*backupCluster).requireReportedLoss)
+	t.Parallel()
+	var oldestManifests []string
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		createSnapshot(b.Cluster, subjectVM, "old")
+		oldestManifests = listObjectNames(b.Cluster, ".manifest")
+		document := listObjectNames(b.Cluster, "vms/")[0]
+		var content []byte
+		b.bucket.EditObject(document, func(data []byte) []byte { content = data; return data })
+		b.fillDisk(2)
+		b.fillDisk(3)
+		b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
+		b.bucket.EditObject(document, func([]byte) []byte { return content })
 	})
+	editObjects(source, ".manifest", oldestManifests, removeContent)
+	runBackupCluster(t, source, (*backupCluster).requireReportedLoss)
 }
 
 func TestClusterRestoreReportsAFinishedImportThatHasNoCheckpointYet(t *testing.T) {
@@ -342,23 +277,6 @@ func TestClusterRestoreReportsAFinishedImportThatHasNoCheckpointYet(t *testing.T
 		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
 		b.fillDisk(2)
 	})
-	runBackupCluster(t, source, func(b *backupCluster) {
-		b.requireReportedLoss()
-		b.requireDisk(1)
-	})
-}
-
-func TestClusterRestoreReportsTheLostSuccessorOfASnapshotAtVersion2(t *testing.T) {
-	t.Parallel()
-	var oldestManifests []string
-	source := runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
-		b.createFilledVM(1)
-		createSnapshot(b.Cluster, subjectVM, "old")
-		oldestManifests = listObjectNames(b.Cluster, ".manifest")
-		b.RequireNoError(b.importBootSector()) // One write gets one checkpoint, and needs no compaction.
-		time.Sleep(publicationTime)
-	})
-	editObjects(source, ".manifest", oldestManifests, removeContent)
 	runBackupCluster(t, source, func(b *backupCluster) {
 		b.requireReportedLoss()
 		b.requireDisk(1)

@@ -15,7 +15,6 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 )
 
@@ -69,11 +68,8 @@ func TestStopCancelsRestartAndStartRecordsTheCanceledStop(t *testing.T) {
 
 // Every order of the two calls lets exactly one succeed.
 func TestOnlyOneOfConcurrentDeletionAndReplacementSucceeds(t *testing.T) {
-	runAtEachVersion(t, runConcurrentDeletionTest)
-}
-
-func runConcurrentDeletionTest(t *testing.T, number version.Number) {
-	RunCluster(t, Options{Seed: getFirstSeed(t), GroupSize: 5, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
+	t.Parallel()
+	RunCluster(t, Options{Seed: getFirstSeed(t), GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		first, second := c.ListHosts()[0], c.ListHosts()[1]
 		for delay := time.Millisecond / 4; delay < time.Second; delay += delay / 2 {
 			createVMs(c, 1)
@@ -127,35 +123,34 @@ func TestCallThatFailsAfterACommitIsAnAPIChange(t *testing.T) {
 }
 
 func TestStopWhoseReplyIsLostDoesNotUndoALaterStart(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		RunCluster(t, Options{Seed: getFirstSeed(t), HostCount: 6, GroupSize: 3, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
-			createVMs(c, 1)
-			hasCommittedStop := false
-			// Some of these delays lie between the proposal and its reply.
-			for delay := time.Millisecond; delay < 15*time.Millisecond; delay += delay / 5 {
-				c.AllowRestart(subjectVM)
-				vm, err := getAPIHost(c).GetVM(subjectVM)
-				c.RequireNoError(err)
-				hosts := listUninvolvedHosts(c, vm)
-				time.AfterFunc(delay, hosts[0].BlockInput)
-				stop := startCall(hosts[0], (*apiserver.Server).StopVM, &evacv1.StopVMRequest{Name: subjectVM})
-				c.WaitUntil(time.Minute, func() error { vm, err = hosts[1].GetVM(subjectVM); return err })
-				c.RequireNoError(hosts[1].StartVM(subjectVM))
-				time.Sleep(6 * time.Second) // The call to the leader times out.
-				c.Heal()
-				if err := <-stop; vm.State == evacv1.VMState_VM_STATE_STOPPED {
-					if vm, _ = hosts[1].GetVM(subjectVM); vm.GetState() != evacv1.VMState_VM_STATE_RUNNING {
-						t.Fatalf("StopVM returned %v, and the VM is %v after a later start, expected it to run", err, vm.GetState())
-					}
-					hasCommittedStop = true
+	t.Parallel()
+	RunCluster(t, Options{Seed: getFirstSeed(t), HostCount: 6, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hasCommittedStop := false
+		// Some of these delays lie between the proposal and its reply.
+		for delay := time.Millisecond; delay < 15*time.Millisecond; delay += delay / 5 {
+			c.AllowRestart(subjectVM)
+			vm, err := getAPIHost(c).GetVM(subjectVM)
+			c.RequireNoError(err)
+			hosts := listUninvolvedHosts(c, vm)
+			time.AfterFunc(delay, hosts[0].BlockInput)
+			stop := startCall(hosts[0], (*apiserver.Server).StopVM, &evacv1.StopVMRequest{Name: subjectVM})
+			c.WaitUntil(time.Minute, func() error { vm, err = hosts[1].GetVM(subjectVM); return err })
+			c.RequireNoError(hosts[1].StartVM(subjectVM))
+			time.Sleep(6 * time.Second) // The call to the leader times out.
+			c.Heal()
+			if err := <-stop; vm.State == evacv1.VMState_VM_STATE_STOPPED {
+				if vm, _ = hosts[1].GetVM(subjectVM); vm.GetState() != evacv1.VMState_VM_STATE_RUNNING {
+					t.Fatalf("StopVM returned %v, and the VM is %v after a later start, expected it to run", err, vm.GetState())
 				}
-				c.RequireNoError(hosts[1].StartVM(subjectVM))
-				c.WaitUntilConverged()
+				hasCommittedStop = true
 			}
-			if !hasCommittedStop {
-				t.Fatal("no stop was committed before the partition")
-			}
-		})
+			c.RequireNoError(hosts[1].StartVM(subjectVM))
+			c.WaitUntilConverged()
+		}
+		if !hasCommittedStop {
+			t.Fatal("no stop was committed before the partition")
+		}
 	})
 }
 

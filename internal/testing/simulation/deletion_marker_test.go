@@ -9,7 +9,6 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 	"evac/internal/testing/knownbug"
 )
@@ -72,13 +71,12 @@ func TestClusterRestoreOmitsAVMThatWasDeletedUnderStoreFaults(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runAtEachVersion(t, func(t *testing.T, number version.Number) {
-				requireNoBackups(t, runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-					b.createFilledVM(1)
-					waitForCollection()
-					deleteVM(b)
-				}))
-			})
+			t.Parallel()
+			requireNoBackups(t, runBackupCluster(t, nil, func(b *backupCluster) {
+				b.createFilledVM(1)
+				waitForCollection()
+				deleteVM(b)
+			}))
 		})
 	}
 }

@@ -15,6 +15,9 @@ import (
 // that an empty field is not encoded.
 func TestOldestClusterVersionEncodesNoLaterField(t *testing.T) {
 	oldest, options := version.Supported.Min, backupOptions
+	if oldest == version.Supported.Max {
+		t.Skipf("this release operates only at version %d", oldest)
+	}
 	options.Seed, options.GatewayCount = getFirstSeed(t), 1
 	options.ClusterVersion = oldest
 	var report sync.Once

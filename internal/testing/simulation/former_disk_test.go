@@ -15,168 +15,101 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
-// runAtEachVersion calls test once per supported cluster version.
-func runAtEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
-	for number := version.Supported.Min; number <= version.Supported.Max; number++ {
-		t.Run(version.Range{Min: number, Max: number}.String(), func(t *testing.T) {
-			t.Parallel()
-			test(t, number)
-		})
-	}
-}
-
 func TestSnapshotRestoreSparesADiskThatCannotBeUploaded(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-			b.createFilledVM(1)
-			createSnapshot(b.Cluster, subjectVM, "good")
-			b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
-			b.fillDisk(2)
-			requireErrorCode(b.Cluster, connect.CodeUnavailable, b.restoreSnapshot("good"))
-			b.requireDisk(2)
-			b.clearHook()
-			b.RequireNoError(b.restoreSnapshot("good"))
-			b.requireDisk(1)
-			if snapshots := listSnapshots(b.Cluster, subjectVM); len(snapshots) != 1 {
-				b.t.Errorf("the snapshots are %v, expected only the restored one", snapshots)
-			}
-		})
-	})
-}
-
-// runDeletionRaceAtVersion2 calls test with the result of a restore (bytes of 1 over bytes of 2) whose copy reads its
-// first object after a concurrent deletion of the snapshot has been collected. That read returns readErr unless it is nil.
-func runDeletionRaceAtVersion2(t *testing.T, readErr error, test func(*backupCluster, error)) {
 	t.Parallel()
-	runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
+	runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
-		snapshot := createSnapshot(b.Cluster, subjectVM, "good")
-		snapshotObject := listObjectNames(b.Cluster, ".blocks")[0]
+		createSnapshot(b.Cluster, subjectVM, "good")
+		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
 		b.fillDisk(2)
-		b.rewriteCheckpoint()
-		groups, vm := getAPIHost(b.Cluster).GetNode().Groups, parseVMID(readSubjectVM(b.Cluster, b.api))
-		var readCount atomic.Int32
-		b.setHook(func(_ objectstore.Operation, name string) error {
-			if name != snapshotObject {
-				return nil
-			} else if current, _ := getAPIHost(b.Cluster).GetVM(subjectVM); current.GetImportState() != evacv1.ImportState_IMPORT_STATE_INCOMPLETE {
-				return nil
-			}
-			if readCount.Add(1) == 1 { // This is the delayed proposal of a deletion that has read the VM's record before the import.
-				return getError(diskrecord.Type.Propose(b.t.Context(), groups, vm, diskrecord.RemovePinOfVersion("snapshot/good", snapshot.Version, 0)))
-			} else if readErr == nil {
-				time.Sleep(8 * time.Second)
-				b.bucket.EditObject(snapshotObject, removeContent)
-			}
-			return readErr
-		})
-		err := b.restoreSnapshot("good")
+		requireErrorCode(b.Cluster, connect.CodeUnavailable, b.restoreSnapshot("good"))
+		b.requireDisk(2)
 		b.clearHook()
-		test(b, err)
-	})
-}
-
-func TestDiskReturnsIfItsSnapshotIsDeletedAtVersion2(t *testing.T) {
-	runDeletionRaceAtVersion2(t, nil, func(b *backupCluster, restoreErr error) {
-		if snapshots := listSnapshots(b.Cluster, subjectVM); restoreErr == nil || len(snapshots) > 0 {
-			b.t.Fatalf("the restore returned %v and left %v, expected an error and no snapshot", restoreErr, snapshots)
+		b.RequireNoError(b.restoreSnapshot("good"))
+		b.requireDisk(1)
+		if snapshots := listSnapshots(b.Cluster, subjectVM); len(snapshots) != 1 {
+			b.t.Errorf("the snapshots are %v, expected only the restored one", snapshots)
 		}
-		b.requireDisk(2)
-	})
-}
-
-func TestInterruptedRestoreKeepsTheFormerDiskAtVersion2(t *testing.T) {
-	runDeletionRaceAtVersion2(t, objectstore.ErrUnavailable, func(b *backupCluster, restoreErr error) {
-		time.Sleep(3 * time.Minute)
-		snapshots := listSnapshots(b.Cluster, subjectVM)
-		if restoreErr == nil || len(snapshots) != 1 || !strings.HasPrefix(snapshots[0].Name, "before-restore-") {
-			b.t.Fatalf("the restore returned %v and left %v, expected an error and a snapshot of the former disk", restoreErr, snapshots)
-		}
-		b.RequireNoError(b.restoreSnapshot(snapshots[0].Name))
-		b.requireDisk(2)
 	})
 }
 
 // The disk has two ranges of a copy. Since the snapshot, each has got other data, a hole and data in a hole.
 func TestDiskReturnsIfAnObjectThatItSharesWithTheSnapshotIsLost(t *testing.T) {
 	const extentBytes, diskBytes = replicastore.ExtentBytes, 18 * replicastore.ExtentBytes
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-			spec := newSubjectSpec()
-			spec.DiskBytes = diskBytes
-			b.RequireNoError(getError(b.api.CreateVM(b.t.Context(), &evacv1.CreateVMRequest{Spec: spec, Stopped: true})))
-			expected, node := make([]byte, diskBytes), getAPIHost(b.Cluster).GetNode()
-			fillRanges := func(value byte, length int64, offsets ...int64) {
-				record, err := node.API.Provisioner.BeginImport(b.t.Context(), parseVMID(readSubjectVM(b.Cluster, b.api)), vmrecord.NewImportID(), "", func(vmrecord.Record) error { return nil })
-				b.RequireNoError(err)
-				device := node.Disks.Attach(record.ID, diskBytes, record.Epoch)
-				defer device.Close()
-				for _, offset := range offsets {
-					if data := bytes.Repeat([]byte{value}, int(length)); copy(expected[offset:], data) > 0 && value == 0 {
-						b.RequireNoError(device.DiscardRange(b.t.Context(), offset, length))
-					} else {
-						b.RequireNoError(device.WriteAt(b.t.Context(), data, offset))
-					}
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		spec := newSubjectSpec()
+		spec.DiskBytes = diskBytes
+		b.RequireNoError(getError(b.api.CreateVM(b.t.Context(), &evacv1.CreateVMRequest{Spec: spec, Stopped: true})))
+		expected, node := make([]byte, diskBytes), getAPIHost(b.Cluster).GetNode()
+		fillRanges := func(value byte, length int64, offsets ...int64) {
+			record, err := node.API.Provisioner.BeginImport(b.t.Context(), parseVMID(readSubjectVM(b.Cluster, b.api)), vmrecord.NewImportID(), "", func(vmrecord.Record) error { return nil })
+			b.RequireNoError(err)
+			device := node.Disks.Attach(record.ID, diskBytes, record.Epoch)
+			defer device.Close()
+			for _, offset := range offsets {
+				if data := bytes.Repeat([]byte{value}, int(length)); copy(expected[offset:], data) > 0 && value == 0 {
+					b.RequireNoError(device.DiscardRange(b.t.Context(), offset, length))
+				} else {
+					b.RequireNoError(device.WriteAt(b.t.Context(), data, offset))
 				}
-				b.RequireNoError(getError(vmrecord.Type.Propose(b.t.Context(), node.Groups, record.ID, vmrecord.FinishImport(record.ImportID))))
-				time.Sleep(publicationTime)
 			}
-			fillRanges(1, extentBytes, 0, extentBytes)
-			intactNames := listObjectNames(b.Cluster, ".blocks")
-			fillRanges(2, extentBytes, 16*extentBytes)
-			createSnapshot(b.Cluster, subjectVM, "good")
-			lostNames := slices.DeleteFunc(listObjectNames(b.Cluster, ".blocks"), func(name string) bool { return slices.Contains(intactNames, name) })
-			fillRanges(3, 4096, 8192, 5*extentBytes, 16*extentBytes+8192, 17*extentBytes)
-			fillRanges(0, 4096, extentBytes+4096, 16*extentBytes+4096)
-			var readCount atomic.Int32
-			b.setHook(func(_ objectstore.Operation, name string) error {
-				if !slices.Contains(lostNames, name) {
-					return nil
-				} else if vm, _ := getAPIHost(b.Cluster).GetVM(subjectVM); vm.GetImportState() == evacv1.ImportState_IMPORT_STATE_INCOMPLETE && readCount.Add(1) == 2 {
-					time.Sleep(3 * time.Second) // The index has been read, and the first range is copied meanwhile.
-					b.bucket.EditObject(name, removeContent)
-				}
+			b.RequireNoError(getError(vmrecord.Type.Propose(b.t.Context(), node.Groups, record.ID, vmrecord.FinishImport(record.ImportID))))
+			time.Sleep(publicationTime)
+		}
+		fillRanges(1, extentBytes, 0, extentBytes)
+		intactNames := listObjectNames(b.Cluster, ".blocks")
+		fillRanges(2, extentBytes, 16*extentBytes)
+		createSnapshot(b.Cluster, subjectVM, "good")
+		lostNames := slices.DeleteFunc(listObjectNames(b.Cluster, ".blocks"), func(name string) bool { return slices.Contains(intactNames, name) })
+		fillRanges(3, 4096, 8192, 5*extentBytes, 16*extentBytes+8192, 17*extentBytes)
+		fillRanges(0, 4096, extentBytes+4096, 16*extentBytes+4096)
+		var readCount atomic.Int32
+		b.setHook(func(_ objectstore.Operation, name string) error {
+			if !slices.Contains(lostNames, name) {
 				return nil
-			})
-			if err := b.restoreSnapshot("good"); err == nil || !strings.Contains(err.Error(), "has its former content") {
-				b.t.Fatalf("the restore returned %v, expected an error and the former content", err)
+			} else if vm, _ := getAPIHost(b.Cluster).GetVM(subjectVM); vm.GetImportState() == evacv1.ImportState_IMPORT_STATE_INCOMPLETE && readCount.Add(1) == 2 {
+				time.Sleep(3 * time.Second) // The index has been read, and the first range is copied meanwhile.
+				b.bucket.EditObject(name, removeContent)
 			}
-			if content, _, err := exportSubjectDisk(b.Cluster, b.api); err != nil || !bytes.Equal(content, expected) {
-				b.t.Errorf("the export has runs of the bytes %v and error %v, expected %v", slices.Compact(content), err, slices.Compact(expected))
-			}
+			return nil
 		})
+		if err := b.restoreSnapshot("good"); err == nil || !strings.Contains(err.Error(), "has its former content") {
+			b.t.Fatalf("the restore returned %v, expected an error and the former content", err)
+		}
+		if content, _, err := exportSubjectDisk(b.Cluster, b.api); err != nil || !bytes.Equal(content, expected) {
+			b.t.Errorf("the export has runs of the bytes %v and error %v, expected %v", slices.Compact(content), err, slices.Compact(expected))
+		}
 	})
 }
 
 func TestDiskReturnsAlthoughALaterCheckpointHasReplacedTheSavedOne(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-			b.createFilledVM(1)
-			createSnapshot(b.Cluster, subjectVM, "good")
-			snapshotObject := listObjectNames(b.Cluster, ".blocks")[0]
-			b.fillDisk(2)
-			b.rewriteCheckpoint()
-			var isLost atomic.Bool
-			b.setHook(func(_ objectstore.Operation, name string) error {
-				if name != snapshotObject {
-					return nil
-				} else if vm, _ := getAPIHost(b.Cluster).GetVM(subjectVM); vm.GetImportState() == evacv1.ImportState_IMPORT_STATE_INCOMPLETE && !isLost.Swap(true) {
-					b.rewriteCheckpoint()
-					b.bucket.EditObject(name, removeContent)
-				}
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		createSnapshot(b.Cluster, subjectVM, "good")
+		snapshotObject := listObjectNames(b.Cluster, ".blocks")[0]
+		b.fillDisk(2)
+		b.rewriteCheckpoint()
+		var isLost atomic.Bool
+		b.setHook(func(_ objectstore.Operation, name string) error {
+			if name != snapshotObject {
 				return nil
-			})
-			if err := b.restoreSnapshot("good"); err == nil || !strings.Contains(err.Error(), "has its former content") {
-				b.t.Fatalf("the restore returned %v, expected an error and the former content", err)
+			} else if vm, _ := getAPIHost(b.Cluster).GetVM(subjectVM); vm.GetImportState() == evacv1.ImportState_IMPORT_STATE_INCOMPLETE && !isLost.Swap(true) {
+				b.rewriteCheckpoint()
+				b.bucket.EditObject(name, removeContent)
 			}
-			b.requireDisk(2)
-			disk, err := diskrecord.Type.Read(b.t.Context(), getAPIHost(b.Cluster).GetNode().Groups, parseVMID(readSubjectVM(b.Cluster, b.api)))
-			if err != nil || slices.ContainsFunc(disk.Checkpoints.Pins, diskrecord.Pin.IsHold) {
-				b.t.Errorf("the pins are %+v with error %v, expected no hold", disk.Checkpoints.Pins, err)
-			}
+			return nil
 		})
+		if err := b.restoreSnapshot("good"); err == nil || !strings.Contains(err.Error(), "has its former content") {
+			b.t.Fatalf("the restore returned %v, expected an error and the former content", err)
+		}
+		b.requireDisk(2)
+		disk, err := diskrecord.Type.Read(b.t.Context(), getAPIHost(b.Cluster).GetNode().Groups, parseVMID(readSubjectVM(b.Cluster, b.api)))
+		if err != nil || slices.ContainsFunc(disk.Checkpoints.Pins, diskrecord.Pin.IsHold) {
+			b.t.Errorf("the pins are %+v with error %v, expected no hold", disk.Checkpoints.Pins, err)
+		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/version"
 	"evac/internal/network/transport"
 	productgateway "evac/internal/route/gateway"
 )
@@ -17,9 +16,7 @@ func (c *Cluster) serveGatewayStats(g *gateway, peers *transport.Transport) {
 
 func (c *Cluster) buildGatewayStats(g *gateway) productgateway.Stats {
 	stats := productgateway.Stats{RouteCount: g.client.GetTable().CountValidRoutes(), StalePacketsRejected: g.stalePacketCount.Load()}
-	if c.options.ClusterVersion >= version.V3 {
-		stats.SupersededRouteCount = g.client.GetTable().CountSupersededRoutes()
-	}
+	stats.SupersededRouteCount = g.client.GetTable().CountSupersededRoutes()
 	for _, host := range c.ListHosts() {
 		if p := host.process.Load(); p != nil && c.canDeliver(p.id, g.id) {
 			stats.AgentCount++

@@ -8,7 +8,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
-	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 )
 
@@ -47,19 +46,6 @@ func TestRemovalOfGatewayCoversItsLaterIDs(t *testing.T) {
 		})
 		if !c.network.GetAuthority().IsHostRemoved(gatewayID + 2) {
 			t.Error("the next ID of the removed gateway is accepted")
-		}
-	})
-}
-
-func TestRemovalOfGatewayOfEarlierReleaseFails(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 3, ClusterVersion: version.V2}, func(t *testing.T, c *Cluster) {
-		gateway := membership.Member{ID: 7<<32 + 1, Name: "retired", Role: membership.RoleGateway, Versions: version.Range{Min: version.V2, Max: version.V2}}
-		server := c.ListHosts()[0]
-		c.WaitUntil(time.Minute, func() error { return server.GetNode().API.Catalog.AddHost(t.Context(), gateway) })
-		time.Sleep(time.Minute)
-		_, err := CallAPI(server, (*apiserver.Server).RemoveHost, &evacv1.RemoveHostRequest{Host: gateway.Name})
-		if err == nil || !strings.Contains(err.Error(), "can rejoin") || !c.network.GetAuthority().IsHostRemoved(gateway.ID) {
-			t.Errorf("the removal returned %v, expected an error after the removal of the last ID", err)
 		}
 	})
 }

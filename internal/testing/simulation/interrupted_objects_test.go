@@ -10,7 +10,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 )
 
 func setInterrupted(bucket *objectstoretest.Bucket, isInterrupted func(name string) bool) {
@@ -78,13 +77,12 @@ func (b *backupCluster) interruptReads() {
 }
 
 func TestInterruptedReadsLeaveTheSpecOfAnImportedVMAlone(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		requireRestoredDisk(t, runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-			b.createFilledVM(1)
-			b.requireDisk(1) // The export starts another epoch.
-			b.interruptReads()
-		}), 1)
-	})
+	t.Parallel()
+	requireRestoredDisk(t, runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.requireDisk(1) // The export starts another epoch.
+		b.interruptReads()
+	}), 1)
 }
 
 func TestInterruptedReadsKeepTheImagesOfAnotherHistoryListed(t *testing.T) {

@@ -19,7 +19,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 )
 
@@ -57,10 +56,6 @@ func delayStopPastStart(c *Cluster) (evacv1connect.EvacServiceClient, error) {
 	c.RequireNoError(other.StartVM(subjectVM))
 	release()
 	return api, <-result
-}
-
-func TestDelayedStopWithoutRevisionDoesNotUndoAStartAtVersion2(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, checkDelayedStop)
 }
 
 func TestDelayedStopWithoutRevisionDoesNotUndoAStart(t *testing.T) {

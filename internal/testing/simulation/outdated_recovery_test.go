@@ -7,7 +7,6 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 	"evac/internal/testing/knownbug"
 )
 
@@ -56,28 +55,30 @@ func (b *backupCluster) restoreGrownDisk() {
 }
 
 func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5, ClusterVersion: number}, nil, func(b *backupCluster) {
-			b.createFilledVM(1)
-			if response := b.recoverFromOutdatedHost(true, nil); len(response.Failures) > 0 {
-				b.t.Fatalf("the recovery has the failures %v", response.Failures)
-			}
-			if number == version.V3 {
-				b.requireGrownDisk()
-				return
-			}
-			content, _, err := exportSubjectDisk(b.Cluster, b.api)
-			b.RequireNoError(err)
-			t := b.t
-			knownbug.ExpectFailure(t, "recovery-behind-the-bucket", func(t testing.TB) {
-				if content[0] != 2 {
-					t.Errorf("the disk has bytes of %d, expected 2", content[0])
-				}
-			})
-		})
-		if number == version.V3 {
-			runBackupCluster(t, bucket, (*backupCluster).restoreGrownDisk)
+	t.Parallel()
+	bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		if response := b.recoverFromOutdatedHost(true, nil); len(response.Failures) > 0 {
+			b.t.Fatalf("the recovery has the failures %v", response.Failures)
 		}
+		b.requireGrownDisk()
+	})
+	runBackupCluster(t, bucket, (*backupCluster).restoreGrownDisk)
+}
+
+func TestRecoveryBesideASilentStoreServesNoOutdatedHolder(t *testing.T) {
+	t.Parallel()
+	runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.recoverFromOutdatedHost(true, func() { b.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour}) })
+		content, _, err := exportSubjectDisk(b.Cluster, b.api)
+		b.bucket.SetFaults(objectstoretest.Faults{})
+		t := b.t
+		knownbug.ExpectFailure(t, "recovery-behind-the-bucket", func(t testing.TB) {
+			if err == nil && content[0] != 2 {
+				t.Errorf("the disk has bytes of %d, expected 2 or an error", content[0])
+			}
+		})
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 )
 
 func TestRestoreFromTheOwnBucketWarnsAgainstADeletion(t *testing.T) {
@@ -65,9 +64,9 @@ func (b *backupCluster) restoreByID(vm *evacv1.VM) error {
 	return getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vm.Id}))
 }
 
-func TestRestoreByIDRefusesTheCopyOfAnotherVMAtVersion2(t *testing.T) {
+func TestRestoreByIDRefusesTheCopyOfAnotherVM(t *testing.T) {
 	t.Parallel()
-	runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, buildBucketWithReusedName(t), func(b *backupCluster) {
+	runBackupCluster(t, buildBucketWithReusedName(t), func(b *backupCluster) {
 		listing := b.listBackups()
 		vms := slices.Concat(listing.EarlierVms, listing.Vms)
 		for index, vm := range vms {
@@ -84,41 +83,19 @@ func TestCopyKeepsItsSourceThroughASnapshotRestore(t *testing.T) {
 	source := buildBucketWithReusedName(t)
 	access := proto.CloneOf(backupSource)
 	access.Url = otherBucketURL
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-			b.otherBucket.Store(source)
-			listing, err := b.api.ListBackups(b.t.Context(), &evacv1.ListBackupsRequest{Source: access})
-			b.RequireNoError(err)
-			restoreVM := func(vm *evacv1.VM) error {
-				return getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: access, SourceVmId: vm.Id}))
-			}
-			b.RequireNoError(restoreVM(listing.EarlierVms[0]))
-			createSnapshot(b.Cluster, subjectVM, "copied")
-			b.RequireNoError(b.restoreSnapshot("copied"))
-			b.RequireNoError(restoreVM(listing.EarlierVms[0]))
-			requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, restoreVM(listing.Vms[0]))
-		})
-	})
-}
-
-func TestRepeatedRestoreReportsAnOutdatedDiskAtVersion2(t *testing.T) {
 	t.Parallel()
-	var earlierNames []string
-	source := runBackupCluster(t, nil, func(b *backupCluster) {
-		b.createFilledVM(1)
-		createSnapshot(b.Cluster, subjectVM, "earlier")
-		earlierNames = listObjectNames(b.Cluster, ".")
-		b.fillDisk(2)
-	})
-	intact := source.CloneObjects()
-	editObjects(source, ".", earlierNames, removeContent)
-	runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, source, func(b *backupCluster) {
-		requireErrorCode(b.Cluster, connect.CodeDataLoss, getError(b.restoreBackup()))
-		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
-		b.otherBucket.Store(intact)
-		request := &evacv1.RestoreBackupRequest{Source: proto.CloneOf(backupSource), SourceVmId: b.listBackups().Vms[0].Id}
-		request.Source.Url = otherBucketURL
-		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.api.RestoreBackup(b.t.Context(), request)))
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.otherBucket.Store(source)
+		listing, err := b.api.ListBackups(b.t.Context(), &evacv1.ListBackupsRequest{Source: access})
+		b.RequireNoError(err)
+		restoreVM := func(vm *evacv1.VM) error {
+			return getError(b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: access, SourceVmId: vm.Id}))
+		}
+		b.RequireNoError(restoreVM(listing.EarlierVms[0]))
+		createSnapshot(b.Cluster, subjectVM, "copied")
+		b.RequireNoError(b.restoreSnapshot("copied"))
+		b.RequireNoError(restoreVM(listing.EarlierVms[0]))
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, restoreVM(listing.Vms[0]))
 	})
 }
 
@@ -149,22 +126,20 @@ func TestNewVMDoesNotHideALostOneOfItsName(t *testing.T) {
 }
 
 func TestDeletionOfARestoredVMDoesNotListItsSourceAgain(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		options := Options{ClusterVersion: number}
-		lost := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) { b.createFilledVM(1) })
-		requireNoBackups(t, runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) {
-			b.addLostVM(lost)
-			b.RequireNoError(getError(b.restoreBackup()))
-			b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
-			time.Sleep(2 * time.Minute)
-		}))
-	})
+	t.Parallel()
+	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	requireNoBackups(t, runBackupCluster(t, nil, func(b *backupCluster) {
+		b.addLostVM(lost)
+		b.RequireNoError(getError(b.restoreBackup()))
+		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		time.Sleep(2 * time.Minute)
+	}))
 }
 
 // buildBucketWithUnfinishedCopy returns a bucket with a lost VM (bytes of 1) and its copy, which has no checkpoint.
-func buildBucketWithUnfinishedCopy(t *testing.T, options Options) *objectstoretest.Bucket {
-	lost := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) { b.createFilledVM(1) })
-	return runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) {
+func buildBucketWithUnfinishedCopy(t *testing.T) *objectstoretest.Bucket {
+	lost := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	return runBackupCluster(t, nil, func(b *backupCluster) {
 		b.addLostVM(lost)
 		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
 		b.RequireNoError(getError(b.restoreBackup()))
@@ -174,32 +149,7 @@ func buildBucketWithUnfinishedCopy(t *testing.T, options Options) *objectstorete
 
 func TestRestoreTakesTheSourceOfACopyWithoutACheckpoint(t *testing.T) {
 	t.Parallel()
-	requireRestoredDisk(t, buildBucketWithUnfinishedCopy(t, Options{}), 1)
-}
-
-func TestRestoreTakesTheSourceOfACopyWithoutACheckpointAtVersion2(t *testing.T) {
-	t.Parallel()
-	requireRestoredDisk(t, buildBucketWithUnfinishedCopy(t, Options{ClusterVersion: version.V2}), 1)
-}
-
-// The copy's spec still reports its import, so its snapshot cannot be told from a part of that import.
-func TestCopyWithAnUnprovenCheckpointIsListedBesideItsSourceAtVersion2(t *testing.T) {
-	t.Parallel()
-	options := Options{ClusterVersion: version.V2}
-	lost := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) { b.createFilledVM(1) })
-	source := runBackupClusterWithOptions(t, options, nil, func(b *backupCluster) {
-		b.addLostVM(lost)
-		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
-		b.RequireNoError(getError(b.restoreBackup()))
-		b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
-		createSnapshot(b.Cluster, subjectVM, "later")
-	})
-	runBackupCluster(t, source, func(b *backupCluster) {
-		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
-		if listing := b.listBackups(); len(listing.EarlierVms) != 1 {
-			b.t.Errorf("the listing is %v, expected the source as an earlier VM", listing)
-		}
-	})
+	requireRestoredDisk(t, buildBucketWithUnfinishedCopy(t), 1)
 }
 
 // runReturnOfASource loses and restores a VM, calls endCopy, and then loses the copy while the source returns.

@@ -13,7 +13,6 @@ import (
 	"evac/internal/agent"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/format/version"
 )
 
 // The disk is idle, so the time of the later snapshot's content precedes the request and cannot reveal its delay.
@@ -22,10 +21,9 @@ func TestDelayedRequestDoesNotApplyToALaterSnapshot(t *testing.T) {
 		"deletion without version": {}, "deletion with an equal version": {hasVersion: true}, "restore without version": {isRestore: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runAtEachVersion(t, func(t *testing.T, number version.Number) {
-				runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
-					b.checkDelayedSnapshotRequest(test.hasVersion, test.isRestore)
-				})
+			t.Parallel()
+			runBackupCluster(t, nil, func(b *backupCluster) {
+				b.checkDelayedSnapshotRequest(test.hasVersion, test.isRestore)
 			})
 		})
 	}

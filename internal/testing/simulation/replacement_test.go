@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,12 +11,8 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
-	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
 // createVMToReplace returns the subject VM with the spec of its replacement, which inherits the address.
@@ -78,19 +73,12 @@ func TestAgentCrashAtAnyTimeOfAReplacementLeavesAVM(t *testing.T) {
 }
 
 func TestReplacementOutlivesItsAgent(t *testing.T) {
-	for _, number := range []version.Number{version.V2, version.V3} {
-		t.Run(fmt.Sprint("version=", number), func(t *testing.T) {
-			runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
-				replaced := createVMToReplace(c)
-				crashAfterDeletion(c, replaced)
-				if c.WaitUntilConverged(); number == version.V2 {
-					knownbug.ExpectFailure(t, "replacement-crash-at-version-2", func(t testing.TB) { checkReplacement(t, c, replaced) })
-				} else {
-					checkReplacement(t, c, replaced)
-				}
-			})
-		})
-	}
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		replaced := createVMToReplace(c)
+		crashAfterDeletion(c, replaced)
+		c.WaitUntilConverged()
+		checkReplacement(t, c, replaced)
+	})
 }
 
 func TestInterruptedReplacementDoesNotFollowALaterDeletion(t *testing.T) {
@@ -169,136 +157,19 @@ func TestPendingReplacementIsListedAndCanBeDeleted(t *testing.T) {
 	}
 }
 
-func TestOnlyOneOfConcurrentDeletionAndReplacementSucceedsAtVersion2(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, func(t *testing.T, c *Cluster) {
-		haveBothSucceeded := false
-		for attempt := 0; attempt < 10 && !haveBothSucceeded; attempt++ {
-			createVMs(c, 1)
-			vm, err := getAPIHost(c).GetVM(subjectVM)
-			c.RequireNoError(err)
-			_, result := interruptReplacement(c, vm, func(host *Host) {
-				err = getError(CallAPI(host, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: subjectVM, VmId: vm.Id, Revision: vm.Revision}))
-			})
-			haveBothSucceeded = errors.Join(err, <-result) == nil
-		}
-		if haveBothSucceeded {
-			t.Error("ReplaceVM and DeleteVM have succeeded for one revision, expected one failure")
-		}
-	})
-}
-
-// deleteAsPreviousRelease takes the steps of its DeleteVM: it sets the intent, and waits until the name has left vm.
-func deleteAsPreviousRelease(c *Cluster, host *Host, vm *evacv1.VM) error {
-	ctx, provisioner := c.t.Context(), host.GetNode().API.Provisioner
-	if _, err := provisioner.SetIntent(ctx, parseVMID(vm), vmrecord.IntentDeleted); err != nil && !errors.Is(err, multiraft.ErrGroupNotFound) {
-		return err
-	}
-	c.WaitUntil(time.Minute, func() error {
-		if entry, _ := provisioner.Catalog.GetEntry(ctx, vm.Spec.Name); entry.Record.ID == parseVMID(vm) {
-			return fmt.Errorf("VM %s still has its name", vm.Id)
-		}
-		return nil
-	})
-	return nil
-}
-
-func TestOnlyOneOfAReplacementAndADeletionByThePreviousReleaseSucceeds(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, func(t *testing.T, c *Cluster) {
-		var deletionErr error
-		vm := createVMToReplace(c)
-		_, result := interruptReplacement(c, vm, func(host *Host) { deletionErr = deleteAsPreviousRelease(c, host, vm) })
-		err := errors.Join(deletionErr, <-result)
-		knownbug.ExpectFailure(t, "replacement-beside-previous-release", func(t testing.TB) {
-			if err == nil {
-				t.Error("ReplaceVM and DeleteVM have succeeded for one VM, expected one failure")
-			}
-		})
-	})
-}
-
-// The leader of a catalog shard ends the staged creation of a slow agent in the same way.
-func TestSecondAttemptOfAReplacementDoesNotFollowADeletionAtVersion2(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
-		vm := createVMToReplace(c)
-		c.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second}) // The old VM keeps its name that long.
-		var deletionErr error
-		_, result := interruptReplacement(c, vm, func(host *Host) {
-			other := getAPIHost(c, host)
-			provisioner := other.GetNode().API.Provisioner
-			entries, err := provisioner.Catalog.ListClaimants(t.Context(), subjectVM)
-			c.RequireNoError(err)
-			for _, entry := range entries {
-				if entry.Record.ID != parseVMID(vm) {
-					c.RequireNoError(provisioner.ResolveCreation(t.Context(), entry))
-				}
-			}
-			host.Isolate()
-			deletionErr = getError(CallAPI(other, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: subjectVM, VmId: vm.Id}))
-			c.Heal()
-		})
-		replaceErr := <-result
-		if errors.Join(deletionErr, replaceErr) == nil {
-			t.Error("ReplaceVM and DeleteVM have succeeded for one VM, expected one failure")
-		}
-		// The replacement cannot know whether a deletion has come.
-		if replaceErr != nil && !strings.Contains(replaceErr.Error(), "create it again") {
-			t.Errorf("ReplaceVM returned %v, expected the advice to create the VM again", replaceErr)
-		}
-	})
-}
-
-// crashVoterOfStagedVM makes the first attempt of the replacement on host fail. It returns the crashed host.
-func crashVoterOfStagedVM(c *Cluster, host *Host, replaced *evacv1.VM) *Host {
-	entries, err := host.GetNode().API.Provisioner.Catalog.ListClaimants(c.t.Context(), subjectVM)
-	c.RequireNoError(err)
-	for _, entry := range entries {
-		for _, voter := range c.ListHosts() {
-			if entry.Record.ID != parseVMID(replaced) && voter != host && slices.Contains(entry.Voters, voter.GetNode().API.Transport.GetHost()) {
-				voter.Crash()
-				return voter
-			}
-		}
-	}
-	c.t.Fatalf("the entries are %v, expected a staged one with another voter", entries)
-	return nil
-}
-
-func TestReplacementOutlastsACrashedVoterAndExcludesADeletionAtVersion2(t *testing.T) {
-	for _, hasDeletion := range []bool{false, true} {
-		t.Run(fmt.Sprint("deletion=", hasDeletion), func(t *testing.T) {
-			runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
-				vm := createVMToReplace(c)
-				c.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second}) // The old VM keeps its name that long.
-				var crashed *Host
-				host, result := interruptReplacement(c, vm, func(host *Host) { crashed = crashVoterOfStagedVM(c, host, vm) })
-				if hasDeletion && getError(CallAPI(getAPIHost(c, host, crashed), (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: subjectVM, VmId: vm.Id})) == nil {
-					t.Error("DeleteVM has succeeded during a replacement, expected a failure")
-				}
-				c.RequireNoError(<-result)
-				if entries, err := host.GetNode().API.Provisioner.Catalog.ListClaimants(t.Context(), subjectVM); len(entries) != 1 {
-					t.Errorf("the entries are %v with error %v, expected only that of the new VM", entries, err)
-				}
-				restoreCluster(c)
-				checkReplacement(t, c, vm)
-			})
-		})
-	}
-}
-
 func TestOnlyOneOfTwoEqualReplacementsSucceeds(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		RunCluster(t, Options{Seed: getFirstSeed(t), GroupSize: 5, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
-			createVMs(c, 1)
-			for range 5 {
-				host, result := getAPIHost(c), make(chan error, 1)
-				vm, err := host.GetVM(subjectVM)
-				c.RequireNoError(err)
-				go func() { result <- host.ReplaceVM(vm) }()
-				if firstErr, secondErr := host.ReplaceVM(vm), <-result; (firstErr == nil) == (secondErr == nil) {
-					t.Fatalf("the replacements returned %v and %v, expected one success", firstErr, secondErr)
-				}
-				c.WaitUntilConverged()
+	t.Parallel()
+	RunCluster(t, Options{Seed: getFirstSeed(t), GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		for range 5 {
+			host, result := getAPIHost(c), make(chan error, 1)
+			vm, err := host.GetVM(subjectVM)
+			c.RequireNoError(err)
+			go func() { result <- host.ReplaceVM(vm) }()
+			if firstErr, secondErr := host.ReplaceVM(vm), <-result; (firstErr == nil) == (secondErr == nil) {
+				t.Fatalf("the replacements returned %v and %v, expected one success", firstErr, secondErr)
 			}
-		})
+			c.WaitUntilConverged()
+		}
 	})
 }

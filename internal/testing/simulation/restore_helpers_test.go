@@ -73,13 +73,12 @@ func runBackupCluster(t *testing.T, source *objectstoretest.Bucket, test func(*b
 	return runBackupClusterWithOptions(t, Options{}, source, test)
 }
 
-// runBackupClusterWithOptions uses only HostCount, GroupSize and ClusterVersion of overrides.
+// runBackupClusterWithOptions uses only HostCount and GroupSize of overrides.
 func runBackupClusterWithOptions(t *testing.T, overrides Options, source *objectstoretest.Bucket, test func(*backupCluster)) (remains *objectstoretest.Bucket) {
 	b := &backupCluster{}
 	b.clearHook()
 	options := Options{
 		Seed: getFirstSeed(t), HostCount: cmp.Or(overrides.HostCount, 3), GroupSize: cmp.Or(overrides.GroupSize, 3), DiskBytes: 64 << 20, HasObjectStore: source == nil,
-		ClusterVersion: overrides.ClusterVersion,
 	}
 	options.ConfigureNode = func(host *Host, config *agent.NodeConfig) {
 		config.OpenBucket = func(location objectstore.Location, _ objectstore.Credentials, _ *linksched.Scheduler) (objectstore.Bucket, error) {

@@ -50,7 +50,7 @@ type Checkpoint struct {
 	// HasCorruptBlocks reports blocks that every replica had lost. Such a checkpoint backs replicas, but cannot be pinned.
 	HasCorruptBlocks bool `cbor:"7,keyasint,omitempty"`
 	// IsImporting reports that the disk may have had only a part of an import. Such a checkpoint cannot be pinned either.
-	IsImporting bool `cbor:"8,keyasint,omitempty" since:"3"`
+	IsImporting bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Pin keeps the objects of a checkpoint.
@@ -58,10 +58,10 @@ type Pin struct {
 	ID         string     `cbor:"1,keyasint"`
 	Checkpoint Checkpoint `cbor:"2,keyasint"`
 	// ExpiryTime is set by HoldCheckpoint, and ReservedEpoch by ReservePin.
-	ExpiryTime    time.Time `cbor:"3,keyasint,omitzero" since:"3"`
-	ReservedEpoch ids.Epoch `cbor:"4,keyasint,omitempty" since:"3"`
+	ExpiryTime    time.Time `cbor:"3,keyasint,omitzero"`
+	ReservedEpoch ids.Epoch `cbor:"4,keyasint,omitempty"`
 	// CreateTime is the Command.PinTime of the AddPin that has added the pin.
-	CreateTime time.Time `cbor:"410,keyasint,omitzero" since:"3"`
+	CreateTime time.Time `cbor:"410,keyasint,omitzero"`
 }
 
 // Checkpoints is the part of a Record that describes the object store. Its changes leave SetVersion alone.
@@ -168,7 +168,7 @@ func SuspendCheckpoints(recoveryTime time.Time) Command {
 }
 
 // AdoptCheckpoint follows SuspendCheckpoints in a forced recovery. Unless the record knows of a later one, it makes the stored
-// checkpoint of a disk of sizeBytes the latest, so that no older replica is trusted. It needs cluster version 3.
+// checkpoint of a disk of sizeBytes the latest, so that no older replica is trusted.
 func AdoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) Command {
 	return Command{Operation: operationAdoptCheckpoint, Checkpoint: checkpoint, SizeBytes: sizeBytes}
 }

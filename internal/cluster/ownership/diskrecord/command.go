@@ -113,7 +113,7 @@ type Command struct {
 	PinID        string       `cbor:"12,keyasint,omitempty"`
 	SizeBytes    int64        `cbor:"200,keyasint,omitempty"`
 	// PinTime is the time of an AddPin on the proposer's clock.
-	PinTime time.Time `cbor:"410,keyasint,omitzero" since:"3"`
+	PinTime time.Time `cbor:"410,keyasint,omitzero"`
 }
 
 // Attach records the owner of epoch and registers the device attachID as the only writer. It is
@@ -124,7 +124,6 @@ func Attach(owner ids.HostID, epoch ids.Epoch, attachID, attachCount uint64) Com
 }
 
 // KeepFinalStamp makes a result of Attach fail with ErrVersionMismatch while Record.Lost and Record.Detached are set.
-// It needs cluster version 3.
 func (c Command) KeepFinalStamp() Command {
 	c.Operation = operationAttachUnlessLost
 	return c
@@ -188,7 +187,7 @@ func Grow(expected Version, sizeBytes int64) Command {
 // AdvanceSetVersion changes nothing but the version, after which a seal makes the writer repeat its batches in flight.
 func AdvanceSetVersion(expected Version) Command { return Grow(expected, 0) }
 
-// ReportAcknowledged is part of a forced recovery of the group. It raises Record.Acknowledged, and needs cluster version 3.
+// ReportAcknowledged is part of a forced recovery of the group. It raises Record.Acknowledged.
 func ReportAcknowledged(acknowledged Stamp) Command {
 	return Command{Operation: operationReportAcknowledged, Acknowledged: acknowledged}
 }

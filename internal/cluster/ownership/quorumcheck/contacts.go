@@ -9,7 +9,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -31,10 +30,9 @@ func (c Contacts) ListWitnesses(host ids.HostID) (witnesses []ids.HostID) {
 	return witnesses
 }
 
-// FetchContacts asks those of voters with which the local host has contact about hosts. The result is
-// empty before version.V3.
+// FetchContacts asks those of voters with which the local host has contact about hosts.
 func FetchContacts(ctx context.Context, t *transport.Transport, monitor *liveness.Monitor, voters, hosts []ids.HostID) Contacts {
-	if len(hosts) == 0 || !t.GetVersions().IsEnabled(version.V3) {
+	if len(hosts) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
@@ -58,7 +56,7 @@ func FetchContacts(ctx context.Context, t *transport.Transport, monitor *livenes
 }
 
 // ListDisputedHosts returns those of failed whose failure the voters do not confirm: one of them has contact with the host, or
-// no majority answers. The result is empty before version.V3.
+// no majority answers.
 func ListDisputedHosts(ctx context.Context, t *transport.Transport, monitor *liveness.Monitor, voters, failed []ids.HostID) []ids.HostID {
 	contacts := FetchContacts(ctx, t, monitor, voters, failed)
 	return slices.DeleteFunc(slices.Clone(failed), func(host ids.HostID) bool {

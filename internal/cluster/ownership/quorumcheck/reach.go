@@ -8,7 +8,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -42,7 +41,7 @@ func serveReach(t *transport.Transport, monitor *liveness.Monitor) {
 }
 
 // IsCutFromHosts reports whether candidate has contact with fewer than sufficientCount of hosts, and with fewer than the
-// local host has. It is false without an answer, and before version.V3.
+// local host has. It is false without an answer.
 func IsCutFromHosts(ctx context.Context, t *transport.Transport, monitor *liveness.Monitor, candidate ids.HostID, hosts []ids.HostID, sufficientCount int) bool {
 	hosts = listContacts(t, monitor, hosts)
 	hasContact, isAnswered := fetchReach(ctx, t, candidate, reachRequest{Hosts: hosts, MinCount: min(len(hosts), sufficientCount)})
@@ -50,7 +49,7 @@ func IsCutFromHosts(ctx context.Context, t *transport.Transport, monitor *livene
 }
 
 // PollWitnesses yields, in the order of their answers, whether each of witnesses has contact with host, which it need
-// not watch. It omits those that do not answer, and so all before version.V3.
+// not watch. It omits those that do not answer.
 func PollWitnesses(ctx context.Context, t *transport.Transport, witnesses []ids.HostID, host ids.HostID) iter.Seq2[ids.HostID, bool] {
 	type answer struct {
 		witness                ids.HostID
@@ -75,7 +74,7 @@ func PollWitnesses(ctx context.Context, t *transport.Transport, witnesses []ids.
 }
 
 func fetchReach(ctx context.Context, t *transport.Transport, host ids.HostID, request reachRequest) (hasContact, isAnswered bool) {
-	if len(request.Hosts) == 0 || !t.GetVersions().IsEnabled(version.V3) {
+	if len(request.Hosts) == 0 {
 		return false, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)

@@ -6,7 +6,7 @@ import (
 	"evac/internal/base/ids"
 )
 
-// IdentifyChange returns a counted command that leaves its time and an ID in the record. It requires cluster version 3.
+// IdentifyChange returns a counted command that leaves its time and an ID in the record.
 func IdentifyChange(command Command) Command {
 	command.ChangeTime, command.UpdateID = command.Time, ids.New[UpdateID]()
 	return command

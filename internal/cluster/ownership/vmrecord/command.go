@@ -111,23 +111,23 @@ type Command struct {
 	ImportID  ImportID `cbor:"51,keyasint,omitempty"`
 	UpdateID  UpdateID `cbor:"52,keyasint,omitempty"`
 	// ChangeTime, unless it is zero, makes a command that has an effect store it and UpdateID. See IdentifyChange.
-	ChangeTime time.Time `cbor:"330,keyasint,omitzero" since:"3"`
+	ChangeTime time.Time `cbor:"330,keyasint,omitzero"`
 	// ImportSource belongs to a BeginImport.
-	ImportSource string `cbor:"181,keyasint,omitempty" since:"3"`
+	ImportSource string `cbor:"181,keyasint,omitempty"`
 	// Platform belongs to a Boot.
 	Platform Platform `cbor:"200,keyasint,omitzero"`
 	// EndTime belongs to an ExpectShutdown.
 	EndTime time.Time `cbor:"201,keyasint,omitzero"`
 	// CanceledStopEnd belongs to a SetIntent with IntentRunning, and Successor and Replacement to one with IntentDeleted. See Record.
-	CanceledStopEnd time.Time    `cbor:"300,keyasint,omitzero" since:"3"`
-	Successor       ids.VMID     `cbor:"301,keyasint,omitempty" since:"3"`
-	Replacement     *Replacement `cbor:"320,keyasint,omitempty" since:"3"`
+	CanceledStopEnd time.Time    `cbor:"300,keyasint,omitzero"`
+	Successor       ids.VMID     `cbor:"301,keyasint,omitempty"`
+	Replacement     *Replacement `cbor:"320,keyasint,omitempty"`
 	// KeepsFormerSpec belongs to a Release, and lets it set Record.FormerSpec.
-	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty" since:"3"`
+	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty"`
 	// AppliesNextSpec belongs to a Restart, and lets it change the resources of a VM that waits for a host.
-	AppliesNextSpec bool `cbor:"303,keyasint,omitempty" since:"3"`
+	AppliesNextSpec bool `cbor:"303,keyasint,omitempty"`
 	// DiskBytes belongs to a ReportRecovery. See WithDiskBytes.
-	DiskBytes int64 `cbor:"420,keyasint,omitempty" since:"3"`
+	DiskBytes int64 `cbor:"420,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
@@ -221,7 +221,6 @@ func ReportRecovery(newEpoch ids.Epoch) Command {
 }
 
 // WithDiskBytes makes a result of ReportRecovery raise the size of the disk, whose growth the group may have lost.
-// A proposal of the result needs cluster version 3.
 func (c Command) WithDiskBytes(diskBytes int64) Command {
 	c.DiskBytes = diskBytes
 	return c

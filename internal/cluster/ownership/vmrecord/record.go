@@ -50,11 +50,11 @@ type Migration struct {
 
 // Replacement describes the VM that takes the name of a deleted one.
 type Replacement struct {
-	Spec      Spec `cbor:"1,keyasint,omitzero" since:"3"`
-	IsStopped bool `cbor:"2,keyasint,omitempty" since:"3"`
+	Spec      Spec `cbor:"1,keyasint,omitzero"`
+	IsStopped bool `cbor:"2,keyasint,omitempty"`
 	// VM is the ID of the first attempt to create it, and CreateTime the time of the request.
-	VM         ids.VMID  `cbor:"3,keyasint,omitempty" since:"3"`
-	CreateTime time.Time `cbor:"4,keyasint,omitzero" since:"3"`
+	VM         ids.VMID  `cbor:"3,keyasint,omitempty"`
+	CreateTime time.Time `cbor:"4,keyasint,omitzero"`
 }
 
 // UpdateID tells the repetition of an update from another update to the same spec. It is random.
@@ -104,7 +104,7 @@ type Record struct {
 	// SilenceTime is when Owner fell silent, or zero. It carries a long Spec.FailoverTimeout over changes of the voters.
 	SilenceTime time.Time `cbor:"260,keyasint,omitzero"`
 	// OwnerDeadline is the end of Owner's notice, or zero. It ends a long Spec.FailoverTimeout under a leader that has never heard Owner.
-	OwnerDeadline time.Time `cbor:"261,keyasint,omitzero" since:"3"`
+	OwnerDeadline time.Time `cbor:"261,keyasint,omitzero"`
 
 	// ShutdownTimeout is how long the guest gets to shut down under IntentStopped. Zero kills it at once.
 	ShutdownTimeout time.Duration `cbor:"60,keyasint,omitempty"`
@@ -114,23 +114,23 @@ type Record struct {
 	ExpectedShutdownEnd time.Time `cbor:"203,keyasint,omitzero"`
 	// CanceledStopEnd is the time until which a power-off of the current guest answers a stop that a start has
 	// canceled. Such a power-off restarts the VM.
-	CanceledStopEnd time.Time `cbor:"300,keyasint,omitzero" since:"3"`
+	CanceledStopEnd time.Time `cbor:"300,keyasint,omitzero"`
 	// Successor is the VM whose creation has deleted this one in order to take its name, or zero.
-	Successor ids.VMID `cbor:"301,keyasint,omitempty" since:"3"`
+	Successor ids.VMID `cbor:"301,keyasint,omitempty"`
 	// Replacement is set together with Successor. It lets another host repeat that creation.
-	Replacement *Replacement `cbor:"320,keyasint,omitempty" since:"3"`
+	Replacement *Replacement `cbor:"320,keyasint,omitempty"`
 
 	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
 	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`
 	// ChangeTime is the time of the latest request that ChangeCount counts, on the clock of its agent.
-	ChangeTime time.Time `cbor:"330,keyasint,omitzero" since:"3"`
+	ChangeTime time.Time `cbor:"330,keyasint,omitzero"`
 	// Creator is the host whose clock gave CreateTime.
 	Creator     ids.HostID  `cbor:"51,keyasint,omitempty"`
 	ImportState ImportState `cbor:"52,keyasint,omitempty"`
 	// ImportID identifies the latest import that has begun.
 	ImportID ImportID `cbor:"53,keyasint,omitempty"`
 	// ImportSource is the name of the checkpoint that this import copies. It is empty for a client's stream.
-	ImportSource string `cbor:"181,keyasint,omitempty" since:"3"`
+	ImportSource string `cbor:"181,keyasint,omitempty"`
 	// ImageID is the image from which the disk was cloned. Its objects are kept as long as the VM.
 	ImageID ImageID `cbor:"180,keyasint,omitempty"`
 	// UpdateIDs identifies the latest maxUpdateIDCount updates and identified changes, oldest first.
@@ -140,7 +140,7 @@ type Record struct {
 	NextSpec *Spec `cbor:"200,keyasint,omitempty"`
 	// FormerSpec, unless it is nil, has only the resources of the previous guest. It is set from the restart that has
 	// applied NextSpec until the next boot. See DeferResources.
-	FormerSpec *Spec `cbor:"302,keyasint,omitempty" since:"3"`
+	FormerSpec *Spec `cbor:"302,keyasint,omitempty"`
 	// IsRestarting limits IntentStopped to the current guest.
 	IsRestarting bool `cbor:"201,keyasint,omitempty"`
 	// Platform is that of the current guest.

@@ -62,7 +62,7 @@ const (
 	// KindPing is like KindEcho. Its Epoch is a sequence number, with which the sender measures the round trip.
 	KindPing
 
-	// The remaining kinds are sent only at cluster version 3, where a gateway passes no KindFromGuest without a Permit.
+	// The remaining kinds concern permits: a gateway passes no KindFromGuest without a Permit.
 
 	// KindClock has a gateway's clock, in nanoseconds, as its Epoch.
 	KindClock

@@ -9,7 +9,7 @@ import (
 	"evac/internal/base/ids"
 )
 
-// At cluster version 3, a gateway tags each packet from one guest to another. A datagram has no room for another field,
+// A gateway tags each packet from one guest to another. A datagram has no room for another field,
 // so a tagged packet has taggedVersion as its IP version, and the SenderTag in place of its destination address.
 const taggedVersion = 15
 
