@@ -24,6 +24,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/test/sandboxtest"
 )
@@ -222,8 +223,8 @@ func (c *cluster) checkUpgrade(expected *contents) {
 	c.checkContents(expected, "after-upgrade")
 	for _, host := range expected.hosts.Hosts {
 		c.waitUntilSuccess(func() error {
-			if data, _ := os.ReadFile(filepath.Join(c.directory, host.Name, "cluster-version")); string(data) != "2\n" {
-				return fmt.Errorf("%s has stored cluster version %q, expected 2", host.Name, data)
+			if data, _ := os.ReadFile(filepath.Join(c.directory, host.Name, "cluster-version")); string(data) != fmt.Sprintln(version.Supported.Min) {
+				return fmt.Errorf("%s has stored cluster version %q, expected %d", host.Name, data, version.Supported.Min)
 			}
 			return nil
 		})
@@ -309,11 +310,15 @@ func TestKilledClusterOfVersion1OpensWithAllContents(t *testing.T) {
 	})
 }
 
-func TestClustersOfVersion2OpenWithAllContents(t *testing.T) {
+func TestClustersOfVersion2OpenWithAllContents(t *testing.T) { checkRecordedClusters(t, "version2") }
+
+func TestClustersOfVersion3OpenWithAllContents(t *testing.T) { checkRecordedClusters(t, "version3") }
+
+func checkRecordedClusters(t *testing.T, directory string) {
 	for _, mode := range []string{"stopped", "recovered-stopped", "killed", "resyncing"} {
 		t.Run(mode, func(t *testing.T) {
 			sandboxtest.RunTest(t, func() {
-				c := extractCluster(t, "version2/"+mode+".tar.zst")
+				c := extractCluster(t, directory+"/"+mode+".tar.zst")
 				c.checkUpgrade(c.readContents())
 			})
 		})

@@ -109,6 +109,10 @@ func TestCommandsOfVersion2KeepTheirEffects(t *testing.T) {
 	replayTraces(t, "version2/traces.cbor.zst", 1)
 }
 
+func TestCommandsOfVersion3KeepTheirEffects(t *testing.T) {
+	replayTraces(t, "version3/traces.cbor.zst", 1)
+}
+
 // replayTraces applies each trace in one of the first generationCount generations.
 func replayTraces(t *testing.T, fixtureName string, generationCount int) {
 	data, err := io.ReadAll(openFixture(t, fixtureName))

@@ -17,8 +17,8 @@ import (
 const storeURL = "http://10.99.0.250:9000/evac"
 
 // extractClusterWithStore starts only the store.
-func extractClusterWithStore(t *testing.T) *cluster {
-	c := extractCluster(t, "version2/store.tar.zst")
+func extractClusterWithStore(t *testing.T, directory string) *cluster {
+	c := extractCluster(t, directory+"/store.tar.zst")
 	for name, value := range map[string]string{"EVAC_SERVER": "10.99.0.1", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": ""} {
 		t.Setenv(name, value)
 	}
@@ -57,8 +57,16 @@ func (c *cluster) checkImages() {
 }
 
 func TestSnapshotsAndImagesOfVersion2RestoreAfterTheUpgrade(t *testing.T) {
+	checkSnapshots(t, "version2")
+}
+
+func TestSnapshotsAndImagesOfVersion3RestoreAfterTheUpgrade(t *testing.T) {
+	checkSnapshots(t, "version3")
+}
+
+func checkSnapshots(t *testing.T, directory string) {
 	sandboxtest.RunTest(t, func() {
-		c := extractClusterWithStore(t)
+		c := extractClusterWithStore(t, directory)
 		c.startAgent(1)
 		c.waitUntilEvacSucceeds("vm", "snapshot", "create", "db", "third")
 		for _, snapshot := range []struct{ vm, name, letter string }{
@@ -73,9 +81,14 @@ func TestSnapshotsAndImagesOfVersion2RestoreAfterTheUpgrade(t *testing.T) {
 	})
 }
 
-func TestBucketOfVersion2RestoresIntoANewCluster(t *testing.T) {
+func TestBucketOfVersion2RestoresIntoANewCluster(t *testing.T) { checkClusterRestore(t, "version2") }
+
+func TestBucketOfVersion3RestoresIntoANewCluster(t *testing.T) { checkClusterRestore(t, "version3") }
+
+// checkClusterRestore expects the five VMs and images that were not deleted.
+func checkClusterRestore(t *testing.T, directory string) {
 	sandboxtest.RunTest(t, func() {
-		c := extractClusterWithStore(t)
+		c := extractClusterWithStore(t, directory)
 		c.waitUntilEvacSucceeds("init", "--data-dir", "host-2", "--object-store", storeURL, "--object-store-key", "new-key")
 		t.Setenv("EVAC_SERVER", "10.99.0.2")
 		t.Setenv("EVAC_CREDENTIALS", "host-2/admin-credentials.json")
@@ -85,8 +98,8 @@ func TestBucketOfVersion2RestoresIntoANewCluster(t *testing.T) {
 			output, err := c.tryProgram(nil, "evac", "cluster", "restore", "--object-store", storeURL, "--object-store-key", "key")
 			if err == nil || !strings.Contains(err.Error(), "1 of 5 restores failed") || !strings.Contains(err.Error(), "vm interrupted") {
 				t.Fatalf("the restore returned %v, expected a failure of only the interrupted import", err)
-			} else if !strings.Contains(string(output), "  before 20") {
-				t.Errorf("the output is %q, expected only upper bounds for checkpoints that have no time", output)
+			} else if strings.Contains(string(output), "  before 20") != (directory == "version2") {
+				t.Errorf("the output is %q, expected upper bounds exactly for the checkpoints of version 2, which have no time", output)
 			}
 		}
 		for name, letter := range map[string]string{"clone": "c", "db": "d", "interrupted": "b"} {
