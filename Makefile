@@ -8,13 +8,17 @@ export RAPID_SEED ?= 1
 SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
 SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
 
-.PHONY: build demo test lint unit-test simulation-test cluster-test known-bugs-test test-packages generate release clean
+.PHONY: build demo check test lint unit-test simulation-test cluster-test known-bugs-test test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 demo: build
 	$(SUDO) bin/evac drill run scenarios/demo.yaml --output-dir drill-output/demo
+
+# The loop before a commit. It needs no root, installs no package, and skips the tests that would need either.
+check: lint
+	go test $(filter-out %/simulation,$(shell go list ./...))
 
 test: lint unit-test simulation-test cluster-test
 
