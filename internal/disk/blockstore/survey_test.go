@@ -84,9 +84,9 @@ func TestRestartedRebuildingReplicaConfirmsRestartedOneUnlessItIsOld(t *testing.
 	}
 }
 
-// Host 3 has not restarted since its removal, and has exactly the batches to which host 2 is rolled back. At
-// version 2, a resync that waits fetches no batch.
-func TestResyncThatHasReceivedNoBatchConfirmsNoReplica(t *testing.T) {
+// Host 3 has not restarted since its removal, and has exactly the batches to which host 2 is rolled back. Its resync
+// fetches the later batch while it waits for a slot.
+func TestWaitingResyncExposesARolledBackReplica(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
 		c.writeBlock(device, 0, 1)
@@ -101,7 +101,7 @@ func TestResyncThatHasReceivedNoBatchConfirmsNoReplica(t *testing.T) {
 		c.crashHosts(1, 2)
 		c.hosts[2].diskFS = oldFiles
 		c.startHost(2)
-		c.requireUnavailableDisk(3)
+		c.requireBlock(c.attachDisk(3, 2), 0, 2)
 	})
 }
 

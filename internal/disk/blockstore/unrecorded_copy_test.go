@@ -292,7 +292,9 @@ func uploadCheckpointAfterRecovery(c *testCluster) {
 // removeManifestLineages gives the stored manifests the form of version 2.
 func removeManifestLineages(c *testCluster) {
 	store := c.options.bucket.OpenStore(nil)
-	for _, object := range c.options.bucket.ListObjects() {
+	objects, err := store.List(c.t.Context(), checkpoint.GetDiskPrefix(testDisk))
+	requireNoError(c.t, err)
+	for _, object := range objects {
 		if !strings.HasSuffix(object.Name, ".manifest") {
 			continue
 		}
