@@ -15,6 +15,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -53,8 +54,7 @@ func (c *Client) publishBatched(ctx context.Context, summary Summary) error {
 // hold all shards.
 func chooseCollector(members membership.Directory, shard Shard) (ids.HostID, bool) {
 	hosts := slices.DeleteFunc(listShardHosts(members, shard), func(host ids.HostID) bool {
-		member, _ := members.GetMember(host)
-		return member.Leaving
+		return hoststate.GetGossipedState(members, host).IsLeaving()
 	})
 	if len(hosts) == 0 {
 		return 0, false

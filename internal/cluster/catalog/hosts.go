@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -57,7 +58,8 @@ func (c *Client) ListLocalHosts(shard Shard) (hosts []ids.HostID) {
 // AddHost records a live node. It is idempotent.
 func (c *Client) AddHost(ctx context.Context, member membership.Member) error {
 	return c.proposeCommand(ctx, GetShard(member.Name), command{AddHost: &HostEntry{
-		ID: member.ID, Name: member.Name, Zone: member.Zone, Role: member.Role, OnDemand: member.OnDemand, Address: member.Address, IsDraining: member.Leaving,
+		ID: member.ID, Name: member.Name, Zone: member.Zone, Role: member.Role, OnDemand: member.OnDemand, Address: member.Address,
+		IsDraining: hoststate.FromGossip(member).IsLeaving(),
 	}})
 }
 

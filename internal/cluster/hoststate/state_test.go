@@ -18,7 +18,10 @@ type sources struct {
 
 // listSources returns every combination that hosts can publish, with gossip and heartbeats of any two moments.
 func listSources() (combinations []sources) {
-	statuses := []liveness.Status{{}, {Incarnation: 1}, {Incarnation: 1, Leaving: true}, {Incarnation: 1, Leaving: true, Deadline: testTime}}
+	statuses := []liveness.Status{
+		{}, {Incarnation: 1}, {Incarnation: 1, Leaving: true},
+		{Incarnation: 1, Leaving: true, Deadline: testTime}, {Incarnation: 1, Leaving: true, Deadline: testTime, HasDrainTimeout: true},
+	}
 	for bits := range 1 << 8 {
 		isSet := func(index int) bool { return bits>>index&1 != 0 }
 		member := membership.Member{
@@ -117,7 +120,7 @@ func TestOutlastsOrdersHostsByRemainingLifetime(t *testing.T) {
 	terminate := func(notice time.Duration) State { return State{Departure: Terminating, Deadline: testTime.Add(notice)} }
 	// The states of one rank differ by at most the margin.
 	ranks := [][]State{
-		{{Departure: Released}, {Reachability: Failed}, terminate(-time.Minute), terminate(time.Second)},
+		{{Reachability: Failed}, terminate(-time.Minute), terminate(time.Second)},
 		{terminate(30 * time.Second), terminate(31 * time.Second)},
 		{terminate(24 * time.Hour)},
 		{{Departure: Draining}, {Departure: AdvisoryDrain}},

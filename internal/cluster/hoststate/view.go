@@ -1,6 +1,8 @@
 package hoststate
 
 import (
+	"slices"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
@@ -32,6 +34,11 @@ func (v View) ListMembers(isIncluded func(State) bool) (members []membership.Mem
 func GetGossipedState(members membership.Directory, host ids.HostID) State {
 	member, _ := members.GetMember(host)
 	return FromGossip(member)
+}
+
+// IsAnyGossiped reports whether gossip shows an alive member whose state satisfies predicate.
+func IsAnyGossiped(directory membership.Directory, predicate func(State) bool) bool {
+	return slices.ContainsFunc(directory.ListMembers(), func(member membership.Member) bool { return predicate(FromGossip(member)) })
 }
 
 // ListGossipedMembers is View.ListMembers by gossip alone.

@@ -50,8 +50,8 @@ type Status struct {
 	Deadline time.Time
 	// noticeTime is when Deadline became known, or zero.
 	noticeTime time.Time
-	// hasDrainTimeout is true if Deadline is the drain timeout of an exiting agent, and the host has no notice.
-	hasDrainTimeout bool
+	// HasDrainTimeout is true if Deadline is the drain timeout of an exiting agent, and the host has no notice.
+	HasDrainTimeout bool
 }
 
 // peer is a host that is watched locally, watches the local host, or both. Durations are readings
@@ -363,7 +363,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	}
 	p.status.Incarnation = received.incarnation
 	p.status.Leaving = received.flags&flagLeaving != 0
-	p.status.hasDrainTimeout = received.flags&flagDrainTimeout != 0
+	p.status.HasDrainTimeout = received.flags&flagDrainTimeout != 0
 	p.latest = received
 	if isWatching {
 		p.remoteWatchExpiry = now + remoteWatchTimeout
@@ -411,7 +411,7 @@ func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer,
 	if m.local.Leaving {
 		h.flags |= flagLeaving
 	}
-	if m.local.hasDrainTimeout {
+	if m.local.HasDrainTimeout {
 		h.flags |= flagDrainTimeout
 	}
 	if m.isMigrating {

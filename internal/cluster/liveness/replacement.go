@@ -25,7 +25,7 @@ func (m *Monitor) SetMigrating(isMigrating bool) {
 func (m *Monitor) SetDrainTimeout(hasDrainTimeout bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.local.hasDrainTimeout = hasDrainTimeout
+	m.local.HasDrainTimeout = hasDrainTimeout
 }
 
 // IsAnyHostMigrating reports whether the local host, or a watched one that is not suspect, is evacuating VMs.
@@ -45,7 +45,7 @@ func (m *Monitor) IsAnyHostMigrating() bool {
 // positive if the replacement is due.
 func (m *Monitor) GetReplacementDelay(host ids.HostID, key uint64) time.Duration {
 	s := m.GetStatus(host)
-	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() && (s.hasDrainTimeout || !m.isShortOfCPU()) {
+	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() && (s.HasDrainTimeout || !m.isShortOfCPU()) {
 		return 0
 	}
 	const stepCount = 1000

@@ -33,7 +33,8 @@ func (r Role) String() string {
 	return "agent"
 }
 
-// Member describes one node. Integer keys keep its encoding at about 70 bytes.
+// Member describes one node. Integer keys keep its encoding at about 70 bytes. Only package hoststate reads
+// the flags for drains, cordons and health.
 type Member struct {
 	ID                 ids.HostID     `cbor:"1,keyasint"`
 	Name               string         `cbor:"2,keyasint,omitempty"`
@@ -77,9 +78,6 @@ type Member struct {
 
 // ConditionSet has one bit for each health.Kind.
 type ConditionSet uint32
-
-// IsDegraded reports whether the host has a fault for which it is avoided.
-func (m Member) IsDegraded() bool { return m.Conditions != 0 }
 
 // Directory is one node's view of the cluster.
 type Directory interface {

@@ -120,8 +120,7 @@ func (r *replica) raiseTerm(term uint64) bool {
 func (r *replica) rankVoters() []member {
 	getScore := func(m member) uint64 {
 		score := rand.NewPCG(r.group.Key, uint64(m.Host)).Uint64() >> 3
-		status := r.node.getHostStatus(m.Host)
-		for bit, isPenalized := range []bool{status.Leaving, m.isOutgoing(), status.Suspect} {
+		for bit, isPenalized := range []bool{r.node.isHostLeaving(m.Host), m.isOutgoing(), r.node.getHostStatus(m.Host).Suspect} {
 			if isPenalized {
 				score |= 1 << (61 + bit)
 			}

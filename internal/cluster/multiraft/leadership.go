@@ -121,7 +121,7 @@ func (r *replica) chooseTransferee() (member, bool) {
 		failureTime, hasFailed := l.transferFailures[m.ID]
 		switch {
 		case m.ID == r.id, m.isOutgoing(), !r.isResponsive(m), matchIndexes[m.ID] < r.storage.Commit:
-		case !mustTransfer && r.node.getHostStatus(m.Host).Leaving:
+		case !mustTransfer && r.node.isHostLeaving(m.Host):
 		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !isSuggested && !r.hasUnverifiedMember()):
 		case !hasFailed || time.Since(failureTime) >= transferRetryDelay:
 			return m, true

@@ -12,6 +12,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/network/transport"
 )
@@ -117,7 +118,7 @@ func Open(config Config) (*Node, error) {
 	for group, generation := range contents.fences {
 		n.fences.insertFence(fence{group, generation}, false)
 	}
-	n.leaving = config.Liveness.GetStatus(n.host).Leaving
+	n.leaving = hoststate.FromHeartbeats(config.Liveness.GetStatus(n.host)).IsLeaving()
 	for group, stored := range contents.replicas {
 		n.addFence(fence{group, GetGeneration(stored.ID)}) // Version 1 stored no fences.
 		n.startReplica(group, stored, false).publishView()

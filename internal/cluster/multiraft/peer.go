@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 )
 
@@ -42,11 +43,18 @@ func (n *Node) getPeer(host ids.HostID) *peer {
 	return p
 }
 
+func (n *Node) isHostLeaving(host ids.HostID) bool {
+	if host == n.host {
+		return n.leaving
+	}
+	return hoststate.FromHeartbeats(n.getHostStatus(host)).IsLeaving()
+}
+
 func (n *Node) getHostStatus(host ids.HostID) liveness.Status {
 	if p := n.peers[host]; p != nil && host != n.host {
 		return p.status
 	}
-	return liveness.Status{Leaving: host == n.host && n.leaving}
+	return liveness.Status{}
 }
 
 // setWatchedHosts makes r receive the liveness changes of exactly hosts.
@@ -83,9 +91,10 @@ func (n *Node) releasePeers() {
 
 func (n *Node) handleLivenessChange(host ids.HostID) {
 	status := n.config.Liveness.GetStatus(host)
+	isLeaving := hoststate.FromHeartbeats(status).IsLeaving()
 	if host == n.host {
-		if n.leaving != status.Leaving {
-			n.leaving = status.Leaving
+		if n.leaving != isLeaving {
+			n.leaving = isLeaving
 			n.auditTicker.Reset(n.getAuditInterval())
 			for _, r := range n.replicas {
 				if r.isLeader() {
@@ -102,7 +111,7 @@ func (n *Node) handleLivenessChange(host ids.HostID) {
 	previous := p.status
 	p.status = status
 	// The first incarnation counts as a change, because the host may have restarted before it was heard.
-	if previous.Suspect == status.Suspect && previous.Leaving == status.Leaving && previous.Incarnation == status.Incarnation {
+	if previous.Suspect == status.Suspect && hoststate.FromHeartbeats(previous).IsLeaving() == isLeaving && previous.Incarnation == status.Incarnation {
 		return
 	}
 	for r := range p.replicas {

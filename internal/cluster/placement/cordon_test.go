@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/transport/simnet"
 )
@@ -23,7 +24,7 @@ func TestCordonThatGossipLacksMakesAHostTheLastChoice(t *testing.T) {
 				t.Fatal(err)
 			}
 			DiskLoadMethod.Handle(placer.Transport, func(context.Context, ids.HostID, DiskLoadRequest) (DiskLoad, error) {
-				return DiskLoad{CapacityBytes: 1 << 30, IsCordoned: host == cordoned}, nil
+				return DiskLoad{CapacityBytes: 1 << 30, Host: hoststate.Report{IsCordoned: host == cordoned}}, nil
 			})
 		}
 		request := DiskRequest{Disk: 1, SizeBytes: 1 << 20, Keep: []ids.HostID{holder}, Excluded: []ids.HostID{3}}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/units"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/network/linksched"
@@ -73,9 +75,8 @@ type DiskLoad struct {
 	PrecedingCopyCount int `cbor:"5,keyasint,omitempty"`
 	// HasReplica is true if UsedBytes already includes a replica of the disk.
 	HasReplica bool `cbor:"6,keyasint,omitempty"`
-	// IsLeaving and IsCordoned are more recent than gossip.
-	IsLeaving  bool `cbor:"7,keyasint,omitempty"`
-	IsCordoned bool `cbor:"8,keyasint,omitempty"`
+	// Host is more recent than gossip.
+	Host hoststate.Report `cbor:"10,keyasint,omitzero"`
 	// HasStorageFailed is true during the backoff after an I/O error.
 	HasStorageFailed bool `cbor:"9,keyasint,omitempty"`
 }
@@ -97,8 +98,13 @@ func (r DiskRequest) hasRoom(candidate diskCandidate) bool {
 	return load.HasReplica || freeBytes >= r.SizeBytes
 }
 
+// acceptsHost reports whether a host in state may get the requested replica.
+func (r DiskRequest) acceptsHost(state hoststate.State) bool {
+	return state.CanHoldReplica() || state.IsStayingAgent() && r.overridesCordons()
+}
+
 func (r DiskRequest) isOpen(candidate diskCandidate) bool {
-	return !candidate.load.IsLeaving && (!candidate.load.IsCordoned || r.overridesCordons())
+	return r.acceptsHost(hoststate.FromReport(candidate.load.Host, time.Now()))
 }
 
 func (r DiskRequest) isSuitable(candidate diskCandidate) bool {
@@ -133,7 +139,7 @@ func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []
 			var suitable []diskCandidate
 			for _, candidate := range fetchAnswers(ctx, sample, fetchLoad, request.isSuitable) {
 				switch isSuitable := request.isSuitable(candidate); {
-				case isSuitable && candidate.load.IsCordoned && !candidate.Cordoned:
+				case isSuitable && candidate.load.Host.IsCordoned && !hoststate.FromGossip(candidate.Member).IsCordoned():
 					newlyCordoned = append(newlyCordoned, candidate)
 				case isSuitable:
 					suitable = append(suitable, candidate)
@@ -173,16 +179,15 @@ func (p *Placer) listDiskClasses(request DiskRequest) (ordered [][]membership.Me
 		hasOnDemand = hasOnDemand || member.OnDemand
 	}
 	hosts := slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool {
-		member.Cordoned = member.Cordoned && !request.overridesCordons()
-		return !IsUsable(member) || slices.Contains(request.Keep, member.ID) || slices.Contains(request.Excluded, member.ID)
+		return !request.acceptsHost(hoststate.FromGossip(member)) || slices.Contains(request.Keep, member.ID) || slices.Contains(request.Excluded, member.ID)
 	})
 	ShuffleHosts(hosts, p.Members.ListMembers(), request.Disk)
 	type classKey [5]int
 	classes := map[classKey][]membership.Member{}
 	for _, member := range hosts {
-		zoneCount := zoneCounts[member.Zone]
+		zoneCount, state := zoneCounts[member.Zone], hoststate.FromGossip(member)
 		key := classKey{
-			convertToInt(member.Cordoned), convertToInt(zoneCount >= DiskReplicaCount-1), convertToInt(member.LastResort),
+			convertToInt(state.IsCordoned()), convertToInt(zoneCount >= DiskReplicaCount-1), convertToInt(state.IsAvoided()),
 			zoneCount, convertToInt(member.OnDemand == hasOnDemand),
 		}
 		classes[key] = append(classes[key], member)
@@ -243,7 +248,7 @@ func (p *Placer) announceDisk(ctx context.Context, candidate diskCandidate, requ
 // ChooseDiskHosts returns the hosts for all replicas of a new disk.
 func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int64) ([]ids.HostID, error) {
 	minCount := max(1, min(diskrecord.MinCopyCount, len(membership.ListAgents(p.Members))))
-	replicaCount := max(minCount, min(DiskReplicaCount, p.countUsableHosts()))
+	replicaCount := max(minCount, min(DiskReplicaCount, len(hoststate.ListGossipedMembers(p.Members, hoststate.State.CanHoldReplica))))
 	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true, sharedBytes: map[hostTriple]int64{}}, int64(0)
 	// While the three hosts hold too much alone, the one that was chosen first is chosen again.
 	for step := 0; step < replicaCount || excessBytes > 0 && step < replicaCount+maxReselectionCount; step++ {

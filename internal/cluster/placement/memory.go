@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/units"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 )
@@ -70,7 +71,7 @@ func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...i
 // that is less preferred than current.
 func (p *Placer) ReserveAlternative(ctx context.Context, demand Demand, current ids.HostID, excluded ...ids.HostID) (vmrecord.Owner, error) {
 	var allowed concessions
-	if member, _ := p.Members.GetMember(current); member.LastResort {
+	if hoststate.GetGossipedState(p.Members, current).IsAvoided() {
 		allowed = concedeLastResort
 	}
 	if demand.Displaced { // An evacuation's speed outranks the overcommit ratio.
@@ -91,10 +92,10 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 		search.asked, search.contended = nil, false
 		hosts := search.orderByZone(p.listShuffledHosts(demand.VM, excluded))
 		var unavoidable concessions
-		if !slices.ContainsFunc(hosts, IsPreferred) {
+		if !slices.ContainsFunc(hosts, func(host membership.Member) bool { return hoststate.FromGossip(host).IsPreferred() }) {
 			unavoidable = allowed & concedeLastResort
 		}
-		if !slices.ContainsFunc(hosts, func(host membership.Member) bool { return !host.IsDegraded() }) {
+		if !slices.ContainsFunc(hosts, func(host membership.Member) bool { return !hoststate.FromGossip(host).IsDegraded() }) {
 			unavoidable |= allowed & concedeDegradedHost
 		}
 		for _, sample := range splitSamples(hosts) {
@@ -164,7 +165,7 @@ func (p *Placer) CancelReservation(ctx context.Context, host ids.HostID, vm ids.
 }
 
 func (p *Placer) listLeavingHosts() []membership.Member {
-	return slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool { return !member.Leaving })
+	return hoststate.ListGossipedMembers(p.Members, hoststate.State.IsLeaving)
 }
 
 func (p *Placer) getNoticeZones() map[string]bool {
@@ -211,7 +212,7 @@ type memorySearch struct {
 // getConcessions returns what a placement on candidate gives up.
 func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) {
 	load := candidate.Load.Memory
-	if candidate.LastResort {
+	if hoststate.FromGossip(candidate.Member).IsAvoided() {
 		needed |= concedeLastResort
 	}
 	if copyTime := candidate.Load.UrgentCopyTime; candidate.Load.isLinkBusy() {
@@ -235,7 +236,7 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 	if candidate.Name == s.demand.AvoidedHost && candidate.Name != "" {
 		needed |= concedeAvoidedHost
 	}
-	if candidate.Load.IsDegraded {
+	if candidate.Load.Host.IsDegraded {
 		needed |= concedeDegradedHost
 	}
 	if candidate.Load.expectsStartFailure(s.demand) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
@@ -43,8 +44,8 @@ type Load struct {
 	UnplacedBytes int64 `cbor:",omitempty"`
 	// UrgentCopyTime is how long disk copies that outrank migrations will take the downlink.
 	UrgentCopyTime time.Duration `cbor:",omitempty"`
-	// IsDegraded is more recent than gossip.
-	IsDegraded bool `cbor:"70,keyasint,omitempty"`
+	// Host is more recent than gossip.
+	Host hoststate.Report `cbor:"72,keyasint,omitzero"`
 	// UnusableDrivers cannot start guests on the host.
 	UnusableDrivers []string `cbor:"71,keyasint,omitempty"`
 	// RefreshLoad is the part of the highest standby refresh rate that the guests' writes require.
@@ -123,28 +124,10 @@ type Candidate struct {
 	Load Load
 }
 
-// IsUsable reports whether gossip shows member as an agent that accepts new work.
-func IsUsable(member membership.Member) bool {
-	return member.Role == membership.RoleAgent && member.Alive && !member.Leaving && !member.Cordoned
-}
-
-// IsPreferred reports whether member is usable and not a last resort.
-func IsPreferred(member membership.Member) bool { return IsUsable(member) && !member.LastResort }
-
-func (p *Placer) countUsableHosts() (hostCount int) {
-	for _, member := range p.Members.ListMembers() {
-		if IsUsable(member) {
-			hostCount++
-		}
-	}
-	return hostCount
-}
-
 // listShuffledHosts returns the hosts that accept guests and are not excluded, in the order of ShuffleHosts.
 func (p *Placer) listShuffledHosts(vm ids.VMID, excluded []ids.HostID) []membership.Member {
 	hosts := slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool {
-		member.Leaving = member.Leaving && !member.IsDrainAdvisory
-		return !IsUsable(member) || slices.Contains(excluded, member.ID)
+		return !hoststate.FromGossip(member).CanHostVM() || slices.Contains(excluded, member.ID)
 	})
 	ShuffleHosts(hosts, p.Members.ListMembers(), vm)
 	return hosts

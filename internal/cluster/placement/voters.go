@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 )
 
@@ -71,7 +72,7 @@ func (p *Placer) ChooseVoters(ctx context.Context, request VoterRequest) []ids.H
 		excludedCount := len(request.Excluded)
 		for _, member := range unconfirmed {
 			if !slices.ContainsFunc(answers, func(answer Candidate) bool {
-				return answer.ID == member.ID && (answer.Load.Memory.ClosedReason == "" || member.Cordoned || member.Leaving)
+				return answer.ID == member.ID && (answer.Load.Memory.ClosedReason == "" || !hoststate.FromGossip(member).CanHoldReplica())
 			}) {
 				request.Excluded = append(request.Excluded, member.ID)
 			}
@@ -84,8 +85,7 @@ func (p *Placer) ChooseVoters(ctx context.Context, request VoterRequest) []ids.H
 
 // IsUnfitVoter reports whether host says that it cannot serve as a voter. It gets or keeps a vote only to reach MinVoterCount.
 func (p *Placer) IsUnfitVoter(host ids.HostID) bool {
-	member, _ := p.Members.GetMember(host)
-	return member.IsUnfitVoter
+	return hoststate.GetGossipedState(p.Members, host).IsUnfitVoter()
 }
 
 // GetZone returns "" for an unknown host.
@@ -136,8 +136,9 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 	}
 	members := p.Members.ListMembers()
 	candidates := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
-		isAvailable := !member.Leaving || request.IsNew
-		return member.Role != membership.RoleAgent || !member.Alive || !isAvailable || !isEligible(member) || isCurrent(member)
+		state := hoststate.FromGossip(member)
+		isAvailable := state.IsStayingAgent() || state.IsRunningAgent() && request.IsNew
+		return !isAvailable || !isEligible(member) || isCurrent(member)
 	})
 	for _, host := range known {
 		member, _ := p.Members.GetMember(host)
@@ -149,27 +150,24 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 	if !request.IsShard {
 		neighbors = findNeighborhood(members, ids.VMID(request.Key))
 	}
-	isOpen := func(member membership.Member) bool {
-		return !member.IsUnfitVoter && (isCurrent(member) || IsUsable(member))
+	fitness := make(map[ids.HostID]voterFitness, len(candidates))
+	for _, member := range candidates {
+		fitness[member.ID] = judgeVoter(member, isCurrent(member))
 	}
 	for len(voters) < request.Count && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b membership.Member) int {
 			return cmp.Or(
-				preferTrue(isOpen(a), isOpen(b)),
-				preferTrue(isOpen(a) || !a.Leaving, isOpen(b) || !b.Leaving),
-				preferTrue(isOpen(a) || !a.Leaving || a.CatalogShards != 0, isOpen(b) || !b.Leaving || b.CatalogShards != 0),
-				preferTrue(!a.IsUnfitVoter, !b.IsUnfitVoter),
-				preferTrue(!a.IsUnfitVoter || isCurrent(a), !b.IsUnfitVoter || isCurrent(b)),
+				cmp.Compare(fitness[a.ID].concessions, fitness[b.ID].concessions),
 				preferTrue(staysMinority(a.Zone), staysMinority(b.Zone)),
 				cmp.Compare(getRequiredRank(a), getRequiredRank(b)),
 				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
 				preferTrue(request.Sticky && isCurrent(a), request.Sticky && isCurrent(b)),
-				preferTrue(!a.LastResort, !b.LastResort),
+				preferTrue(!fitness[a.ID].isAvoided, !fitness[b.ID].isAvoided),
 				preferTrue(neighbors[a.ID], neighbors[b.ID]),
 				preferTrue(a.OnDemand, b.OnDemand),
 				cmp.Compare(hashPair(request.Key, a.ID), hashPair(request.Key, b.ID)))
 		})
-		if !isOpen(best) && len(voters) >= MinVoterCount {
+		if fitness[best.ID].concessions != 0 && len(voters) >= MinVoterCount {
 			break
 		}
 		voters = append(voters, best.ID)
@@ -177,6 +175,44 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 		candidates = slices.DeleteFunc(candidates, func(member membership.Member) bool { return member.ID == best.ID })
 	}
 	return voters
+}
+
+// voterConcessions is the set of objections to a voter that a group accepts only to reach MinVoterCount. A lower value is better.
+type voterConcessions uint8
+
+const (
+	concedeNewUnfitVoter voterConcessions = 1 << iota
+	concedeUnfitVoter
+	// concedeReleasedVoter uses a leaving host without a catalog shard, which may be released already.
+	concedeReleasedVoter
+	concedeLeavingVoter
+	concedeClosedVoter
+)
+
+// voterFitness is what the state of a host contributes to its rank as a voter.
+type voterFitness struct {
+	concessions voterConcessions
+	isAvoided   bool
+}
+
+func judgeVoter(member membership.Member, isCurrent bool) voterFitness {
+	state := hoststate.FromGossip(member)
+	fitness := voterFitness{isAvoided: state.IsAvoided()}
+	if state.CanVote() || isCurrent && !state.IsUnfitVoter() {
+		return fitness
+	}
+	fitness.concessions = concedeClosedVoter
+	if state.IsLeaving() {
+		if fitness.concessions |= concedeLeavingVoter; member.CatalogShards == 0 {
+			fitness.concessions |= concedeReleasedVoter
+		}
+	}
+	if state.IsUnfitVoter() {
+		if fitness.concessions |= concedeUnfitVoter; !isCurrent {
+			fitness.concessions |= concedeNewUnfitVoter
+		}
+	}
+	return fitness
 }
 
 // preferTrue orders true before false.

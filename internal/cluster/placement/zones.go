@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 )
@@ -34,7 +35,7 @@ func ComputeSpreads(records []vmrecord.Record, members membership.Directory) map
 func ListUsableZones(members membership.Directory) []string {
 	zones := map[string]bool{}
 	for _, member := range members.ListMembers() {
-		if IsPreferred(member) {
+		if hoststate.FromGossip(member).IsPreferred() {
 			zones[member.Zone] = true
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -179,8 +180,7 @@ func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
 	members := s.Provisioner.Catalog.Members
 	for _, hosts := range [][]ids.HostID{entry.ListCompleteHosts(), {s.Transport.GetHost()}, membership.ListAgents(members)} {
 		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
-			member, _ := members.GetMember(host)
-			return !member.Alive || member.Leaving
+			return !hoststate.GetGossipedState(members, host).IsStayingAgent()
 		})
 		if len(hosts) > 0 {
 			return hosts[rand.N(len(hosts))]

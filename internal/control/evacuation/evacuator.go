@@ -188,12 +188,12 @@ func (e *Evacuator) run() {
 func (e *Evacuator) watchTargets() {
 	noticeSeen := workqueue.NewSignal()
 	defer e.Liveness.Subscribe(func(host ids.HostID) {
-		if e.Liveness.GetStatus(host).Leaving {
+		if e.getHostState(host).IsLeaving() {
 			noticeSeen.Notify()
 		}
 	})()
 	for noticeSeen.Wait(e.ctx, 0) {
-		if !e.Liveness.GetStatus(e.Transport.GetHost()).Leaving {
+		if !e.getHostState(e.Transport.GetHost()).IsLeaving() {
 			e.cancelMovesToLeavingHosts()
 		}
 	}

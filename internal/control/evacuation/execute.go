@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
@@ -210,7 +210,7 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 	record := vm.Record
 	excluded := append(e.reservations.listExcluded(record, false), vm.Target.Host)
 	if errors.Is(reason, errTargetDegraded) {
-		if !slices.ContainsFunc(e.Placer.Members.ListMembers(), placement.IsPreferred) {
+		if !hoststate.IsAnyGossiped(e.Placer.Members, hoststate.State.IsPreferred) {
 			return
 		}
 		excluded = append(excluded, e.listDegradedHosts()...)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/placement"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/control/supervisor"
 	"evac/internal/network/linksched"
 )
@@ -77,7 +77,7 @@ func (e *Evacuator) predictTarget(instance supervisor.InstanceStatus) ids.HostID
 	if target, isReserved := e.reservations.getTarget(instance.Key.VM); isReserved {
 		return target.Host
 	}
-	if holder, _ := e.Placer.Members.GetMember(instance.Standby.Holder); hasSubstantialCopy(instance) && placement.IsPreferred(holder) && !instance.Standby.IsHolderIneligible {
+	if holder, _ := e.Placer.Members.GetMember(instance.Standby.Holder); hasSubstantialCopy(instance) && hoststate.FromGossip(holder).IsPreferred() && !instance.Standby.IsHolderIneligible {
 		return holder.ID
 	}
 	return 0

@@ -71,8 +71,7 @@ func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request le
 	if claim.isWaiting = !reply.IsGranted; hasClaim && request.MinRate == 0 {
 		e.claims.storeClaim(claim)
 	}
-	local, _ := e.Placer.Members.GetMember(e.Transport.GetHost())
-	reply.IsDegraded = local.IsDegraded()
+	reply.IsDegraded = e.getHostState(e.Transport.GetHost()).IsDegraded()
 	return reply, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/control/supervisor"
 	"evac/internal/network/linksched"
 )
@@ -76,12 +77,11 @@ func (e *Evacuator) describeTarget(instance supervisor.InstanceStatus) (target T
 		target.Owner = instance.Outgoing.Target
 	}
 	member, _ := e.Placer.Members.GetMember(target.Host)
-	status := e.Liveness.GetStatus(target.Host)
+	state := e.getHostState(target.Host)
 	target.Rate, target.TimeToDeadline, target.Slack = linksched.ComputeCapacity(member.LinkBytesPerSecond), noDeadline, noDeadline
 	// Placement admits a host with an advisory drain as a degraded one.
-	target.IsLeaving = status.Leaving && (!member.IsDrainAdvisory || !status.Deadline.IsZero())
-	if !status.Deadline.IsZero() {
-		target.TimeToDeadline = time.Until(status.Deadline)
+	if target.IsLeaving = state.WillEnd(); state.HasDeadline() {
+		target.TimeToDeadline = time.Until(state.Deadline)
 		// The target's own VMs are not known here, so assume that it is full of them.
 		target.Slack = target.TimeToDeadline - EstimateDuration(int64(linksched.EstimateWireBytes(int(member.MemoryBytes))), target.Rate)
 	}
@@ -145,4 +145,8 @@ func (m *managedMigration) measureLoad(vm *VM, snapshot *Snapshot) {
 		remainingBytes, others := vm.estimateReceivedBytes(snapshot.LinkRate), m.reply.Offer
 		vm.Target.LoadDuration = min(computeLinkTime(remainingBytes, m.load.rate), computeLinkTime(remainingBytes+others.LoadBytes, m.load.rate*float64(1+others.LoadCount)))
 	}
+}
+
+func (e *Evacuator) getHostState(host ids.HostID) hoststate.State {
+	return hoststate.View{Members: e.Placer.Members, Liveness: e.Liveness}.GetState(host)
 }

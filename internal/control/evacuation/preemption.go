@@ -50,11 +50,11 @@ func (e *Evacuator) listPreemptible(instances []supervisor.InstanceStatus, prior
 		if instance.Incoming == nil || instance.Incoming.Phase >= supervisor.PhaseCutover {
 			continue
 		}
-		source := e.Liveness.GetStatus(instance.Incoming.Source.Host)
-		if source.Deadline.IsZero() {
+		source := e.getHostState(instance.Incoming.Source.Host)
+		if !source.HasDeadline() {
 			instance.Record.Spec.Priority = drainPriority
 		}
-		if source.Leaving && instance.Record.Spec.Priority < priority {
+		if source.IsLeaving() && instance.Record.Spec.Priority < priority {
 			preemptible = append(preemptible, instance)
 		}
 	}

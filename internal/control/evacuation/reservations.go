@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -110,7 +111,7 @@ func (r *reservations) avoidTargetFor(vm ids.VMID, host ids.HostID) {
 }
 
 func (r *reservations) addFailureLocked(failures targetFailures, host ids.HostID) {
-	if failures[host].count == 0 && !r.evacuator.Liveness.GetStatus(host).Leaving {
+	if failures[host].count == 0 && !r.evacuator.getHostState(host).IsLeaving() {
 		r.targetLossTime = time.Now()
 	}
 	failures.addFailure(host, time.Now())
@@ -226,13 +227,13 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	r.mu.Lock()
 	held, ok := r.held[record.ID]
 	r.mu.Unlock()
-	member, _ := r.evacuator.Placer.Members.GetMember(held.target.Host)
-	if !ok || time.Since(held.renewTime) < renewInterval && (placement.IsUsable(member) || member.IsDrainAdvisory) {
+	state := hoststate.GetGossipedState(r.evacuator.Placer.Members, held.target.Host)
+	if !ok || time.Since(held.renewTime) < renewInterval && state.CanHostVM() {
 		return
 	}
 	// A new search chooses a degraded host again only if no other has room.
 	target, err := vmrecord.Owner{}, errTargetDegraded
-	if !member.IsDegraded() {
+	if !state.IsDegraded() {
 		target, err = r.evacuator.Placer.ReserveMemoryOn(ctx, held.target.Host, r.evacuator.getEvacuationDemand(record))
 	}
 	r.mu.Lock()

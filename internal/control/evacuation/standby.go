@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/memory/migration"
@@ -69,7 +70,7 @@ func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID) 
 	// If every host is a last resort, the holder is no worse than the others.
 	members := r.evacuator.Placer.Members
 	member, _ := members.GetMember(host)
-	if member.LastResort && slices.ContainsFunc(members.ListMembers(), placement.IsPreferred) || !r.evacuator.mayLeaveZone(record, member.Zone) {
+	if hoststate.FromGossip(member).IsAvoided() && hoststate.IsAnyGossiped(members, hoststate.State.IsPreferred) || !r.evacuator.mayLeaveZone(record, member.Zone) {
 		return false
 	}
 	// Any other target needs all pages over a link, so one failure excludes a holder only for its backoff.

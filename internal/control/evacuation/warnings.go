@@ -10,10 +10,10 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -105,7 +105,7 @@ func (s *Snapshot) findLateVMs(plan Plan, members []membership.Member) map[*VM]b
 	var fastestRate, fleetRate float64
 	for _, member := range members {
 		rate := linksched.ComputeCapacity(cmp.Or(member.LinkBytesPerSecond, s.LinkRate))
-		if targetRates[member.ID] = rate; placement.IsUsable(member) || member.IsDrainAdvisory {
+		if targetRates[member.ID] = rate; hoststate.FromGossip(member).CanHostVM() {
 			fastestRate, fleetRate = max(fastestRate, rate), fleetRate+rate
 		}
 	}

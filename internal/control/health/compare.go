@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/network/linksched"
@@ -137,7 +138,7 @@ func (m *Monitor) isWidespread(kind Kind) bool {
 		if member.Role != membership.RoleAgent {
 			continue
 		}
-		if agentCount++; member.IsDegraded() && member.ID != m.Transport.GetHost() {
+		if agentCount++; hoststate.FromGossip(member).IsDegraded() && member.ID != m.Transport.GetHost() {
 			degradedCount++
 			if member.Conditions&(1<<kind) != 0 {
 				sameKindCount++

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/placement"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -141,7 +142,7 @@ func (m *Monitor) advancePeersLocked(needsWitnesses bool) {
 		m.advancePathLocked(peer, path)
 		needsWitnesses = needsWitnesses || path.stall.uncongestedCount > 0 && (path.stall.uncongestedCount <= connectedTickCount || !m.isConnectedLocked())
 		// A degraded peer reports its fault itself.
-		if !member.IsDegraded() && (path.isLimited || path.stall.roundCount >= unreachableRoundCount && path.stall.failureRound > 0) {
+		if !hoststate.FromGossip(member).IsDegraded() && (path.isLimited || path.stall.roundCount >= unreachableRoundCount && path.stall.failureRound > 0) {
 			unreachable = append(unreachable, peer)
 		}
 	}

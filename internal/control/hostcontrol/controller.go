@@ -17,6 +17,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -77,6 +78,16 @@ type Config struct {
 	// ReadBoot may be nil if the wall clock is never set.
 	ReadBoot func() Boot
 	Logger   *slog.Logger
+}
+
+func (c *Config) getHostState(host ids.HostID) hoststate.State {
+	return hoststate.View{Members: c.Members, Liveness: c.Liveness}.GetState(host)
+}
+
+// isStayingPeer reports whether host answers and is not leaving.
+func (c *Config) isStayingPeer(host ids.HostID) bool {
+	state := c.getHostState(host)
+	return !state.IsLeaving() && !state.IsSuspect()
 }
 
 // Controller is safe for concurrent use.
@@ -232,16 +243,16 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Logger.Info("host state changed", "cordoned", state.Cordoned, "draining", state.Draining, "deadline", state.Deadline)
 	deadline := selectEarlier(state.Deadline, inputs.exitDeadline)
 	c.Ledger.SetClosed(state.getClosedReason())
-	isLeaving := state.IsLeaving() || inputs.severity >= health.SeverityDrained
+	report := inputs.buildReport()
+	isLeaving := report.Departure != hoststate.Staying
 	// The evacuator reads the local member.
 	c.Members.UpdateLocal(func(member *membership.Member) {
-		member.Leaving, member.IsDrainAdvisory, member.Conditions = isLeaving, isLeaving && !state.IsLeaving(), inputs.conditions
-		member.Cordoned, member.LastResort = state.Cordoned && !state.IsLastResort, state.IsLastResort || member.IsDegraded()
-		member.IsUnfitVoter = inputs.isUnfitVoter
+		report.ApplyTo(member)
+		member.Conditions = inputs.conditions
 	})
 	c.Evacuator.SetNotice(isLeaving || inputs.severity >= health.SeverityEvacuated, deadline)
 	c.Standby.SetLeaving(isLeaving)
-	c.Liveness.SetDrainTimeout(state.Deadline.IsZero() && !deadline.IsZero())
+	c.Liveness.SetDrainTimeout(report.Departure == hoststate.Exiting)
 	c.Liveness.SetLeaving(isLeaving, deadline)
 	c.reportChangesLocked(false)
 	workqueue.Notify(c.releaseSignal)

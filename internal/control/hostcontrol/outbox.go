@@ -168,9 +168,7 @@ func (o *outbox) relayEvents(ctx context.Context, hostCount int) int {
 }
 
 func (o *outbox) chooseRelayHosts(hostCount int) []membership.Member {
-	agents := slices.DeleteFunc(o.listOtherAgents(), func(member membership.Member) bool {
-		return member.Leaving || o.Liveness.GetStatus(member.ID).Suspect
-	})
+	agents := slices.DeleteFunc(o.listOtherAgents(), func(member membership.Member) bool { return !o.isStayingPeer(member.ID) })
 	rand.Shuffle(len(agents), func(a, b int) { agents[a], agents[b] = agents[b], agents[a] })
 	return agents[:min(len(agents), hostCount)]
 }

@@ -116,10 +116,7 @@ func (c *Controller) isNeeded(state State, replicas []ids.VMID) bool {
 		return false
 	}
 	// One of three hosts keeps its votes for as long as it runs. A drain may still remove it.
-	staying := slices.DeleteFunc(c.listOtherAgents(), func(member membership.Member) bool {
-		status := c.Liveness.GetStatus(member.ID)
-		return member.Leaving || status.Leaving || status.Suspect
-	})
+	staying := slices.DeleteFunc(c.listOtherAgents(), func(member membership.Member) bool { return !c.isStayingPeer(member.ID) })
 	return !state.Deadline.IsZero() || len(staying) != minStayingHostCount || slices.ContainsFunc(groups, func(info multiraft.GroupInfo) bool {
 		return info.Leader == 0 || info.IsLeader || len(info.OutgoingVoters) > 0 || len(info.Voters) != len(staying)+1 ||
 			slices.ContainsFunc(staying, func(member membership.Member) bool { return !slices.Contains(info.Voters, member.ID) })

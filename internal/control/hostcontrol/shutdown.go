@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -179,8 +180,7 @@ func (c *Controller) hasRedundancy(requiredCount int) bool {
 	local := c.Transport.GetHost()
 	isShort := func(hosts []ids.HostID) bool {
 		return slices.Contains(hosts, local) && requiredCount > len(slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
-			status := c.Liveness.GetStatus(host)
-			return host == local || status.Leaving || status.Suspect
+			return host == local || !c.isStayingPeer(host)
 		}))
 	}
 	return !slices.ContainsFunc(c.Groups.ListLocalGroups(), func(info multiraft.GroupInfo) bool {
@@ -206,7 +206,8 @@ func (c *Controller) countAgents(ctx context.Context, sufficientCount int) (stay
 	for _, index := range rand.Perm(len(agents)) {
 		// Leaving agents have their own limit, so that they displace no others from the sample.
 		agent := agents[index]
-		if queryCounts[agent.Leaving]++; queryCounts[agent.Leaving] > maxPeerQueryCount {
+		isLeaving := hoststate.FromGossip(agent).IsLeaving()
+		if queryCounts[isLeaving]++; queryCounts[isLeaving] > maxPeerQueryCount {
 			continue
 		}
 		calls.Go(func() {
@@ -217,7 +218,7 @@ func (c *Controller) countAgents(ctx context.Context, sufficientCount int) (stay
 			case err != nil || status.Revoked:
 			case status.RequestingExit:
 				exitingCount++
-			case !status.Draining && !agent.Leaving:
+			case !status.Draining && !isLeaving:
 				if stayingCount++; stayingCount >= sufficientCount {
 					cancel()
 				}

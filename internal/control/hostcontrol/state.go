@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/health"
 	"evac/internal/control/notice"
@@ -47,7 +48,7 @@ type Change struct {
 // State is a host's operational state.
 type State struct {
 	Cordoned bool
-	// IsLastResort is set if only the cloud's advice or a missing identity cordons the host; see membership.Member.LastResort.
+	// IsLastResort is set if only the cloud's advice or a missing identity cordons the host; see hoststate.State.IsAvoided.
 	IsLastResort bool
 	Draining     bool
 	// Deadline is zero unless the host is under notice.
@@ -108,6 +109,23 @@ func (s stateInputs) getState() State {
 		Draining:     s.Draining || s.isDrainedByCloud || !s.exitDeadline.IsZero(),
 		Deadline:     selectEarlier(s.InjectedDeadline, s.CloudDeadline),
 	}
+}
+
+// buildReport returns what other hosts learn of the state, apart from the deadline.
+func (s stateInputs) buildReport() hoststate.Report {
+	state, isDegraded := s.getState(), s.conditions != 0
+	report := hoststate.Report{IsCordoned: s.Cordoned, IsAvoided: state.IsLastResort || isDegraded, IsDegraded: isDegraded, IsUnfitVoter: s.isUnfitVoter}
+	switch {
+	case !state.Deadline.IsZero():
+		report.Departure = hoststate.Terminating
+	case !s.exitDeadline.IsZero():
+		report.Departure = hoststate.Exiting
+	case state.Draining:
+		report.Departure = hoststate.Draining
+	case s.severity >= health.SeverityDrained:
+		report.Departure = hoststate.AdvisoryDrain
+	}
+	return report
 }
 
 func (s stateInputs) isRevoked() bool { return s.isRevokedByCloud || !s.getState().Deadline.IsZero() }

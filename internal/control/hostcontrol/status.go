@@ -112,13 +112,12 @@ type Detail struct {
 // GetLoad returns what placement needs to know about the host.
 func (c *Controller) GetLoad() placement.Load {
 	usage := c.Disks.GetUsage()
-	local, _ := c.Members.GetMember(c.Transport.GetHost())
 	return placement.Load{
 		Memory: c.Ledger.GetMemoryLoad(), DiskBytes: usage.CapacityBytes, DiskUsedBytes: usage.UsedBytes,
 		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(), RefreshLoad: c.Standby.GetRefreshLoad(),
 		IncomingMigrationCount: len(slices.DeleteFunc(c.Supervisor.ListInstances(), func(instance supervisor.InstanceStatus) bool { return instance.Incoming == nil })),
 		UrgentCopyTime:         c.Transport.GetScheduler().GetOffer(linksched.Lease{Class: linksched.ClassMigration}).Delay,
-		IsDegraded:             local.IsDegraded(), UnusableDrivers: c.Health.ListUnusableDrivers(),
+		Host:                   c.getHostState(c.Transport.GetHost()).BuildReport(time.Now()), UnusableDrivers: c.Health.ListUnusableDrivers(),
 	}
 }
 

@@ -81,11 +81,11 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 func (r *Reconciler) postponeSummary(summary catalog.Summary) (isPostponed bool) {
 	hasLeavingVoter := false
 	for _, host := range summary.Voters {
-		status := r.Liveness.GetStatus(host)
-		if status.Suspect {
+		state := r.getHostState(host)
+		if state.IsSuspect() {
 			return false
 		}
-		hasLeavingVoter = hasLeavingVoter || status.Leaving
+		hasLeavingVoter = hasLeavingVoter || state.IsLeaving()
 	}
 	vm := summary.Record.ID
 	r.withState(vm, func(state *vmState) {

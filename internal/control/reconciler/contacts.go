@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/quorumcheck"
@@ -82,8 +83,7 @@ func (r *Reconciler) transferToBestConnectedVoter(info multiraft.GroupInfo, cont
 // A leader that replaced them would give its own side of a partial partition the majority, which then evicts healthy owners.
 func (r *Reconciler) listDisputedVoters(ctx context.Context, info multiraft.GroupInfo) []ids.HostID {
 	failed := slices.DeleteFunc(r.listFailedHosts(info.Voters...), func(host ids.HostID) bool {
-		member, _ := r.Placer.Members.GetMember(host)
-		return member.Leaving
+		return hoststate.GetGossipedState(r.Placer.Members, host).IsLeaving()
 	})
 	disputed := quorumcheck.ListDisputedHosts(ctx, r.Transport, r.Liveness, info.Voters, failed)
 	return slices.DeleteFunc(failed, func(host ids.HostID) bool {

@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/membership"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/cluster/placement"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -105,8 +103,8 @@ func (r *Reconciler) evictOwnerWithoutDisk(ctx context.Context, record vmrecord.
 // isCutFromClients reports whether the owner lacks a gateway, has lost most voters, and is not moving the VM, while another host is healthy.
 func (r *Reconciler) isCutFromClients(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) bool {
 	owner, _ := r.Placer.Members.GetMember(record.Owner.Host)
-	isHealthy := func(member membership.Member) bool { return placement.IsUsable(member) && !member.IsDegraded() }
-	if record.Migration != nil || !slices.ContainsFunc(r.Placer.Members.ListMembers(), isHealthy) || !r.IsCutFromGateways(ctx, owner) {
+	isHealthy := func(state hoststate.State) bool { return state.CanHostVM() && !state.IsDegraded() }
+	if record.Migration != nil || !hoststate.IsAnyGossiped(r.Placer.Members, isHealthy) || !r.IsCutFromGateways(ctx, owner) {
 		return false
 	}
 	return 2*len(r.listWitnessVoters(ctx, info, owner.ID)) < len(info.Voters)

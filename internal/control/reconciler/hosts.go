@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 )
 
@@ -18,6 +19,10 @@ import (
 const hostWatchDuration = liveness.FailureTimeout + time.Second
 
 var errHostStillAnswers = errors.New("a host that gossip does not list still answers")
+
+func (r *Reconciler) getHostState(host ids.HostID) hoststate.State {
+	return hoststate.View{Members: r.Placer.Members, Liveness: r.Liveness}.GetState(host)
+}
 
 // reconcileHosts compares the nodes that a shard has recorded with gossip, if this host leads the shard.
 func (r *Reconciler) reconcileHosts(ctx context.Context, shard catalog.Shard) error {

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -87,7 +87,7 @@ func (r *Reconciler) getReplacementDelay(vm ids.VMID, request placement.VoterReq
 	}
 	var delays []time.Duration
 	for _, host := range info.Voters {
-		if r.Liveness.GetStatus(host).Suspect || r.Placer.IsUnfitVoter(host) {
+		if state := r.getHostState(host); state.IsSuspect() || state.IsUnfitVoter() {
 			return 0
 		}
 		if !slices.Contains(request.Current, host) {
@@ -147,14 +147,7 @@ func (r *Reconciler) getDisk(ctx context.Context, vm ids.VMID) (diskrecord.Recor
 	return diskrecord.Type.Read(ctx, r.Groups, vm)
 }
 
-func (r *Reconciler) isHealthy(host ids.HostID) bool {
-	status := r.Liveness.GetStatus(host)
-	if status.Incarnation != 0 || status.Failed {
-		return !status.Failed && !status.Leaving
-	}
-	member, _ := r.Placer.Members.GetMember(host)
-	return !member.Leaving
-}
+func (r *Reconciler) isHealthy(host ids.HostID) bool { return r.getHostState(host).IsStable() }
 
 func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterRequest {
 	request := placement.VoterRequest{Key: info.Group.Key, IsShard: info.Group.Kind == ids.KindCatalog}
@@ -207,7 +200,7 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 	}
 	// A voter that has just crashed still counts as healthy, so it could cost the group a leaving one that works.
 	hasTime := !slices.ContainsFunc(running, func(host ids.HostID) bool {
-		deadline := r.Liveness.GetStatus(host).Deadline
+		deadline := r.getHostState(host).Deadline
 		return !slices.Contains(voters, host) && !deadline.IsZero() && time.Until(deadline) <= voteReleaseMargin
 	})
 	if hasTime && len(voters) < len(running) && !r.confirmContact(ctx, slices.DeleteFunc(running, func(host ids.HostID) bool { return !slices.Contains(voters, host) })) {
@@ -217,8 +210,8 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 	// for one of them beside an even number of running voters. A leaving one returns only during its notice.
 	runningCount := len(voters)
 	for _, host := range info.Voters {
-		status := r.Liveness.GetStatus(host)
-		mayReturn := !status.Leaving || time.Until(status.Deadline) > voteReleaseMargin
+		state := hoststate.FromHeartbeats(r.Liveness.GetStatus(host))
+		mayReturn := !state.IsLeaving() || time.Until(state.Deadline) > voteReleaseMargin
 		if !slices.Contains(voters, host) && mayReturn && len(voters) < min(request.Count, runningCount|1) {
 			voters = append(voters, host)
 		}
@@ -256,11 +249,8 @@ func (r *Reconciler) confirmContact(ctx context.Context, hosts []ids.HostID) boo
 func (r *Reconciler) listRetainedVoters(info multiraft.GroupInfo, staying []ids.HostID) (retained []ids.HostID) {
 	remainingTimes := map[ids.HostID]time.Duration{}
 	for _, host := range info.Voters {
-		status := r.Liveness.GetStatus(host)
-		if remainingTimes[host] = math.MaxInt64; !status.Deadline.IsZero() {
-			remainingTimes[host] = time.Until(status.Deadline)
-		}
-		if !slices.Contains(staying, host) && !status.Failed && remainingTimes[host] > voteReleaseMargin {
+		remainingTimes[host] = r.getHostState(host).GetRemainingLifetime(time.Now())
+		if !slices.Contains(staying, host) && remainingTimes[host] > voteReleaseMargin {
 			retained = append(retained, host)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -78,11 +79,12 @@ func (r *Reconciler) proposeCommand(ctx context.Context, vm ids.VMID, command vm
 
 func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
 	status := r.Liveness.GetStatus(record.Owner.Host)
+	deadline := hoststate.FromHeartbeats(status).Deadline
 	if status.Failed {
-		return r.superviseFailedOwner(ctx, record, info, cmp.Or(status.Deadline, record.OwnerDeadline))
+		return r.superviseFailedOwner(ctx, record, info, cmp.Or(deadline, record.OwnerDeadline))
 	}
 	if r.isOwnerDeadlineOutdated(record, status) {
-		return r.proposeCommand(ctx, record.ID, vmrecord.SetOwnerDeadline(record.Epoch, status.Deadline))
+		return r.proposeCommand(ctx, record.ID, vmrecord.SetOwnerDeadline(record.Epoch, deadline))
 	}
 	// A host that has just begun to watch the owner has no contact, and no failure yet.
 	if !record.SilenceTime.IsZero() && !status.Suspect && (status.HasContact || record.Owner.Host == r.Transport.GetHost()) {
@@ -102,7 +104,7 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 // isOwnerDeadlineOutdated is false for a VM with the default failover timeout, whose restart a deadline does not advance.
 func (r *Reconciler) isOwnerDeadlineOutdated(record vmrecord.Record, status liveness.Status) bool {
 	isRelevant := record.Spec.GetFailoverTimeout() > liveness.FailureTimeout || !record.OwnerDeadline.IsZero()
-	return isRelevant && status.Incarnation != 0 && !status.Suspect && status.Deadline.Sub(record.OwnerDeadline).Abs() > deadlineTolerance
+	return isRelevant && status.Incarnation != 0 && !status.Suspect && hoststate.FromHeartbeats(status).Deadline.Sub(record.OwnerDeadline).Abs() > deadlineTolerance
 }
 
 // syncOwner sends record to its owner, and evicts an owner whose agent has restarted without the guest.

@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/lifecycle"
@@ -111,7 +112,7 @@ func sampleRelays(members []membership.Member, source ids.HostID, current migrat
 	relays := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
 		return member.Role != membership.RoleAgent || member.ID == source || member.ID == current.Target || member.ID == current.Relay
 	})
-	if staying := slices.DeleteFunc(slices.Clone(relays), func(member membership.Member) bool { return member.Leaving }); len(staying) >= relaySampleSize {
+	if staying := slices.DeleteFunc(slices.Clone(relays), func(member membership.Member) bool { return hoststate.FromGossip(member).IsLeaving() }); len(staying) >= relaySampleSize {
 		relays = staying
 	}
 	rand.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })

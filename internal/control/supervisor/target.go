@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -190,6 +191,5 @@ func (i *instance) isSourceFailed(ctx context.Context, source ids.HostID) bool {
 }
 
 func (i *instance) hasDeadlinePassed(host ids.HostID) bool {
-	deadline := i.Liveness.GetStatus(host).Deadline
-	return !deadline.IsZero() && time.Now().After(deadline)
+	return hoststate.FromHeartbeats(i.Liveness.GetStatus(host)).HasDeadlinePassed(time.Now())
 }

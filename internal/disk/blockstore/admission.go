@@ -164,11 +164,10 @@ func (s *Store) admitReplica(pending *pendingReplica, reserveBytes int64, isUrge
 }
 
 func (s *Store) handleDiskLoad(_ context.Context, _ ids.HostID, request placement.DiskLoadRequest) (placement.DiskLoad, error) {
-	local, _ := s.config.Members.GetMember(s.host)
 	_, err := s.engine.GetReplica(request.Disk)
 	load := placement.DiskLoad{
 		CapacityBytes: s.config.CapacityBytes, ReserveBytes: s.getReserveBytes(), HasReplica: err == nil,
-		IsLeaving: s.isLeaving(s.host), IsCordoned: local.Cordoned, SharedBytes: s.sumSharedBytes(request),
+		Host: s.getHostState(s.host).BuildReport(time.Now()), SharedBytes: s.sumSharedBytes(request),
 		HasStorageFailed: s.engine.GetWriteError() != nil || s.admission.hasStorageFailed(),
 	}
 	for _, worker := range s.listWorkers() {

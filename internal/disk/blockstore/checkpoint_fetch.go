@@ -162,7 +162,7 @@ func (s *Store) mustAwaitFullCopy(host ids.HostID, statuses map[ids.HostID]repli
 	for _, successor := range successors {
 		absentCount = min(absentCount, statuses[successor].AbsentExtentCount)
 	}
-	deadline := s.config.Liveness.GetStatus(host).Deadline
+	deadline := s.getHostState(host).Deadline
 	return absentCount > 0 && len(successors) > 0 && isWholeCopy(statuses[host]) && statuses[host].AbsentExtentCount == 0 &&
 		(deadline.IsZero() || time.Until(deadline) > releaseTime || s.estimateLinkTime(absentCount*extentBytes) <= maxAwaitedFillTime)
 }

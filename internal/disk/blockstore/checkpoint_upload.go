@@ -68,11 +68,11 @@ type uploader struct {
 func (s *Store) orderUploaders(disk ids.VMID, record diskrecord.Record) []ids.HostID {
 	getCost := func(host ids.HostID) int {
 		replica, _ := record.GetReplica(host)
-		member, isMember := s.config.Members.GetMember(host)
+		_, isMember := s.config.Members.GetMember(host)
 		switch {
 		case !isMember || s.isSuspect(host):
 			return 3
-		case member.Leaving || s.isLeaving(host):
+		case s.isLeaving(host):
 			return 2
 		case replica.IsBacked():
 			return 1

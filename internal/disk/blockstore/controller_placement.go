@@ -57,9 +57,9 @@ func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, 
 	isFormerHostExpected := false
 	for _, host := range slices.Backward(record.FormerHosts) {
 		status := s.config.Liveness.GetStatus(host)
-		member, isMember := s.config.Members.GetMember(host)
-		switch {
-		case !isMember || member.Cordoned || !s.isStable(host) || c.backoffs[host].isActive():
+		_, isMember := s.config.Members.GetMember(host)
+		switch state := s.getHostState(host); {
+		case !isMember || state.IsCordoned() || !state.IsStable() || c.backoffs[host].isActive():
 		case status.Suspect || status.Incarnation == 0:
 			isFormerHostExpected = true
 		case len(kept)+len(added) <= diskrecord.TargetReplicaCount:

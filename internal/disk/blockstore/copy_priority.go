@@ -66,7 +66,7 @@ func (w *replicaWorker) planRebuild(record diskrecord.Record) rebuildPlan {
 
 // getExtraLifetime returns the time by which host outlasts all sources. It is zero if one of those has no deadline.
 func (s *Store) getExtraLifetime(sources []ids.HostID, host ids.HostID) time.Duration {
-	getDeadline := func(host ids.HostID) time.Time { return s.config.Liveness.GetStatus(host).Deadline }
+	getDeadline := func(host ids.HostID) time.Time { return s.getHostState(host).Deadline }
 	if s.isFailed(host) || slices.ContainsFunc(sources, func(source ids.HostID) bool { return getDeadline(source).IsZero() && !s.isFailed(source) }) {
 		return 0
 	}
@@ -198,7 +198,7 @@ func (s *Store) getTimeToDeadline(record diskrecord.Record) time.Duration {
 func (s *Store) getTimeToLastDeadline(hosts []ids.HostID) time.Duration {
 	timeToDeadline := time.Duration(-1)
 	for _, host := range hosts {
-		if deadline := s.config.Liveness.GetStatus(host).Deadline; !deadline.IsZero() {
+		if deadline := s.getHostState(host).Deadline; !deadline.IsZero() {
 			timeToDeadline = max(timeToDeadline, time.Until(deadline))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -45,31 +46,28 @@ func (w *watchSet) hasHost(host ids.HostID) bool {
 	return w.releases[host] != nil
 }
 
+func (s *Store) getHostView() hoststate.View {
+	return hoststate.View{Members: s.config.Members, Liveness: s.config.Liveness}
+}
+
+func (s *Store) getHostState(host ids.HostID) hoststate.State { return s.getHostView().GetState(host) }
+
 func (s *Store) isSuspect(host ids.HostID) bool { return s.config.Liveness.GetStatus(host).Suspect }
 func (s *Store) isFailed(host ids.HostID) bool  { return s.config.Liveness.GetStatus(host).Failed }
 
-// isLeaving uses gossip only until the first heartbeat, which is more recent.
-func (s *Store) isLeaving(host ids.HostID) bool {
-	if status := s.config.Liveness.GetStatus(host); status.Incarnation != 0 {
-		return status.Leaving
-	}
-	member, _ := s.config.Members.GetMember(host)
-	return member.Leaving
-}
+func (s *Store) isLeaving(host ids.HostID) bool { return s.getHostState(host).IsLeaving() }
 
 // isStable reports whether host is expected to outlive the current notices.
-func (s *Store) isStable(host ids.HostID) bool { return !s.isLeaving(host) && !s.isFailed(host) }
+func (s *Store) isStable(host ids.HostID) bool { return s.getHostState(host).IsStable() }
 
 // hasNoDeadline is also true for a host that drains, which stays until its replicas have left.
-func (s *Store) hasNoDeadline(host ids.HostID) bool {
-	return s.config.Liveness.GetStatus(host).Deadline.IsZero()
-}
+func (s *Store) hasNoDeadline(host ids.HostID) bool { return !s.getHostState(host).HasDeadline() }
 
 // listUsableMembers returns the stable agents that hold or may receive a replica of record.
 func (s *Store) listUsableMembers(record diskrecord.Record) []membership.Member {
 	var usable []membership.Member
 	for _, member := range s.config.Members.ListMembers() {
-		if member.Role == membership.RoleAgent && (!member.Cordoned || record.HasReplica(member.ID)) && s.isStable(member.ID) {
+		if state := s.getHostState(member.ID); state.CanHoldReplica() || state.IsStayingAgent() && record.HasReplica(member.ID) {
 			usable = append(usable, member)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -197,7 +198,7 @@ func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID,
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, member := range members {
 		switch score := s.scorePlacement(append(kept, member.ID)); {
-		case record.HasReplica(member.ID), !isRemovable, member.LastResort && rank > 0:
+		case record.HasReplica(member.ID), !isRemovable, hoststate.FromGossip(member).IsAvoided() && rank > 0:
 		case score >= currentScore && len(equal) < relocationSampleSize:
 			equal, scores[member.ID] = append(equal, member.ID), score
 		case score < currentScore && rank < minStableReplicaCount && len(worse) < relocationSampleSize:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 )
@@ -53,8 +54,7 @@ func (m *Manager) isHolderAvailable(host ids.HostID) bool {
 }
 
 func (m *Manager) isHolderLeaving(host ids.HostID) bool {
-	member, _ := m.config.Members.GetMember(host)
-	return member.Leaving
+	return hoststate.GetGossipedState(m.config.Members, host).IsLeaving()
 }
 
 // computeScore returns a weighted transfer time in seconds; the lowest is the best holder. It
@@ -89,9 +89,9 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, constrain
 	}
 	var preferred, others []membership.Member
 	for _, member := range m.config.Members.ListMembers() {
-		switch {
-		case !placement.IsUsable(member) || member.ID == m.config.Transport.GetHost() || slices.Contains(constraints.excluded, member.ID):
-		case m.isInLocalZone(member.ID) == constraints.isInZone && !member.LastResort:
+		switch state := hoststate.FromGossip(member); {
+		case !state.CanHoldReplica() || member.ID == m.config.Transport.GetHost() || slices.Contains(constraints.excluded, member.ID):
+		case m.isInLocalZone(member.ID) == constraints.isInZone && !state.IsAvoided():
 			preferred = append(preferred, member)
 		case constraints.acceptsAnyZone:
 			others = append(others, member)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
 	"evac/internal/format/wire"
@@ -264,8 +265,7 @@ func (m *Manager) isCopyNeededLocked(held *heldCopy) bool {
 			return true
 		}
 	}
-	owner, _ := m.config.Members.GetMember(held.owner)
-	return owner.Leaving
+	return hoststate.GetGossipedState(m.config.Members, held.owner).IsLeaving()
 }
 
 func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"evac/internal/cluster/hoststate"
 	"evac/internal/memory"
 )
 
@@ -137,7 +138,8 @@ func (r *replica) recordRenewal(reply renewal) {
 		rate = VerifiedBytesPerSecond
 	}
 	member, _ := r.manager.config.Members.GetMember(r.location.Holder)
-	isHolderIneligible := reply.FreeMemoryBytes < r.guest.Region.GetSize() || member.Cordoned || member.LastResort || r.isUnableToRun
+	state := hoststate.FromGossip(member)
+	isHolderIneligible := reply.FreeMemoryBytes < r.guest.Region.GetSize() || state.IsCordoned() || state.IsAvoided() || r.isUnableToRun
 	if isHolderIneligible {
 		linkRate := int64(float64(member.LinkBytesPerSecond) * memory.PageSize / r.estimateWireBytesPerPage())
 		rate = min(cmp.Or(rate, linkRate), linkRate)

@@ -86,7 +86,7 @@ func getHostState(report clusterstate.Host) evacv1.HostState {
 		return evacv1.HostState_HOST_STATE_REVOKED
 	case report.Status.Draining:
 		return evacv1.HostState_HOST_STATE_DRAINING
-	case report.Status.Load.IsDegraded && !report.Status.Cordoned:
+	case report.Status.Load.Host.IsDegraded && !report.Status.Cordoned:
 		return evacv1.HostState_HOST_STATE_DEGRADED
 	case report.Status.Cordoned:
 		return evacv1.HostState_HOST_STATE_CORDONED

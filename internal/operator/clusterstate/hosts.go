@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/health"
 	"evac/internal/control/hostcontrol"
@@ -38,7 +39,7 @@ type Host struct {
 
 // IsStaying reports whether h is an agent that answers and is not leaving.
 func (h *Host) IsStaying() bool {
-	return h.IsReachable && h.Member.Role == membership.RoleAgent && !h.Status.Revoked && !h.Status.Draining && !h.Member.IsDrainAdvisory
+	return h.IsReachable && h.Member.Role == membership.RoleAgent && !h.Status.Revoked && !h.Status.Draining && h.Status.Load.Host.Departure == hoststate.Staying
 }
 
 // ListConditions uses gossip for a host that does not answer.
@@ -97,9 +98,9 @@ func (c *Collector) fetchAllHosts(ctx context.Context) []Host {
 			continue
 		}
 		isListed[key] = true
-		hosts = append(hosts, Host{DownTime: entry.DownTime, Member: membership.Member{
-			ID: entry.ID, Name: entry.Name, Zone: entry.Zone, Role: entry.Role, OnDemand: entry.OnDemand, Address: entry.Address, Leaving: gossiped.Leaving,
-		}})
+		member := membership.Member{ID: entry.ID, Name: entry.Name, Zone: entry.Zone, Role: entry.Role, OnDemand: entry.OnDemand, Address: entry.Address}
+		hoststate.Report{Departure: hoststate.FromGossip(gossiped).Departure}.ApplyTo(&member)
+		hosts = append(hosts, Host{DownTime: entry.DownTime, Member: member})
 	}
 	sortHosts(hosts)
 	return hosts

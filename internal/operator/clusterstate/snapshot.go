@@ -34,7 +34,7 @@ type Snapshot struct {
 func (s *Snapshot) setHosts(hosts []Host) {
 	s.Hosts, s.hostsByID = hosts, make(map[ids.HostID]*Host, len(hosts))
 	for index, host := range hosts {
-		if s.hostsByID[host.Member.ID] = &hosts[index]; host.IsStaying() && !host.Status.Cordoned && !host.Status.Load.IsDegraded {
+		if s.hostsByID[host.Member.ID] = &hosts[index]; host.IsStaying() && !host.Status.Cordoned && !host.Status.Load.Host.IsDegraded {
 			s.ReadyCount++
 		}
 		if host.IsStaying() {

@@ -80,7 +80,7 @@ func (a Agent) collectHost(samples chan<- prometheus.Metric) {
 	}
 	sendGauge(samples, "evac_host_info", "Constant 1.", 1, "host", member.Name, "zone", member.Zone, "lifecycle", lifecycle)
 	for condition, isSet := range map[string]bool{
-		"cordoned": status.Cordoned, "draining": status.Draining, "revoked": status.Revoked, "released": status.Released, "degraded": load.IsDegraded,
+		"cordoned": status.Cordoned, "draining": status.Draining, "revoked": status.Revoked, "released": status.Released, "degraded": load.Host.IsDegraded,
 	} {
 		sendFlag(samples, "evac_host_condition", "1 if the condition holds.", isSet, "condition", condition)
 	}

@@ -10,6 +10,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -89,8 +90,7 @@ func (a Agent) countLedGroups() *groupCounts {
 		case info.Group.Kind == ids.KindDisk:
 			if record, _, exists := diskrecord.Type.GetLocal(a.Host.Groups, vm); exists && !record.Deleted {
 				counts.addDisk(record.Lost, len(slices.DeleteFunc(record.ListCompleteHosts(), func(host ids.HostID) bool {
-					member, _ := a.Host.Members.GetMember(host)
-					return !member.Alive || member.Leaving
+					return !hoststate.GetGossipedState(a.Host.Members, host).IsStayingAgent()
 				})))
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/network/transport"
@@ -49,7 +50,7 @@ func (f *finder) checkFleet() {
 
 // isUnexpectedlySilent is false for a host that has announced its end. What it still held has problems of its own.
 func isUnexpectedlySilent(host *clusterstate.Host) bool {
-	return !host.IsReachable && host.DownTime.IsZero() && (!host.Member.Leaving || host.Member.IsDrainAdvisory)
+	return !host.IsReachable && host.DownTime.IsZero() && !hoststate.FromGossip(host.Member).WillEnd()
 }
 
 // checkAdmissions reports each address whose latest attempt, at any node, was refused.

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
-	"evac/internal/cluster/placement"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 	"evac/internal/operator/clusterstate"
@@ -114,7 +114,7 @@ func (s *Summarizer) refreshEvaluation() (any, error) {
 func (s *Summarizer) listCandidates() (candidates []ids.HostID) {
 	for _, isPreferred := range []bool{true, false} {
 		for _, member := range s.collector.Members.ListMembers() {
-			if member.Role == membership.RoleAgent && placement.IsPreferred(member) == isPreferred {
+			if member.Role == membership.RoleAgent && hoststate.FromGossip(member).IsPreferred() == isPreferred {
 				if candidates = append(candidates, member.ID); len(candidates) == maxCandidateCount || member.ID == s.collector.Transport.GetHost() {
 					return candidates
 				}

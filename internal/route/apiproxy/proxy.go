@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/dialer"
 )
@@ -62,7 +63,7 @@ func listAgents(members membership.Directory) []membership.Member {
 	agents := slices.DeleteFunc(slices.Clone(members.ListMembers()), func(member membership.Member) bool { return member.Role != membership.RoleAgent })
 	rand.Shuffle(len(agents), func(i, j int) { agents[i], agents[j] = agents[j], agents[i] })
 	getRank := func(agent membership.Member) int {
-		if agent.Leaving || agent.IsDegraded() {
+		if state := hoststate.FromGossip(agent); state.IsLeaving() || state.IsDegraded() {
 			return 1
 		}
 		return 0
