@@ -16,11 +16,12 @@ import (
 	"evac/internal/network/transport"
 )
 
-// In gossip a new process supersedes an older one with its ID or name, as a restart must. A copied
+// In gossip a new process supersedes an older one with its ID or name, as a restart or a replacement must. A copied
 // data directory or a repeated --name would thus hide a running host. So before an agent gossips, it
 // claims its ID and name at its seeds and some cached members. They answer with the members and the
 // recent claimants that have either, and the agent gives up if one of those is running. Agents that
 // start together therefore find each other if they reach one common node. FindDuplicate covers the rest.
+// Both set Member.HasTakenName after they have probed namesakes in vain.
 
 // Errors of ClaimIdentity and FindDuplicate.
 var (
@@ -105,7 +106,7 @@ func (g *Gossip) ClaimIdentity(ctx context.Context, t *transport.Transport, prev
 	// Two claimants may each have been first at some node. The one with the lower address stays.
 	hasPrecedence := func(other Member) bool { return other.Address.Compare(local.Address) < 0 }
 	for deadline := time.Now().Add(exitTimeout); ; {
-		if candidates = g.selectRunning(ctx, candidates); len(candidates) == 0 {
+		if candidates = g.probeDuplicates(ctx, candidates); len(candidates) == 0 {
 			return ctx.Err()
 		}
 		if slices.ContainsFunc(candidates, hasPrecedence) || time.Now().After(deadline) {
@@ -120,7 +121,7 @@ func (g *Gossip) ClaimIdentity(ctx context.Context, t *transport.Transport, prev
 // FindDuplicate returns ErrDuplicateID or ErrDuplicateName if gossip knows an older process with the
 // local ID or name, and that process is running.
 func (g *Gossip) FindDuplicate(ctx context.Context) error {
-	return g.describeDuplicates(g.selectRunning(ctx, g.table.listOlderDuplicates()))
+	return g.describeDuplicates(g.probeDuplicates(ctx, g.table.listOlderDuplicates()))
 }
 
 func (g *Gossip) describeDuplicates(duplicates []Member) error {
@@ -163,6 +164,16 @@ func (g *Gossip) sendClaims(ctx context.Context, t *transport.Transport) []Membe
 		}
 	})
 	return slices.Concat(answers...)
+}
+
+// probeDuplicates returns those of candidates that run. If none does, the local process takes the name over from them.
+func (g *Gossip) probeDuplicates(ctx context.Context, candidates []Member) []Member {
+	running := g.selectRunning(ctx, candidates)
+	isNamesake := func(other Member) bool { return other.ID != g.config.Local.ID }
+	if len(running) == 0 && ctx.Err() == nil && slices.ContainsFunc(candidates, isNamesake) {
+		g.UpdateLocal(func(member *Member) { member.HasTakenName = true })
+	}
+	return running
 }
 
 // selectRunning returns the candidates that present their certificates at their addresses. Gossip

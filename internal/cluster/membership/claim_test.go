@@ -3,8 +3,10 @@ package membership
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 
+	"evac/internal/base/ids"
 	"evac/internal/network/transport"
 )
 
@@ -70,4 +72,32 @@ func TestClaimLogReportsEarlierClaimants(t *testing.T) {
 	if duplicates := claims.addClaim(second); len(duplicates) != 1 || duplicates[0].Address != first.Address {
 		t.Errorf("duplicates are %+v, expected the first claimant", duplicates)
 	}
+}
+
+// A crashed host returns beside its replacement, and its claim reaches nobody.
+func TestNameChangesHostsOnlyAfterItsOwnerHasEnded(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	observer, replacement := c.startNode(1, 0, ""), c.startNode(2, 1, "", 0)
+	replacementTransport := c.listenForClaims(replacement)
+	waitUntilConverged(t, observer, replacement)
+	returning, err := Start(Config{Local: Member{ID: 3, Name: "host-1", Address: c.getAddress(2)}, Seeds: []string{c.getAddress(0).String()}, Authority: c.authority})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer returning.Close()
+	for _, node := range []*Gossip{observer, replacement} {
+		waitUntil(t, "the returning host is known", func() bool {
+			_, isKnown := node.GetMember(3)
+			return isKnown
+		})
+		if agents := ListAgents(node); !slices.Equal(agents, []ids.HostID{1, 2}) {
+			t.Errorf("host %s lists the agents %v, expected 1 and the running owner of the name, 2", node.config.Local.ID, agents)
+		}
+	}
+
+	replacementTransport.Close() // Its gossip continues, as the entry of a crashed host does for 10 s.
+	waitUntil(t, "the name has changed hosts", func() bool {
+		return returning.FindDuplicate(t.Context()) == nil && slices.Equal(ListAgents(observer), []ids.HostID{1, 3})
+	})
 }

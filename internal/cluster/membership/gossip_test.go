@@ -177,7 +177,7 @@ func TestAliveMembersNeverShareNameOrAddress(t *testing.T) {
 			processes = append(processes, metadata{Member{
 				ID:      ids.HostID(rapid.IntRange(1, 5).Draw(t, "id")),
 				Name:    rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "name"),
-				Address: c.getAddress(rapid.IntRange(0, 3).Draw(t, "address")),
+				Address: c.getAddress(rapid.IntRange(0, 3).Draw(t, "address")), HasTakenName: rapid.Bool().Draw(t, "has taken name"),
 			}, generation + 1})
 		}
 		for range 30 {

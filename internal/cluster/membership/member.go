@@ -5,7 +5,8 @@
 // cluster's authority and use TCP and UDP on the node's port plus GossipPortOffset.
 //
 // Every process start gossips under its own name with a generation number. A higher generation
-// with the same ID, address or name supersedes the older entry at once. The last known members are
+// with the same ID or address supersedes the older entry at once. An agent takes the name of a reachable
+// one only after it has found that the other does not run. The last known members are
 // cached in the data directory, so a restarted node resolves and rejoins them without its seeds.
 package membership
 
@@ -62,6 +63,8 @@ type Member struct {
 	LacksSigningKeys bool `cbor:"80,keyasint,omitempty"`
 	// LacksNewestKey is set on a signing node that has missed a rotation. It admits hosts, but issues no token.
 	LacksNewestKey bool `cbor:"81,keyasint,omitempty"`
+	// HasTakenName is set once the agent has found that the earlier agents with its name no longer run.
+	HasTakenName bool `cbor:"73,keyasint,omitempty"`
 	// Alive is the view of gossip.
 	Alive bool `cbor:"13,keyasint,omitempty"`
 	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.

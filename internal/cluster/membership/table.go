@@ -55,6 +55,18 @@ func (a *entry) conflictsWith(b *entry) bool {
 	return a != b && (a.Member.Address == b.Member.Address || hasSameName(a.Member, b.Member))
 }
 
+// supersedes reports whether a is the current one of two conflicting entries. A newer agent that has not probed its
+// namesake may be a duplicate that is about to exit, so it must not hide the older one.
+func (a *entry) supersedes(b *entry) bool {
+	switch {
+	case a.Member.Address == b.Member.Address || a.Member.Role == RoleGateway || a.Member.HasTakenName && b.Member.HasTakenName:
+		return a.Generation > b.Generation
+	case a.Member.HasTakenName || b.Member.HasTakenName:
+		return a.Member.HasTakenName
+	}
+	return a.Generation < b.Generation
+}
+
 func hasSameName(a, b Member) bool { return a.Name != "" && a.Name == b.Name && a.Role == b.Role }
 
 // table holds the known members. Its methods are safe for concurrent use.
@@ -154,7 +166,7 @@ func (t *table) updateAliveLocked(e *entry) bool {
 	}
 	alive := e.reachable && isCompatible(t.local.Member, e.Member)
 	for _, other := range t.entries {
-		if other.reachable && other.Generation > e.Generation && other.conflictsWith(e) {
+		if other.reachable && other.conflictsWith(e) && other.supersedes(e) {
 			alive = false
 		}
 	}
@@ -173,7 +185,7 @@ func (t *table) updateLocal(update func(*Member)) (id ids.HostID, changed bool) 
 	defer t.mu.Unlock()
 	previous := t.local.Member
 	update(&t.local.Member)
-	if t.local.Member.ClusterVersion != previous.ClusterVersion {
+	if t.local.Member.ClusterVersion != previous.ClusterVersion || t.local.Member.HasTakenName != previous.HasTakenName {
 		for _, other := range t.entries {
 			t.updateAliveLocked(other)
 		}
