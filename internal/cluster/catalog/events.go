@@ -101,7 +101,7 @@ type eventPage struct {
 // event has an ID, a repetition has no effect.
 func (c *Client) AppendEvent(ctx context.Context, event Event) error {
 	event.ID = cmp.Or(event.ID, NewEventID())
-	return c.proposeCommand(ctx, event.GetShard(), command{HostEvent: &event})
+	return c.proposeCommand(ctx, event.GetShard(), command{HostEvent: &event, EventSubject: c.describeSubject(event)})
 }
 
 // ListEvents returns the events from cursor on, of one VM or of everything, in the shards that answer.
@@ -204,7 +204,7 @@ func computeVMEventID(vm ids.VMID, event vmrecord.Event) EventID {
 	return DeriveEventID(fmt.Sprintf("%s/%d/%d", vm, position.Generation, position.Sequence))
 }
 
-func (s shardState) appendHostEvent(event Event) error {
+func (s shardState) appendHostEvent(event Event, subject *HostEntry) error {
 	key := eventIDPrefix + string(event.ID)
 	if event.VMID != 0 {
 		// A warning must not follow the event of which it warns.
@@ -219,7 +219,7 @@ func (s shardState) appendHostEvent(event Event) error {
 	} else if s.Get(key) == nil {
 		s.Put(key, []byte{1})
 		s.appendEvent(event)
-		return s.updateHost(event)
+		return s.updateHost(event, subject)
 	}
 	return nil
 }

@@ -67,8 +67,8 @@ func TestExpiredEventsAreCountedAndTheirIDsForgotten(t *testing.T) {
 	shard := newTestShard()
 	for range EventRetentionCount + 10 {
 		event := Event{ID: NewEventID()}
-		requireNoError(t, shard.appendHostEvent(event))
-		requireNoError(t, shard.appendHostEvent(event))
+		requireNoError(t, shard.appendHostEvent(event, nil))
+		requireNoError(t, shard.appendHostEvent(event, nil))
 	}
 	page, err := shard.listEvents(0, eventQuery{Position: 3})
 	requireNoError(t, err)

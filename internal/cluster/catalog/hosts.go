@@ -57,10 +57,23 @@ func (c *Client) ListLocalHosts(shard Shard) (hosts []ids.HostID) {
 
 // AddHost records a live node. It is idempotent.
 func (c *Client) AddHost(ctx context.Context, member membership.Member) error {
-	return c.proposeCommand(ctx, GetShard(member.Name), command{AddHost: &HostEntry{
-		ID: member.ID, Name: member.Name, Zone: member.Zone, Role: member.Role, OnDemand: member.OnDemand, Address: member.Address,
-		IsDraining: hoststate.FromGossip(member).IsLeaving(),
-	}})
+	entry := newHostEntry(member)
+	entry.IsDraining = hoststate.FromGossip(member).WillEnd()
+	return c.proposeCommand(ctx, GetShard(member.Name), command{AddHost: entry})
+}
+
+func newHostEntry(member membership.Member) *HostEntry {
+	return &HostEntry{ID: member.ID, Name: member.Name, Zone: member.Zone, Role: member.Role, OnDemand: member.OnDemand, Address: member.Address}
+}
+
+// describeSubject returns the entry of the host that event is about, because the event may reach the shard before AddHost
+// does. It returns nil for a host that may have had its host_down event already, and would get a second one.
+func (c *Client) describeSubject(event Event) *HostEntry {
+	member, isKnown := c.Members.GetMember(event.HostID)
+	if !isKnown || GetShard(member.Name) != event.GetShard() || !member.Alive && event.Type != vmrecord.EventHostReleased {
+		return nil
+	}
+	return newHostEntry(member)
 }
 
 // RemoveHost adds a host_down event for a node that shard has recorded, unless it was released. It is
@@ -123,7 +136,10 @@ func (s shardState) retainDownHost(host HostEntry) error {
 	return nil
 }
 
-func (s shardState) updateHost(event Event) error {
+func (s shardState) updateHost(event Event, subject *HostEntry) error {
+	if subject != nil {
+		s.addHost(*subject)
+	}
 	host, err := s.getHost(event.HostID)
 	if host.ID == 0 {
 		return err

@@ -69,6 +69,8 @@ type command struct {
 	Time time.Time `cbor:"18,keyasint,omitzero"`
 	// Generation, unless nil, is the only generation of the shard in which the command applies.
 	Generation *multiraft.Generation `cbor:"19,keyasint,omitempty"`
+	// EventSubject, unless nil, is the host that HostEvent is about. The shard records it before the event applies.
+	EventSubject *HostEntry `cbor:"430,keyasint,omitempty"`
 }
 
 // query has exactly one operation field set.
@@ -152,7 +154,7 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.RemoveHost != 0:
 		return nil, shard.removeHost(request.RemoveHost)
 	case request.HostEvent != nil:
-		return nil, shard.appendHostEvent(*request.HostEvent)
+		return nil, shard.appendHostEvent(*request.HostEvent, request.EventSubject)
 	}
 	return nil, fmt.Errorf("catalog command has no known operation: %w", wire.ErrUnknownFormat)
 }

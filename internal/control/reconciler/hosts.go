@@ -24,25 +24,37 @@ func (r *Reconciler) getHostState(host ids.HostID) hoststate.State {
 	return hoststate.View{Members: r.Placer.Members, Liveness: r.Liveness}.GetState(host)
 }
 
-// reconcileHosts compares the nodes that a shard has recorded with gossip, if this host leads the shard.
-func (r *Reconciler) reconcileHosts(ctx context.Context, shard catalog.Shard) error {
+// addJoinedHosts records the nodes that gossip lists and shard lacks.
+func (r *Reconciler) addJoinedHosts(ctx context.Context, shard catalog.Shard) error {
+	return r.changeHosts(ctx, shard, func(ctx context.Context, recorded []ids.HostID, changes *errgroup.Group) {
+		for _, member := range r.Placer.Members.ListMembers() {
+			if catalog.GetShard(member.Name) == shard && !slices.Contains(recorded, member.ID) {
+				changes.Go(func() error { return r.Catalog.AddHost(ctx, member) })
+			}
+		}
+	})
+}
+
+// removeFailedHosts removes the nodes that shard has recorded and gossip lacks. It takes hostWatchDuration, so it has a queue of its own.
+func (r *Reconciler) removeFailedHosts(ctx context.Context, shard catalog.Shard) error {
+	return r.changeHosts(ctx, shard, func(ctx context.Context, recorded []ids.HostID, changes *errgroup.Group) {
+		for _, host := range recorded {
+			if member, _ := r.Placer.Members.GetMember(host); !member.Alive {
+				changes.Go(func() error { return r.removeFailedHost(ctx, shard, host) })
+			}
+		}
+	})
+}
+
+// changeHosts passes the nodes that shard has recorded to startChanges and waits for the changes, if this host leads the shard.
+func (r *Reconciler) changeHosts(ctx context.Context, shard catalog.Shard, startChanges func(context.Context, []ids.HostID, *errgroup.Group)) error {
 	if info, _ := r.Groups.GetLocalInfo(shard.GetGroup()); !info.IsLeader {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostWatchDuration+stepTimeout)
 	defer cancel()
-	recorded := r.Catalog.ListLocalHosts(shard)
 	var changes errgroup.Group
-	for _, member := range r.Placer.Members.ListMembers() {
-		if catalog.GetShard(member.Name) == shard && !slices.Contains(recorded, member.ID) {
-			changes.Go(func() error { return r.Catalog.AddHost(ctx, member) })
-		}
-	}
-	for _, host := range recorded {
-		if member, _ := r.Placer.Members.GetMember(host); !member.Alive {
-			changes.Go(func() error { return r.removeFailedHost(ctx, shard, host) })
-		}
-	}
+	startChanges(ctx, r.Catalog.ListLocalHosts(shard), &changes)
 	// Every commit in the shard triggers this step.
 	return errors.Join(changes.Wait(), workqueue.Sleep(ctx, fleetChangeDelay))
 }

@@ -88,7 +88,7 @@ type Reconciler struct {
 	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
 	fenceQueue                                                             *workqueue.Queue[struct{}]
 	addressQueue, separationQueue, diskCutQueue                            *workqueue.Queue[ids.VMID]
-	rebuildQueue, hostQueue                                                *workqueue.Queue[catalog.Shard]
+	rebuildQueue, hostAdditionQueue, hostRemovalQueue                      *workqueue.Queue[catalog.Shard]
 	contactQueue                                                           *workqueue.Queue[ids.GroupID]
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
 	mergedFenceDigests map[uint64]bool
@@ -117,7 +117,8 @@ func Start(config Config) *Reconciler {
 	r.addressQueue = newQueue(r, "address", r.reconcileAddress)
 	r.separationQueue = newQueue(r, "separation", r.reportSeparation)
 	r.rebuildQueue = workqueue.New(r.Logger.With("queue", "rebuild"), r.rebuildShard)
-	r.hostQueue = workqueue.New(r.Logger.With("queue", "hosts"), r.reconcileHosts)
+	r.hostAdditionQueue = workqueue.New(r.Logger.With("queue", "host addition"), r.addJoinedHosts)
+	r.hostRemovalQueue = workqueue.New(r.Logger.With("queue", "host removal"), r.removeFailedHosts)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
 	r.contactQueue = newQueue(r, "contacts", r.reconcileContacts)
 	r.diskCutQueue = newQueue(r, "disk cut", r.reconcileDiskCut)
@@ -150,7 +151,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue, r.separationQueue, r.contactQueue, r.diskCutQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.contactQueue, r.diskCutQueue} {
 		queue.Close()
 	}
 }
@@ -198,7 +199,8 @@ func (r *Reconciler) enqueueGroup(group ids.GroupID) {
 		r.shardQueue.Add(catalog.Shard(group.Key))
 		r.cleanupQueue.Add(catalog.Shard(group.Key))
 		r.rebuildQueue.Add(catalog.Shard(group.Key))
-		r.hostQueue.Add(catalog.Shard(group.Key))
+		r.hostAdditionQueue.Add(catalog.Shard(group.Key))
+		r.hostRemovalQueue.Add(catalog.Shard(group.Key))
 		return
 	}
 	r.watchQueue.Add(ids.VMID(group.Key))
