@@ -8,8 +8,10 @@ little memory to adopt the guest. The VM booted elsewhere after 0.5 s, and the g
 **Fix.** Such an agent evicts the VM instead, so the next owner waits out the route leases. Revoking the permits there would block the leader's call, and miss a gateway that the new agent's gossip does not list yet.
 
 An instance had that second hole. With the gossip port blocked, a guest that had died with its agent was released at once, and over 100 old packets passed in 2 of 2 runs.
-An agent that lists no gateway now waits until its predecessor's permits have expired. One that lists some gateways still assumes that it lists all.
+The first fix made an agent that lists no gateway wait until its predecessor's permits have expired. It still took the acknowledgements of the gateways that it listed for those of all,
+although gossip can list any subset: its revocation ended 1.4 s after its start, within the 3 s that an inherited permit can last. Now every change of permits waits out that time, and the code no longer reads gossip.
+Storing the list of gateways with the keeper would have spared the wait, but adds state to the packet path for 3 s after a restart.
 
-**Cost.** These restarts take up to 3.15 s longer.
+**Cost.** These restarts, and a move or stop in an agent's first seconds, take up to 3.15 s longer. A move waits before its pause.
 
-**Tests.** `TestEpochWithoutInstanceEndsUnfenced`, `TestAgentThatHasNotJoinedGossipWaitsOutInheritedPermits`.
+**Tests.** `TestEpochWithoutInstanceEndsUnfenced`, `TestRevocationByANewAgentOutlastsInheritedPermits`, which failed before the second fix.

@@ -91,3 +91,14 @@ func TestDelayedPermitDoesNotUndoALaterSequence(t *testing.T) {
 		t.Error("an obsolete sequence blocks a lower one")
 	}
 }
+
+// The agent's predecessor may have issued permits to a gateway that the agent does not list.
+func TestRevocationByANewAgentOutlastsInheritedPermits(t *testing.T) {
+	startTime := time.Now()
+	c := startCluster(t)
+	c.startGateway(0)
+	_, source := c.startMarkerClient()
+	if source.RevokePermits(); time.Since(startTime) < tunnel.MaxPermitLifetime {
+		t.Errorf("the revocation ended %v after the agent's start, expected at least %v", time.Since(startTime), tunnel.MaxPermitLifetime)
+	}
+}

@@ -83,7 +83,6 @@ type Stats struct {
 type Endpoint struct {
 	socket  *tunnel.Socket
 	voucher *routelease.Voucher
-	members membership.Directory
 	// inheritedPermitExpiry is when the permits of a previous agent process have expired.
 	inheritedPermitExpiry time.Time
 	gateways              gatewaySet
@@ -115,7 +114,7 @@ func Start(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{
-		socket: socket, members: config.Members, ports: make(map[ids.VMID][]*Port),
+		socket: socket, ports: make(map[ids.VMID][]*Port),
 		inheritedPermitExpiry: time.Now().Add(addClockMargin(tunnel.MaxPermitLifetime)),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())

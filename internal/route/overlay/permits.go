@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/membership"
 	"evac/internal/route/overlay/tunnel"
 )
 
@@ -24,7 +23,7 @@ const (
 	renewalsPerLifetime = 4
 	// clockRateDivisor expresses that clock rates differ by less than 5%.
 	clockRateDivisor = 20
-	// unknownGateway stands for all gateways while gossip lists none, as before the agent has joined. It acknowledges nothing.
+	// unknownGateway stands for the gateways with permits of a previous agent process, which gossip need not list. It acknowledges nothing.
 	unknownGateway ids.HostID = 0
 )
 
@@ -72,6 +71,7 @@ func getLaterTime(a, b time.Time) time.Time {
 
 // ShortenPermits precedes a pause, while the guest runs. It returns nil when no gateway has a permit that lasts
 // longer than shortPermitLifetime, which takes one round trip if the gateways that carry the guest's output answer.
+// In an agent's first seconds it also waits out the permits of the previous process.
 func (p *Port) ShortenPermits(ctx context.Context) error { return p.changePermits(ctx, permitsShort) }
 
 // RevokePermits returns when no gateway can pass any more output of the port, until the next Deliver. The
@@ -107,17 +107,8 @@ func (p *Port) restorePermits() {
 
 // setPermitMode returns the gateways that have had a permit, if mode is a change.
 func (p *Port) setPermitMode(mode permitMode) (gateways []ids.HostID) {
-	var inheritingGateways []ids.HostID
-	if e := p.endpoint; mode != permitsNormal && time.Until(e.inheritedPermitExpiry) > 0 {
-		if inheritingGateways = membership.ListGateways(e.members); len(inheritingGateways) == 0 {
-			inheritingGateways = []ids.HostID{unknownGateway}
-		}
-	}
 	p.permits.mu.Lock()
 	defer p.permits.mu.Unlock()
-	for _, gateway := range inheritingGateways {
-		p.ensureIssuedPermitsLocked(gateway)
-	}
 	p.permits.changeTime = time.Now()
 	if !p.permits.setModeLocked(mode) {
 		return nil
@@ -148,16 +139,11 @@ func (p *Port) ensureIssuedPermitsLocked(gateway ids.HostID) *issuedPermits {
 			return &s.issued[index]
 		}
 	}
-	added, e := issuedPermits{gateway: gateway}, p.endpoint
-	if time.Until(e.inheritedPermitExpiry) <= 0 {
-		// Each start of a gateway has a new ID, so the entries without a live permit are dropped.
-		s.issued = slices.DeleteFunc(s.issued, func(issued issuedPermits) bool {
-			return time.Since(getLaterTime(issued.formerExpiry, issued.currentExpiry)) > gatewayRetention
-		})
-	} else {
-		added.formerExpiry = e.inheritedPermitExpiry
-	}
-	s.issued = append(s.issued, added)
+	// Each start of a gateway has a new ID, so the entries without a live permit are dropped.
+	s.issued = slices.DeleteFunc(s.issued, func(issued issuedPermits) bool {
+		return time.Since(getLaterTime(issued.formerExpiry, issued.currentExpiry)) > gatewayRetention
+	})
+	s.issued = append(s.issued, issuedPermits{gateway: gateway})
 	return &s.issued[len(s.issued)-1]
 }
 
@@ -166,6 +152,9 @@ func (p *Port) listUnacknowledgedGateways() (gateways []ids.HostID, firstExpiry 
 	p.permits.mu.Lock()
 	defer p.permits.mu.Unlock()
 	p.permits.changeTime = time.Now()
+	if expiry := p.endpoint.inheritedPermitExpiry; time.Until(expiry) > 0 {
+		gateways, firstExpiry = []ids.HostID{unknownGateway}, expiry
+	}
 	for _, issued := range p.permits.issued {
 		if time.Until(issued.formerExpiry) <= 0 {
 			continue
@@ -184,7 +173,10 @@ func (p *Port) sendPermits(kind tunnel.Kind, gateways ...ids.HostID) {
 	writer := p.endpoint.socket.AcquireWriter(p.vm)
 	defer writer.Release()
 	for _, gateway := range gateways {
-		if permit := p.issuePermit(gateway, false); gateway != unknownGateway && (permit.Expiry != 0 || kind == tunnel.KindPermitChange) {
+		if gateway == unknownGateway {
+			continue
+		}
+		if permit := p.issuePermit(gateway, false); permit.Expiry != 0 || kind == tunnel.KindPermitChange {
 			writer.Append(gateway, tunnel.NewPermitRecord(kind, p.vm, p.epoch, permit))
 		}
 	}

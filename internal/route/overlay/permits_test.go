@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/membership"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -44,14 +43,16 @@ func TestChangeOfPermitsOutlastsThemOnASlowClock(t *testing.T) {
 	})
 }
 
-func TestAgentThatHasNotJoinedGossipWaitsOutInheritedPermits(t *testing.T) {
-	e := &Endpoint{
-		ports: make(map[ids.VMID][]*Port), members: membership.NewStatic().Join(membership.Member{ID: 1}),
-		inheritedPermitExpiry: time.Now().Add(time.Hour),
-	}
-	port := e.OpenPort(1, netip.Addr{}, 1)
-	port.setPermitMode(permitsRevoked)
-	if gateways, expiry := port.listUnacknowledgedGateways(); len(gateways) == 0 || !expiry.Equal(e.inheritedPermitExpiry) {
-		t.Errorf("the revocation waits for %v until %v, expected a wait until %v", gateways, expiry, e.inheritedPermitExpiry)
+func TestNewAgentWaitsOutInheritedPermitsWhateverGatewaysAcknowledge(t *testing.T) {
+	for _, gateways := range [][]ids.HostID{nil, {2}} {
+		e := &Endpoint{ports: make(map[ids.VMID][]*Port), inheritedPermitExpiry: time.Now().Add(time.Hour)}
+		port := e.OpenPort(1, netip.Addr{}, 1)
+		port.setPermitMode(permitsRevoked)
+		for _, gateway := range gateways {
+			port.handlePermitMessage(tunnel.Message{From: gateway, Record: tunnel.NewPermitRecord(tunnel.KindPermitAck, 1, 1, port.issuePermit(gateway, false))})
+		}
+		if pending, expiry := port.listUnacknowledgedGateways(); len(pending) == 0 || !expiry.Equal(e.inheritedPermitExpiry) {
+			t.Errorf("after acknowledgements of %v the revocation waits for %v until %v, expected a wait until %v", gateways, pending, expiry, e.inheritedPermitExpiry)
+		}
 	}
 }
