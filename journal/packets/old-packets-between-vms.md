@@ -27,6 +27,17 @@ Sending the tags with the migration was therefore not needed. `TestMovedVMReceiv
 
 ## What remains
 
-A receiver that has not heard the successor still gets the late packet (`stop-before-send-between-vms`). So does one whose port on that host was replaced in between, by an agent restart or a move away and back.
+A receiver that has not heard the successor still gets the late packet. So does one whose port on that host was replaced in between, by an agent restart or a move away and back.
 The source sent that packet as the owner. No check can exclude it in real time: the gateway, the network, the receiving agent and the guest can each hold it after the last one.
 A move would have to wait for every possible receiver, and so for any host that is stopped. No fix for this part was built.
+
+This was listed as a known issue, with a test that expected no late packet. A second check of the argument tried the two remaining fixes on paper:
+
+| Fix | Why it fails |
+|---|---|
+| An expiry in the record, checked by the receiving agent | The agent can stop between that check and its write, and the guest between the write and its read. The test would pass, and the same packet would arrive one process later. |
+| The move waits for acknowledgements of the packets in flight | A stopped gateway gives none, so either the move blocks for as long as it is stopped, or a timeout restores the race. |
+
+Take the run in which the gateway stops before its send, and the run in which it sends at once and the network holds the datagram as long. The receiver sees the same bytes at the same
+times in both, and IP permits the second. So it is a limit in docs/guarantees.md. The test now requires what does hold: the packet arrives at most once, and not after one of the successor
+(`TestGatewayThatStopsBeforeItsSendKeepsTheOrderOfEpochs`).

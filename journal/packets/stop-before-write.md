@@ -10,7 +10,8 @@ has passed, and IPv4 input removes the trailer. The program counts its drops per
 dropped packet like any other without a permit, so the current owner loses nothing.
 
 At its start the gateway tests the program with an expired and a current packet, because the kernel's clock ignores time namespaces.
-If that fails, or without `CAP_BPF`, it warns and runs as before: refusing to start would break an upgrade under an operator's own unit.
+If that fails, or without `CAP_BPF`, it runs without the filter: refusing to start would break an upgrade under an operator's own unit.
+At first only its log said so, and `evac status --check` passed. It is now the problem `expiry_filter_missing`.
 
 The first program loaded only for root: without `CAP_PERFMON` the verifier refused its uninitialized stack. The tests now run the gateway with the unit's capabilities.
 
@@ -25,7 +26,7 @@ The first program loaded only for root: without `CAP_PERFMON` the verifier refus
 
 ## What remains
 
-Packets between VMs leave in batches through the machine's own interface, and have no second check (`stop-before-send-between-vms`). A filter there was not built, because it would
+Packets between VMs leave in batches through the machine's own interface, and have no second check. A filter there was not built, because it would
 only move the race: the next hop is the receiving agent, which can be stopped between any check and its write to the guest, as can that guest before it reads.
 The same holds for a pause of the gateway's whole machine after the program has run. In each case the source sent the packet while it was the owner, and the gateway accepted it
 then. No receiver can tell that from a delay in the network. The receiver's host does [keep the order of epochs](old-packets-between-vms.md).

@@ -105,6 +105,9 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	if count := host.Gateway.FenceBlockedAgentCount; count > 0 {
 		f.addProblem(KindFencePortBlocked, SubjectHost, name, "%d agents reach the gateway's packet port but not its fence port", count)
 	}
+	if failure := host.Gateway.ExpiryFilterFailure; failure != "" {
+		f.addProblem(KindExpiryFilterMissing, SubjectHost, name, "the gateway can pass a packet of a VM's former host after a freeze, because it lacks its BPF filter: %s", failure)
+	}
 	if count := host.Gateway.SupersededRouteCount; count > 0 {
 		f.addProblem(KindVMUnavailable, SubjectHost, name, "the gateway refuses %d VMs whose hosts have missed a recovery; start a host that took part in it; evac recover names the VMs", count)
 	}

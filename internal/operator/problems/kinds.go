@@ -30,6 +30,7 @@ const (
 	KindVersionRefused       Kind = "version_refused"
 	KindReplicasHalted       Kind = "replicas_halted"
 	KindFencePortBlocked     Kind = "fence_port_blocked"
+	KindExpiryFilterMissing  Kind = "expiry_filter_missing"
 	KindCatalogUnreachable   Kind = "catalog_unreachable"
 	KindCatalogRebuilding    Kind = "catalog_rebuilding"
 	KindVMConflict           Kind = "vm_conflict"
@@ -115,6 +116,7 @@ var Definitions = []Definition{
 	{KindVersionRefused, SeverityWarning, "install this release on the node"},
 	{KindReplicasHalted, SeverityWarning, "see the host's log, and upgrade or drain it"},
 	{KindFencePortBlocked, SeverityWarning, "open the gateway's fence port; its log names the agents"},
+	{KindExpiryFilterMissing, SeverityWarning, "grant the gateway CAP_BPF, run it outside a time namespace, and restart it"},
 	{KindCatalogUnreachable, SeverityWarning, "check the link between the two hosts, and the leader's load; the shard itself needs nothing"},
 	{KindCatalogRebuilding, SeverityWarning, "repair or stop the agents that do not answer"},
 	{KindVMConflict, SeverityWarning, "start or delete the VM; its disk is kept until then"},

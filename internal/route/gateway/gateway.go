@@ -104,6 +104,8 @@ type Stats struct {
 	RepairCount int64
 	// ForwardingFailure says why no packets pass between clients and VMs. It is empty while they do.
 	ForwardingFailure string
+	// ExpiryFilterFailure says why the kernel does not check the expiry of packets to clients. It is empty if it does.
+	ExpiryFilterFailure string `cbor:",omitempty"`
 	// SupersededRouteCount is the current number of VMs without a route because a recovery has superseded all their running voters.
 	SupersededRouteCount int `cbor:",omitempty"`
 }
@@ -131,7 +133,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	var filterFailure string
 	if detachFilter, err := device.attachExpiryFilter(path.linkIndex); err != nil {
+		filterFailure = err.Error()
 		logger.Warn("without its BPF filter, which needs CAP_BPF, a frozen gateway can pass one late packet per shard", "error", err)
 	} else {
 		defer detachFilter()
@@ -186,6 +190,7 @@ func Run(ctx context.Context, config Config) error {
 	f.guestFilter = guestfilter.New(members, config.GuestAllowed)
 	getStats := func() Stats {
 		stats := f.getStats()
+		stats.ExpiryFilterFailure = filterFailure
 		stats.SupersededRouteCount = f.table.CountSupersededRoutes()
 		for _, member := range members.ListMembers() {
 			if member.Role == membership.RoleAgent {
