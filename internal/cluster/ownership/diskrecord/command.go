@@ -92,6 +92,16 @@ var operationVersions = map[Operation]version.Number{
 
 	operationAttachUnlessLost:   version.V3,
 	operationReportAcknowledged: version.V3,
+
+	operationAttachWriter:   version.V4,
+	operationSuspendWriter:  version.V4,
+	operationOpenLog:        version.V4,
+	operationSetLog:         version.V4,
+	operationCloseLog:       version.V4,
+	operationTrimEnds:       version.V4,
+	operationDeleteReplicas: version.V4,
+	operationReportReplicas: version.V4,
+	operationReportLagging:  version.V4,
 }
 
 // GetVersion implements wire.Enum.
@@ -113,7 +123,8 @@ type Command struct {
 	PinID        string       `cbor:"12,keyasint,omitempty"`
 	SizeBytes    int64        `cbor:"200,keyasint,omitempty"`
 	// PinTime is the time of an AddPin on the proposer's clock.
-	PinTime time.Time `cbor:"410,keyasint,omitzero"`
+	PinTime time.Time    `cbor:"410,keyasint,omitzero"`
+	Log     LogArguments `cbor:"40,keyasint,omitzero"`
 }
 
 // Attach records the owner of epoch and registers the device attachID as the only writer. It is
@@ -206,7 +217,11 @@ func Apply(record *Record, command Command) error {
 	updated := *record
 	updated.Replicas = slices.Clone(record.Replicas)
 	updated.FormerHosts = slices.Clone(record.FormerHosts)
-	if err := updated.applyCommand(command); err != nil {
+	applyCommand := updated.applyCommand
+	if record.Log.IsEnabled {
+		applyCommand = updated.applyLogCommand
+	}
+	if err := applyCommand(command); err != nil {
 		return err
 	}
 	*record = updated
@@ -219,10 +234,7 @@ func (r *Record) applyCommand(command Command) error {
 		r.adoptCheckpoint(command.Checkpoint, command.SizeBytes)
 		return nil
 	case command.Operation == operationMarkDeleted:
-		if !r.Deleted {
-			r.Deleted = true
-			r.SetVersion++
-		}
+		r.markDeleted()
 		return nil
 	case command.Operation == operationReportAcknowledged:
 		r.applyRecoveryReport(command)
@@ -271,6 +283,13 @@ func (r *Record) applyCommand(command Command) error {
 		return fmt.Errorf("unknown operation %d: %w", command.Operation, ErrInvalidCommand)
 	}
 	return nil
+}
+
+func (r *Record) markDeleted() {
+	if !r.Deleted {
+		r.Deleted = true
+		r.SetVersion++
+	}
 }
 
 func (r *Record) applyRecoveryReport(command Command) {

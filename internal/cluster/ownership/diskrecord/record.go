@@ -8,6 +8,9 @@
 //   - Only DiscardReplicas lowers Record.CountCopies below MinCopyCount.
 //   - The stamp of the latest checkpoint never decreases, and never exceeds Record.Acknowledged.
 //   - A command that is applied twice has no further effect.
+//
+// A record with Log.IsEnabled follows the invariants of package diskprotocol in place of the third to the fifth, and accepts
+// only the commands that applyLogCommand lists. Replica.Complete is then a report, which no safety rule reads.
 package diskrecord
 
 import (
@@ -48,6 +51,10 @@ type Replica struct {
 	// Backing is zero for a full replica. A backed one may lack the blocks that were last written up to this
 	// batch. Every checkpoint from that batch on holds them, so the replica needs no pin.
 	Backing Stamp `cbor:"6,keyasint,omitzero"`
+	// IsLeaving means that the replica is to be deleted, so it is a member of the log only if too few others can be.
+	IsLeaving bool `cbor:"40,keyasint,omitempty"`
+	// IsLagging means that the writer has been unable to keep the replica in the log, so it is to be replaced.
+	IsLagging bool `cbor:"41,keyasint,omitempty"`
 }
 
 // Stamp identifies one batch of writes. Stamps increase in the order of writing.
@@ -92,6 +99,10 @@ type Record struct {
 	// Detached reports that the latest device has stopped, and that Acknowledged is its last batch.
 	Detached    bool        `cbor:"13,keyasint,omitempty"`
 	Checkpoints Checkpoints `cbor:"14,keyasint,omitzero"`
+	Log         Log         `cbor:"40,keyasint,omitzero"`
+	// Ends has the last committed stamp of each closed log that has one, in ascending order, until two replicas have
+	// applied every write up to it.
+	Ends []Stamp `cbor:"41,keyasint,omitempty"`
 }
 
 // NewRecord returns the record of an empty disk with a complete replica on each of hosts.

@@ -1,0 +1,273 @@
+package diskrecord
+
+import (
+	"fmt"
+	"slices"
+
+	"evac/internal/base/ids"
+)
+
+// The operations on a record with Log.IsEnabled. The values are part of the disk and wire formats.
+const (
+	operationAttachWriter Operation = iota + 140
+	operationSuspendWriter
+	operationOpenLog
+	operationSetLog
+	operationCloseLog
+	operationTrimEnds
+	operationDeleteReplicas
+	operationReportReplicas
+	operationReportLagging
+)
+
+// Handoff is the last state of a writer that has stopped for good.
+type Handoff struct {
+	Writer Writer `cbor:"1,keyasint"`
+	// Final is its commit point.
+	Final Stamp `cbor:"2,keyasint"`
+}
+
+// CopyReport is the evidence that the replica on Host has applied every write up to CompleteThrough. It must have been
+// obtained after the record that the command expects.
+type CopyReport struct {
+	Host            ids.HostID `cbor:"1,keyasint"`
+	CompleteThrough Stamp      `cbor:"2,keyasint"`
+}
+
+// LogArguments are the fields of a Command that only the operations of this file use.
+type LogArguments struct {
+	Members []Member `cbor:"1,keyasint,omitempty"`
+	// Committed is the commit point of SetLog, or the end that OpenLog and CloseLog record.
+	Committed    Stamp        `cbor:"2,keyasint,omitzero"`
+	Handoff      Handoff      `cbor:"3,keyasint,omitzero"`
+	Copies       []CopyReport `cbor:"4,keyasint,omitempty"`
+	LeavingHosts []ids.HostID `cbor:"5,keyasint,omitempty"`
+}
+
+// AttachWriter registers the device attachID as the only writer, and so freezes the members until it opens the log. It
+// is rejected like Attach. If handoff is that of the writer of the open log and nobody has attached since, the command
+// also ends that log and opens the new one with the same members.
+func AttachWriter(owner ids.HostID, epoch ids.Epoch, attachID, attachCount uint64, handoff Handoff) Command {
+	return Command{
+		Operation: operationAttachWriter, Owner: owner, Epoch: epoch, AttachID: attachID, AttachCount: attachCount,
+		Log: LogArguments{Handoff: handoff},
+	}
+}
+
+// SuspendWriter is the attachment of a leader that is about to close the log; see Log.IsSuspended.
+func SuspendWriter(expected Version) Command {
+	return Command{Operation: operationSuspendWriter, Expected: expected}
+}
+
+// OpenLog completes a takeover: it ends the previous log at end, and opens that of the latest attachment. Each of
+// members must have stored the entries up to end that were not known to be committed.
+func OpenLog(expected Version, end Stamp, members []Member) Command {
+	return Command{Operation: operationOpenLog, Expected: expected, Log: LogArguments{Members: members, Committed: end}}
+}
+
+// SetLog replaces the members of the open log. committed is the writer's commit point. From the proposal until it has
+// seen a later version of the record, the writer commits only what both the old and the new members have.
+func SetLog(expected Version, committed Stamp, members []Member) Command {
+	return Command{Operation: operationSetLog, Expected: expected, Log: LogArguments{Members: members, Committed: committed}}
+}
+
+// CloseLog ends the open log at end, which is the commit point of a stopped writer or the result of a takeover.
+func CloseLog(expected Version, end Stamp) Command {
+	return Command{Operation: operationCloseLog, Expected: expected, Log: LogArguments{Committed: end}}
+}
+
+// TrimEnds removes the elements of Record.Ends that two of copies have reached.
+func TrimEnds(expected Version, copies []CopyReport) Command {
+	return Command{Operation: operationTrimEnds, Expected: expected, Log: LogArguments{Copies: copies}}
+}
+
+// DeleteReplicas removes the replicas on hosts, which then delete their files. It is rejected with ErrTooFewCopies if
+// one of them is a member, or unless copies shows that two other replicas have every write up to Log.Start.
+func DeleteReplicas(expected Version, copies []CopyReport, hosts ...ids.HostID) Command {
+	return Command{Operation: operationDeleteReplicas, Expected: expected, Hosts: hosts, Log: LogArguments{Copies: copies}}
+}
+
+// ReportReplicas sets Replica.Complete on exactly completeHosts, and Replica.IsLeaving on exactly leavingHosts.
+func ReportReplicas(expected Version, completeHosts, leavingHosts []ids.HostID) Command {
+	return Command{Operation: operationReportReplicas, Expected: expected, Hosts: completeHosts, Log: LogArguments{LeavingHosts: leavingHosts}}
+}
+
+// ReportLagging sets Replica.IsLagging on exactly hosts.
+func ReportLagging(expected Version, hosts []ids.HostID) Command {
+	return Command{Operation: operationReportLagging, Expected: expected, Hosts: hosts}
+}
+
+// applyLogCommand is applyCommand for a record with Log.IsEnabled. Every change increments the version, so a
+// compare-and-swap that has been rejected once is rejected for good.
+func (r *Record) applyLogCommand(command Command) error {
+	switch {
+	case command.Operation == operationMarkDeleted:
+		r.markDeleted()
+		return nil
+	case r.Deleted:
+		return ErrDeleted
+	case command.Operation == operationAttachWriter:
+		return r.attachWriter(command)
+	case command.Expected != r.GetVersion():
+		return fmt.Errorf("expected version %s, record has %s: %w", command.Expected, r.GetVersion(), ErrVersionMismatch)
+	}
+	r.SetVersion++
+	switch arguments := command.Log; command.Operation {
+	case operationSuspendWriter:
+		r.Log.IsSuspended = true
+		return r.advanceAttachCount()
+	case operationOpenLog:
+		return r.openLog(arguments.Committed, arguments.Members)
+	case operationSetLog:
+		return r.setLog(arguments.Committed, arguments.Members)
+	case operationCloseLog:
+		r.setLaggingHosts(nil)
+		return r.closeLog(arguments.Committed)
+	case operationTrimEnds:
+		r.Ends = slices.DeleteFunc(slices.Clone(r.Ends), func(end Stamp) bool { return r.HasCopiesThrough(end, arguments.Copies) })
+	case operationAddReplicas:
+		return r.addReplicas(command.Hosts)
+	case operationDeleteReplicas:
+		return r.deleteReplicas(command.Hosts, arguments.Copies)
+	case operationReportReplicas:
+		for index, replica := range r.Replicas {
+			r.Replicas[index].Complete = slices.Contains(command.Hosts, replica.Host)
+			r.Replicas[index].IsLeaving = slices.Contains(arguments.LeavingHosts, replica.Host)
+		}
+	case operationReportLagging:
+		r.setLaggingHosts(command.Hosts)
+	case operationGrow:
+		r.SizeBytes = max(r.SizeBytes, command.SizeBytes)
+	case operationSetLost:
+		r.Lost = command.Lost
+	default:
+		return fmt.Errorf("operation %d is not defined for a disk with a log: %w", command.Operation, ErrInvalidCommand)
+	}
+	return nil
+}
+
+func (r *Record) setLaggingHosts(hosts []ids.HostID) {
+	for index, replica := range r.Replicas {
+		r.Replicas[index].IsLagging = slices.Contains(hosts, replica.Host)
+	}
+}
+
+func (r *Record) attachWriter(command Command) error {
+	handoff, members := command.Log.Handoff, r.Log.Members
+	isHandoffCurrent := r.IsLogWritable() && r.Log.Writer == handoff.Writer
+	if err := r.setOwner(command.Owner, command.Epoch); err != nil {
+		return err
+	}
+	switch {
+	case command.AttachID == 0:
+		return fmt.Errorf("attach ID is 0: %w", ErrInvalidCommand)
+	case command.AttachID == r.AttachID && !r.Log.IsSuspended:
+		return nil
+	case command.AttachCount != r.AttachCount:
+		return fmt.Errorf("expected attach count %d, record has %d: %w", command.AttachCount, r.AttachCount, ErrVersionMismatch)
+	}
+	r.AttachID, r.Log.IsSuspended = command.AttachID, false
+	r.SetVersion++
+	if err := r.advanceAttachCount(); err != nil || !isHandoffCurrent {
+		return err
+	}
+	if err := r.closeLog(handoff.Final); err != nil {
+		return err
+	}
+	r.Log.Writer, r.Log.Members = r.GetWriter(), members
+	return nil
+}
+
+func (r *Record) advanceAttachCount() error {
+	if r.AttachCount >= MaxAttachCount {
+		return fmt.Errorf("epoch %d has reached the limit of %d attachments: %w", r.Epoch, MaxAttachCount, ErrStaleEpoch)
+	}
+	r.AttachCount++
+	return nil
+}
+
+func (r *Record) openLog(end Stamp, members []Member) error {
+	if r.Log.IsSuspended || r.Log.Writer.Compare(r.GetWriter()) >= 0 {
+		return fmt.Errorf("attachment %s is suspended or has opened the log before: %w", r.GetWriter(), ErrInvalidCommand)
+	}
+	if err := r.closeLog(end); err != nil {
+		return err
+	}
+	r.Log.Writer = r.GetWriter()
+	return r.setMembers(members)
+}
+
+func (r *Record) setLog(committed Stamp, members []Member) error {
+	if !r.IsLogWritable() {
+		return fmt.Errorf("attachment %s has no open log: %w", r.GetWriter(), ErrInvalidCommand)
+	}
+	if err := r.advanceStart(committed); err != nil {
+		return err
+	}
+	return r.setMembers(members)
+}
+
+func (r *Record) closeLog(end Stamp) error {
+	if err := r.advanceStart(end); err != nil {
+		return err
+	}
+	// A writer that has committed nothing needs no end: the entries of an unlisted writer are discarded.
+	if r.Log.IsOpen() && end.GetWriter() == r.Log.Writer {
+		r.Ends = append(slices.Clip(r.Ends), end)
+	}
+	r.Log.Members = nil
+	return nil
+}
+
+func (r *Record) advanceStart(committed Stamp) error {
+	isLaterEntry := r.Log.IsOpen() && committed.GetWriter() == r.Log.Writer && r.Log.Start.IsBefore(committed)
+	if committed != r.Log.Start && !isLaterEntry {
+		return fmt.Errorf("stamp %s is neither the start %s nor a later entry of an open log of writer %s: %w",
+			committed, r.Log.Start, r.Log.Writer, ErrInvalidCommand)
+	}
+	r.Log.Start = committed
+	return nil
+}
+
+func (r *Record) setMembers(members []Member) error {
+	if minCount := max(r.GetMinMemberCount(), 1); len(members) < minCount {
+		return fmt.Errorf("member count %d is less than %d: %w", len(members), minCount, ErrTooFewCopies)
+	}
+	r.Log.Members = nil
+	for _, member := range members {
+		if !r.HasReplica(member.Host) || r.Log.HasMember(member.Host) || member.Incarnation == 0 {
+			return fmt.Errorf("member %s has no replica, is listed twice or has incarnation 0: %w", member.Host, ErrInvalidCommand)
+		}
+		r.Log.Members = append(r.Log.Members, member)
+	}
+	return nil
+}
+
+func (r *Record) deleteReplicas(hosts []ids.HostID, copies []CopyReport) error {
+	for _, host := range hosts {
+		if !r.HasReplica(host) {
+			return fmt.Errorf("host %s holds no replica: %w", host, ErrInvalidCommand)
+		}
+		if r.Log.HasMember(host) {
+			return fmt.Errorf("host %s is a member of the log: %w", host, ErrTooFewCopies)
+		}
+		r.Replicas = slices.DeleteFunc(r.Replicas, func(replica Replica) bool { return replica.Host == host })
+	}
+	if r.RemovalVersion = r.SetVersion; !r.HasCopiesThrough(r.Log.Start, copies) {
+		return fmt.Errorf("fewer than %d replicas beside %v have every write up to %s: %w", MinCopyCount, hosts, r.Log.Start, ErrTooFewCopies)
+	}
+	return nil
+}
+
+// HasCopiesThrough reports whether copies shows that two replicas of r have applied every write up to stamp.
+func (r Record) HasCopiesThrough(stamp Stamp, copies []CopyReport) bool {
+	copyCount := 0
+	for _, replica := range r.Replicas {
+		if slices.ContainsFunc(copies, func(report CopyReport) bool {
+			return report.Host == replica.Host && !report.CompleteThrough.IsBefore(stamp)
+		}) {
+			copyCount++
+		}
+	}
+	return copyCount >= MinCopyCount
+}

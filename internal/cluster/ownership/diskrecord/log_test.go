@@ -1,0 +1,212 @@
+package diskrecord
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+)
+
+var firstWriter, secondWriter = Writer{Epoch: 1, AttachCount: 1}, Writer{Epoch: 2, AttachCount: 1}
+
+func makeStamp(writer Writer, number uint64) Stamp {
+	return Stamp{Epoch: writer.Epoch, Sequence: writer.AttachCount<<attachCountShift + number}
+}
+
+func makeMembers(hosts ...ids.HostID) (members []Member) {
+	for _, host := range hosts {
+		members = append(members, Member{Host: host, Incarnation: 1})
+	}
+	return members
+}
+
+func makeCopies(completeThrough Stamp, hosts ...ids.HostID) (copies []CopyReport) {
+	for _, host := range hosts {
+		copies = append(copies, CopyReport{Host: host, CompleteThrough: completeThrough})
+	}
+	return copies
+}
+
+// logStep builds a command for the current version of a record.
+type logStep func(Version) Command
+
+func applySteps(t *testing.T, record Record, steps ...logStep) Record {
+	t.Helper()
+	for index, step := range steps {
+		if err := Apply(&record, step(record.GetVersion())); err != nil {
+			t.Fatalf("step %d: %v", index, err)
+		}
+	}
+	return record
+}
+
+func attachSecondWriter(Version) Command { return AttachWriter(2, 2, 22, 0, Handoff{}) }
+
+// makeOpenRecord has replicas on hosts 1 to 4, and a log of firstWriter on hosts 1 to 3 that starts at its entry 5.
+func makeOpenRecord(t *testing.T) Record {
+	return applySteps(t, NewLogRecord(1<<20, []ids.HostID{1, 2, 3}),
+		func(Version) Command { return AttachWriter(1, 1, 11, 0, Handoff{}) },
+		func(v Version) Command { return OpenLog(v, Stamp{}, makeMembers(1, 2)) },
+		func(v Version) Command { return AddReplicas(v, 4) },
+		func(v Version) Command { return SetLog(v, makeStamp(firstWriter, 5), makeMembers(1, 2, 3)) })
+}
+
+func TestLogCommandsAreRejected(t *testing.T) {
+	before, start, later := makeStamp(firstWriter, 4), makeStamp(firstWriter, 5), makeStamp(firstWriter, 9)
+	closeLog := func(v Version) Command { return CloseLog(v, later) }
+	setMembers := func(members []Member) logStep { return func(v Version) Command { return SetLog(v, start, members) } }
+	openAt := func(end Stamp) logStep { return func(v Version) Command { return OpenLog(v, end, makeMembers(1, 2)) } }
+	deleteHost := func(host ids.HostID, copies []CopyReport) logStep {
+		return func(v Version) Command { return DeleteReplicas(v, copies, host) }
+	}
+	for name, test := range map[string]struct {
+		earlier, rejected logStep
+		expected          error
+	}{
+		"one member":                 {nil, setMembers(makeMembers(1)), ErrTooFewCopies},
+		"one host twice":             {nil, setMembers(makeMembers(1, 1)), ErrInvalidCommand},
+		"member without a replica":   {nil, setMembers(makeMembers(1, 5)), ErrInvalidCommand},
+		"member without incarnation": {nil, setMembers([]Member{{Host: 1}, {Host: 2}}), ErrInvalidCommand},
+		"start that decreases":       {nil, func(v Version) Command { return SetLog(v, before, makeMembers(1, 2)) }, ErrInvalidCommand},
+		"outdated version":           {nil, func(Version) Command { return SetLog(Version{Epoch: 1, AttachCount: 1}, start, makeMembers(1, 2)) }, ErrVersionMismatch},
+		"change during a takeover":   {attachSecondWriter, setMembers(makeMembers(1, 2)), ErrInvalidCommand},
+		"change of a closed log":     {closeLog, func(v Version) Command { return SetLog(v, later, makeMembers(1, 2)) }, ErrInvalidCommand},
+		"end before the start":       {attachSecondWriter, openAt(before), ErrInvalidCommand},
+		"end of another writer":      {attachSecondWriter, openAt(makeStamp(secondWriter, 1)), ErrInvalidCommand},
+		"second opening":             {closeLog, openAt(later), ErrInvalidCommand},
+		"opening while suspended":    {SuspendWriter, openAt(later), ErrInvalidCommand},
+		"second end":                 {closeLog, func(v Version) Command { return CloseLog(v, makeStamp(firstWriter, 10)) }, ErrInvalidCommand},
+		"earlier epoch":              {attachSecondWriter, func(Version) Command { return AttachWriter(1, 1, 12, 1, Handoff{}) }, ErrStaleEpoch},
+		"outdated attach count":      {nil, func(Version) Command { return AttachWriter(1, 1, 12, 0, Handoff{}) }, ErrVersionMismatch},
+		"deletion of a member":       {nil, deleteHost(3, makeCopies(later, 1, 2)), ErrTooFewCopies},
+		"one other copy":             {nil, deleteHost(4, makeCopies(later, 1, 1)), ErrTooFewCopies},
+		"the deleted copy counts":    {nil, deleteHost(4, makeCopies(later, 1, 4)), ErrTooFewCopies},
+		"an unlisted copy counts":    {nil, deleteHost(4, makeCopies(later, 1, 5)), ErrTooFewCopies},
+		"copies before the start":    {nil, deleteHost(4, makeCopies(before, 1, 2, 3)), ErrTooFewCopies},
+		"removal without evidence":   {nil, func(v Version) Command { return RemoveReplicas(v, start, 4) }, ErrInvalidCommand},
+		"deleted disk":               {func(Version) Command { return MarkDeleted() }, attachSecondWriter, ErrDeleted},
+	} {
+		record := makeOpenRecord(t)
+		if test.earlier != nil {
+			record = applySteps(t, record, test.earlier)
+		}
+		encoded := wire.Encode(record)
+		if err := Apply(&record, test.rejected(record.GetVersion())); !errors.Is(err, test.expected) || !slices.Equal(encoded, wire.Encode(record)) {
+			t.Errorf("%s: error is %v, expected %v and an unchanged record", name, err, test.expected)
+		}
+	}
+}
+
+func TestRecordWithoutLogRejectsLogCommands(t *testing.T) {
+	record := NewRecord(1<<20, []ids.HostID{1, 2, 3})
+	for _, command := range []Command{AttachWriter(1, 1, 11, 0, Handoff{}), SuspendWriter(record.GetVersion()), DeleteReplicas(record.GetVersion(), nil, 1)} {
+		if err := Apply(&record, command); err == nil {
+			t.Errorf("operation %d was applied", command.Operation)
+		}
+	}
+}
+
+func TestEntryOutcomes(t *testing.T) {
+	end := makeStamp(firstWriter, 7)
+	open := makeOpenRecord(t)
+	attached := applySteps(t, open, attachSecondWriter)
+	reopened := applySteps(t, attached,
+		func(v Version) Command { return OpenLog(v, end, makeMembers(1, 2)) },
+		func(v Version) Command { return SetLog(v, makeStamp(secondWriter, 1), makeMembers(1, 3)) })
+	trim := func(copies []CopyReport) Record {
+		return applySteps(t, reopened, func(v Version) Command { return TrimEnds(v, copies) })
+	}
+	const u, c, d = EntryUndecided, EntryCommitted, EntryDiscarded
+	stamps := []Stamp{makeStamp(firstWriter, 5), end, makeStamp(firstWriter, 8), makeStamp(secondWriter, 1), makeStamp(secondWriter, 2)}
+	for name, test := range map[string]struct {
+		record   Record
+		expected []EntryOutcome
+	}{
+		"open":                 {open, []EntryOutcome{c, u, u, u, u}},
+		"during a takeover":    {attached, []EntryOutcome{c, u, u, u, u}},
+		"closed":               {applySteps(t, open, func(v Version) Command { return CloseLog(v, end) }), []EntryOutcome{c, c, d, u, u}},
+		"after a takeover":     {reopened, []EntryOutcome{c, c, d, c, u}},
+		"trim with one copy":   {trim(makeCopies(end, 1)), []EntryOutcome{c, c, d, c, u}},
+		"trim with two copies": {trim(makeCopies(end, 1, 4)), []EntryOutcome{d, d, d, c, u}},
+	} {
+		for index, stamp := range stamps {
+			if outcome := test.record.GetEntryOutcome(stamp); outcome != test.expected[index] {
+				t.Errorf("%s: entry %s has outcome %d, expected %d", name, stamp, outcome, test.expected[index])
+			}
+		}
+	}
+}
+
+func TestHandoffOpensTheLogOnlyIfNobodyHasAttached(t *testing.T) {
+	final := makeStamp(firstWriter, 9)
+	handOver := func(Version) Command { return AttachWriter(3, 3, 33, 0, Handoff{Writer: firstWriter, Final: final}) }
+	record := applySteps(t, makeOpenRecord(t), handOver, handOver)
+	expected := Log{IsEnabled: true, Writer: Writer{Epoch: 3, AttachCount: 1}, Members: makeMembers(1, 2, 3), Start: final}
+	if !reflect.DeepEqual(record.Log, expected) || !slices.Equal(record.Ends, []Stamp{final}) || !record.IsLogWritable() {
+		t.Errorf("the log is %+v with the ends %v, expected %+v", record.Log, record.Ends, expected)
+	}
+	for _, earlier := range []logStep{attachSecondWriter, SuspendWriter} {
+		if record := applySteps(t, makeOpenRecord(t), earlier, handOver); record.Log.Writer != firstWriter || record.Owner != 3 {
+			t.Errorf("the log is %+v with owner %s, expected only an attachment", record.Log, record.Owner)
+		}
+	}
+}
+
+func TestSuspendedDeviceAttachesAsALaterWriter(t *testing.T) {
+	suspended := applySteps(t, makeOpenRecord(t), SuspendWriter)
+	record := applySteps(t, suspended, func(v Version) Command { return AttachWriter(1, 1, 11, v.AttachCount, Handoff{}) })
+	if suspended.AttachID != 11 || record.Log.IsSuspended || record.AttachCount != 3 {
+		t.Errorf("attach ID while suspended is %d, and the record then is %+v", suspended.AttachID, record)
+	}
+}
+
+func drawLogCommand(t *rapid.T, record Record, drawStamp func() Stamp) Command {
+	hosts := rapid.SliceOfN(rapid.SampledFrom([]ids.HostID{1, 2, 3, 4}), 0, 3)
+	v, stamp, members := record.GetVersion(), drawStamp(), makeMembers(hosts.Draw(t, "members")...)
+	copies, host := makeCopies(drawStamp(), hosts.Draw(t, "copies")...), ids.HostID(rapid.IntRange(1, 4).Draw(t, "host"))
+	return rapid.SampledFrom([]Command{
+		OpenLog(v, stamp, members), SetLog(v, stamp, members), CloseLog(v, stamp), SuspendWriter(v), TrimEnds(v, copies),
+		AttachWriter(1, v.Epoch+1, v.SetVersion, 0, Handoff{}), AttachWriter(1, v.Epoch+1, v.SetVersion, 0, Handoff{record.Log.Writer, stamp}),
+		AttachWriter(record.Owner, v.Epoch, record.AttachID, v.AttachCount, Handoff{}), AddReplicas(v, host), DeleteReplicas(v, copies, host),
+	}).Draw(t, "command")
+}
+
+func TestLogCommandsKeepOneHistory(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		record, outcomes := NewLogRecord(1<<20, []ids.HostID{1, 2, 3}), map[Stamp]EntryOutcome{}
+		var commands []Command
+		drawStamp := func() Stamp {
+			return rapid.SampledFrom([]Stamp{record.Log.Start, makeStamp(record.Log.Writer, rapid.Uint64Range(1, 4).Draw(t, "entry"))}).Draw(t, "stamp")
+		}
+		for range 60 {
+			previous, command := record, drawLogCommand(t, record, drawStamp)
+			commands = append(commands, command)
+			_ = Apply(&record, command) // A rejection must keep the invariants too.
+			if reflect.DeepEqual(record, previous) != (record.GetVersion() == previous.GetVersion()) || record.Log.Start.IsBefore(previous.Log.Start) {
+				t.Fatalf("%+v changes %+v to %+v", command, previous, record)
+			}
+			if repeated := record; Apply(&repeated, command) == nil && !reflect.DeepEqual(repeated, record) {
+				t.Fatalf("%+v has a second effect", command)
+			}
+			hasUnlistedMember := slices.ContainsFunc(record.Log.Members, func(member Member) bool { return !record.HasReplica(member.Host) })
+			if len(record.Replicas) < MinCopyCount || len(record.Log.Members) == 1 || hasUnlistedMember {
+				t.Fatalf("%+v leaves %+v", command, record)
+			}
+			for number := range uint64(4) {
+				outcomes[makeStamp(record.Log.Writer, number+1)] += 0
+			}
+			for stamp, earlier := range outcomes {
+				outcome := record.GetEntryOutcome(stamp)
+				isTrimmed := slices.ContainsFunc(commands, func(c Command) bool { return c.Operation == operationTrimEnds && len(c.Log.Copies) >= MinCopyCount })
+				if outcomes[stamp] = outcome; earlier != EntryUndecided && outcome != earlier && (outcome != EntryDiscarded || !isTrimmed) {
+					t.Fatalf("%+v changes the outcome of entry %s from %d to %d", command, stamp, earlier, outcome)
+				}
+			}
+		}
+	})
+}
