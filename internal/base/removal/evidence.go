@@ -66,6 +66,20 @@ func (e Redundancy) validateFor(subject Subject) error {
 	return nil
 }
 
+// DiscardedFork states that an operator has asked for the deletion of a copy that a committed record lists as forked.
+type DiscardedFork struct {
+	Disk ids.VMID
+	// ForkedHosts comes from a linearizable read of the disk's record.
+	ForkedHosts []ids.HostID
+}
+
+func (e DiscardedFork) validateFor(subject Subject) error {
+	if subject.Kind == KindRaftReplica || subject.Group != e.Disk.GetGroup(ids.KindDisk) || !slices.Contains(e.ForkedHosts, subject.Holder) {
+		return fmt.Errorf("the forked copies of disk %s are on hosts %v", e.Disk, e.ForkedHosts)
+	}
+	return nil
+}
+
 // NeverWritten states that a disk replica has accepted neither a write nor a copied block, as after
 // a creation that failed. The caller excludes writes from the check until the removal.
 type NeverWritten struct {

@@ -101,6 +101,8 @@ type Summary struct {
 	GroupsConverged bool `cbor:"7,keyasint,omitempty" v1:"GroupsConverged"`
 	// BackedHosts have complete replicas that still fetch blocks from the object store.
 	BackedHosts []ids.HostID `cbor:"185,keyasint,omitempty"`
+	// ForkedHosts have quarantined copies with writes that a forced recovery has not kept.
+	ForkedHosts []ids.HostID `cbor:"430,keyasint,omitempty"`
 }
 
 // DiskReplica summarizes one replica.
@@ -112,7 +114,7 @@ type DiskReplica struct {
 
 // SetDisk copies the replica set of disk.
 func (s *Summary) SetDisk(disk diskrecord.Record) {
-	s.DiskLost, s.DiskReplicas, s.BackedHosts = disk.Lost, nil, nil
+	s.DiskLost, s.DiskReplicas, s.BackedHosts, s.ForkedHosts = disk.Lost, nil, nil, disk.ForkedHosts
 	for _, replica := range disk.Replicas {
 		s.DiskReplicas = append(s.DiskReplicas, DiskReplica{Host: replica.Host, Complete: replica.Complete})
 		if replica.IsBacked() {

@@ -30,6 +30,11 @@ type inventory struct {
 	Settings settingValues              `cbor:"2,keyasint,omitempty"`
 	// Guests describes the VMs that run on the host. Voters holds their last known voters that are down.
 	Guests []Summary `cbor:"3,keyasint,omitempty"`
+	// Replacements has those that are pending in a replica of the shard.
+	Replacements []PendingReplacement `cbor:"4,keyasint,omitempty"`
+
+	// silentHosts are the live agents whose parts a merged inventory lacks.
+	silentHosts []ids.HostID
 }
 
 type inventoryItem struct {
@@ -63,6 +68,7 @@ func (s Shard) grantsNameOrAddress(record vmrecord.Record) bool {
 
 func (c *Client) buildLocalInventory(shard Shard, guests []vmrecord.Record) (inventory, error) {
 	local := newInventory()
+	local.Replacements = c.ListPendingReplacements(shard)
 	for _, record := range guests {
 		if shard.grantsNameOrAddress(record) {
 			record.Events = nil
@@ -131,8 +137,12 @@ func (c *Client) collectInventory(ctx context.Context, shard Shard) (inventory, 
 	}
 	calls.Wait()
 	merged := newInventory()
-	for _, part := range parts {
+	for index, part := range parts {
+		if errs[index] != nil {
+			merged.silentHosts = append(merged.silentHosts, agents[index])
+		}
 		merged.Settings.mergeNewer(part.Settings)
+		merged.Replacements = append(merged.Replacements, part.Replacements...)
 		for _, item := range part.VMs {
 			merged.addItem(item)
 		}
@@ -151,15 +161,31 @@ func (c *Client) collectInventory(ctx context.Context, shard Shard) (inventory, 
 	return merged, errors.Join(errs...)
 }
 
-// DiscoverVMs returns the newest summary of every VM that a replica on a responsive agent describes. It
-// needs no quorum of any group, and can return VMs that have been deleted.
-func (c *Client) DiscoverVMs(ctx context.Context) (summaries []Summary) {
-	items, _ := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]inventoryItem, error) {
-		found, err := c.collectInventory(ctx, shard)
-		return slices.DeleteFunc(slices.Collect(maps.Values(found.VMs)), func(item inventoryItem) bool { return GetShard(item.Record.Spec.Name) != shard }), err
+// Discovery is what the replicas on the live agents say. It needs no quorum of any group, so any part may be outdated.
+type Discovery struct {
+	// VMs has the newest summary of each VM, also of some that have been deleted.
+	VMs []Summary
+	// Replacements has those that are pending in any replica, some of them repeatedly.
+	Replacements []PendingReplacement
+	// SilentHosts did not answer for some shard.
+	SilentHosts []ids.HostID
+}
+
+// DiscoverVMs asks every live agent.
+func (c *Client) DiscoverVMs(ctx context.Context) (discovery Discovery) {
+	inventories, _ := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]inventory, error) {
+		found, _ := c.collectInventory(ctx, shard) // The error only describes silentHosts.
+		maps.DeleteFunc(found.VMs, func(_ ids.VMID, item inventoryItem) bool { return GetShard(item.Record.Spec.Name) != shard })
+		return []inventory{found}, nil
 	})
-	for _, item := range items {
-		summaries = append(summaries, item.Summary)
+	for _, found := range inventories {
+		for _, item := range found.VMs {
+			discovery.VMs = append(discovery.VMs, item.Summary)
+		}
+		discovery.Replacements = append(discovery.Replacements, found.Replacements...)
+		discovery.SilentHosts = append(discovery.SilentHosts, found.silentHosts...)
 	}
-	return summaries
+	slices.Sort(discovery.SilentHosts)
+	discovery.SilentHosts = slices.Compact(discovery.SilentHosts)
+	return discovery
 }

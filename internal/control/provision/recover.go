@@ -66,7 +66,7 @@ func (p *Provisioner) RecoverAll(ctx context.Context) (result Recovery) {
 		}
 		return nil
 	})
-	for _, summary := range p.Catalog.DiscoverVMs(ctx) {
+	for _, summary := range p.Catalog.DiscoverVMs(ctx).VMs {
 		recoveries.Go(func() error {
 			groups, err := p.recoverVMIfNeeded(ctx, summary)
 			if name := summary.Record.Spec.Name; err == nil {

@@ -106,8 +106,7 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 		switch group.Kind {
 		case ids.KindVM:
 			summary.Record.LastEpoch += ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)) * lostGenerationEpochGap
-			report := vmrecord.ReportRecovery(computeRecoveryEpoch(summary))
-			report = report.WithDiskBytes(p.Disks.FetchLargestSize(ctx, summary.Record.ID))
+			report := vmrecord.ApplyRecovery(computeRecoveryEpoch(summary), vmrecord.RecoveryOutcome{DiskBytes: p.Disks.FetchLargestSize(ctx, summary.Record.ID)})
 			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(report)}
 		case ids.KindAddress:
 			// The owner of a superseded generation may be running, and must not get the route under its old epoch.
@@ -174,7 +173,7 @@ func (p *Provisioner) recreateGroup(ctx context.Context, kind ids.GroupKind, age
 		address := addressrecord.Record{Address: record.Address, AddressGeneration: record.AddressGeneration}
 		return addressrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, address)
 	}
-	if err := vmrecord.Apply(&record, vmrecord.ReportRecovery(max(record.LastEpoch, disk.Epoch)+recoveryEpochGap).WithDiskBytes(disk.SizeBytes)); err != nil {
+	if err := vmrecord.Apply(&record, vmrecord.ApplyRecovery(max(record.LastEpoch, disk.Epoch)+recoveryEpochGap, vmrecord.RecoveryOutcome{DiskBytes: disk.SizeBytes})); err != nil {
 		return err
 	}
 	// The new generation numbers its events from 1, and gets the first from reportRecovery.
@@ -210,9 +209,9 @@ func (p *Provisioner) reportRecovery(ctx context.Context, summary catalog.Summar
 	isReported := highestEpoch == record.LastEpoch && slices.ContainsFunc(record.Events, func(event vmrecord.Event) bool {
 		return event.Type == vmrecord.EventRecovered && event.Epoch >= computeRecoveryEpoch(summary)
 	})
-	report := vmrecord.ReportRecovery(highestEpoch + recoveryEpochGap)
+	report := vmrecord.ApplyRecovery(highestEpoch+recoveryEpochGap, vmrecord.RecoveryOutcome{})
 	if sizeBytes := p.findMissedGrowth(ctx, record, disk); sizeBytes > 0 {
-		report = report.WithDiskBytes(sizeBytes)
+		report.Recovery.DiskBytes = sizeBytes
 	} else if isReported || !wasRebuilt && !disk.Lost && (record.Booted || record.Intent != vmrecord.IntentRunning) {
 		return nil
 	}

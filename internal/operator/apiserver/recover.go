@@ -87,7 +87,7 @@ func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.Reco
 func (s *Server) findVMToRecover(ctx context.Context, request *evacv1.RecoverGroupsRequest) (catalog.Summary, error) {
 	entry, err := s.findTargetVM(ctx, request.Vm, request.VmId)
 	if vm, parseErr := ids.Parse[ids.VMID](request.Vm); errors.Is(err, catalog.ErrNotFound) && parseErr == nil && vm.String() == request.Vm {
-		for _, summary := range s.Catalog.DiscoverVMs(ctx) {
+		for _, summary := range s.Catalog.DiscoverVMs(ctx).VMs {
 			if summary.Record.ID == vm && summary.Record.Revision > 0 && cmp.Or(request.VmId, request.Vm) == request.Vm {
 				return summary, nil
 			}

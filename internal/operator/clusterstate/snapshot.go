@@ -22,6 +22,8 @@ type Snapshot struct {
 	Shards    [catalog.ShardCount]Shard
 	Outages   map[ids.VMID]Outage
 	Tokens    []pki.Token
+	// MissingVMs are those that a recovery has reported, and no operator has dismissed. Some may be listed again.
+	MissingVMs catalog.MissingVMs
 	// HasSilentAgent is set if an agent that gossip lists, and that other hosts may thus reach, missed a call.
 	HasSilentAgent bool
 	// ReadyCount counts the agents that accept new VMs and replicas without restriction.

@@ -34,6 +34,8 @@ func GetVMState(vm *catalog.Summary, outage Outage) evacv1.VMState {
 func GetStateReason(vm *catalog.Summary, outage Outage) string {
 	record, state := &vm.Record, GetVMState(vm, outage)
 	switch recorded := cmp.Or(record.WaitReason, record.Conflict); {
+	case record.ValidateNotBlocked() != nil:
+		return "its recovery is blocked: " + record.RecoveryBlock.Reason
 	case outage.Reason != "":
 		return outage.Reason
 	case record.HasUnfinishedImport():

@@ -173,6 +173,7 @@ func AdoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) Command {
 	return Command{Operation: operationAdoptCheckpoint, Checkpoint: checkpoint, SizeBytes: sizeBytes}
 }
 
+// adoptCheckpoint makes a stored checkpoint the latest unless the record knows of a later one, so that no older replica is trusted.
 func (r *Record) adoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) {
 	c := &r.Checkpoints
 	if r.Deleted || checkpoint.Version <= c.Latest.Version || !c.Latest.Stamp.IsBefore(checkpoint.Stamp) {
@@ -209,8 +210,7 @@ func (r *Record) applyCheckpointCommand(command Command) error {
 		}
 		c.NeedsRewrite = true
 	default:
-		c.FirstVersion, c.NeedsRewrite = max(c.GetNextVersion()+recoveryVersionGap, checkpoint.Version), true
-		c.Revision += recoveryVersionGap
+		c.suspendCheckpoints(checkpoint.Version)
 	}
 	return nil
 }

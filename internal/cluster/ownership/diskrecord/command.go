@@ -58,8 +58,12 @@ const (
 	operationAdoptCheckpoint
 )
 
-// The value is part of the disk and wire formats.
-const operationReportAcknowledged Operation = 120
+// The values are part of the disk and wire formats.
+const (
+	operationReportAcknowledged Operation = 120
+	operationApplyRecovery      Operation = 130
+	operationSetForked          Operation = 131
+)
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
 var operationVersions = map[Operation]version.Number{
@@ -67,6 +71,8 @@ var operationVersions = map[Operation]version.Number{
 	operationReservePin:     version.V3,
 
 	operationAdoptCheckpoint: version.V3,
+	operationApplyRecovery:   version.V4,
+	operationSetForked:       version.V4,
 
 	operationAttach:           version.V1,
 	operationAddReplicas:      version.V1,
@@ -122,6 +128,10 @@ type Command struct {
 	IsRewritten  bool         `cbor:"11,keyasint,omitempty"`
 	PinID        string       `cbor:"12,keyasint,omitempty"`
 	SizeBytes    int64        `cbor:"200,keyasint,omitempty"`
+	// Recovery belongs to an ApplyRecovery, IsBacked to an AdoptReplica, and IsForked to a SetForked.
+	Recovery *RecoveryChange `cbor:"430,keyasint,omitempty"`
+	IsBacked bool            `cbor:"431,keyasint,omitempty"`
+	IsForked bool            `cbor:"432,keyasint,omitempty"`
 	// PinTime is the time of an AddPin on the proposer's clock.
 	PinTime time.Time    `cbor:"410,keyasint,omitzero"`
 	Log     LogArguments `cbor:"40,keyasint,omitzero"`
@@ -159,9 +169,9 @@ func DiscardReplicas(expected Version, acknowledged Stamp, hosts ...ids.HostID) 
 	return Command{Operation: operationDiscardReplicas, Expected: expected, Acknowledged: acknowledged, Hosts: hosts}
 }
 
-// AdoptReplica records the existing files on host as a complete replica.
-func AdoptReplica(expected Version, host ids.HostID) Command {
-	return Command{Operation: operationAdoptReplica, Expected: expected, Hosts: []ids.HostID{host}}
+// AdoptReplica records the existing files on host as a complete replica. If isBacked is set, it needs the latest checkpoint.
+func AdoptReplica(expected Version, host ids.HostID, isBacked bool) Command {
+	return Command{Operation: operationAdoptReplica, Expected: expected, Hosts: []ids.HostID{host}, IsBacked: isBacked}
 }
 
 // Detach records that the latest device has stopped after it acknowledged the given batch.
@@ -236,6 +246,8 @@ func (r *Record) applyCommand(command Command) error {
 	case command.Operation == operationMarkDeleted:
 		r.markDeleted()
 		return nil
+	case command.Operation == operationApplyRecovery:
+		return r.applyRecovery(command.Recovery)
 	case command.Operation == operationReportAcknowledged:
 		r.applyRecoveryReport(command)
 		return nil
@@ -269,7 +281,9 @@ func (r *Record) applyCommand(command Command) error {
 	case operationRelocateRebuild:
 		return r.relocateRebuild(command.Hosts)
 	case operationAdoptReplica:
-		return r.adoptReplicas(command.Hosts)
+		return r.adoptReplicas(command.Hosts, command.IsBacked)
+	case operationSetForked:
+		return r.setForked(command.Hosts, command.IsForked)
 	case operationDetach:
 		r.Detached = true
 		r.raiseAcknowledged(command.Acknowledged)

@@ -6,7 +6,7 @@
 //   - Every change to the replica set is a compare-and-swap on Version and increments SetVersion.
 //   - The set always contains a complete replica, even if its host no longer exists.
 //   - Only DiscardReplicas lowers Record.CountCopies below MinCopyCount.
-//   - The stamp of the latest checkpoint never decreases, and never exceeds Record.Acknowledged.
+//   - The stamp of the latest checkpoint decreases only in a forced recovery, and never exceeds Record.Acknowledged.
 //   - A command that is applied twice has no further effect.
 //
 // A record with Log.IsEnabled follows the invariants of package diskprotocol in place of the third to the fifth, and accepts
@@ -90,6 +90,9 @@ type Record struct {
 	// Acknowledged is a lower bound on the last acknowledged write. A replica with less
 	// progress has been rolled back.
 	Acknowledged Stamp `cbor:"9,keyasint" v1:"Acknowledged"`
+	// Recovery is the latest forced recovery, and ForkedHosts have copies with writes that a recovery has not kept.
+	Recovery    Recovery     `cbor:"430,keyasint,omitzero"`
+	ForkedHosts []ids.HostID `cbor:"431,keyasint,omitempty"`
 	// Lost reports that no complete replica is left. It is cleared if one returns intact.
 	Lost bool `cbor:"10,keyasint" v1:"Lost"`
 	// Deleted reports that the replicas are being deleted. It is never cleared.

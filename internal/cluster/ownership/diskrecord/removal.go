@@ -117,9 +117,13 @@ func (r *Record) relocateRebuild(hosts []ids.HostID) error {
 	return r.validateCopyCount(copyCount)
 }
 
-func (r *Record) adoptReplicas(hosts []ids.HostID) error {
+func (r *Record) adoptReplicas(hosts []ids.HostID, isBacked bool) error {
+	var backing Stamp
+	if isBacked {
+		backing = r.Checkpoints.Latest.Stamp
+	}
 	if err := r.addReplicas(hosts); err != nil {
 		return err
 	}
-	return r.promoteReplicas(hosts, Stamp{})
+	return r.promoteReplicas(hosts, backing)
 }

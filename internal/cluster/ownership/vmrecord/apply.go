@@ -12,9 +12,6 @@ import (
 	"evac/internal/format/wire"
 )
 
-// recoveryChangeGap exceeds the changes that a recovery can lose, so that no ChangeCount is used twice.
-const recoveryChangeGap = 1 << 20
-
 // ErrConflict is the class of rejections: the record is not in the state that the command expects.
 var ErrConflict = wire.NewError("vm_conflict", "the VM's record has changed")
 
@@ -46,6 +43,9 @@ func Apply(record *Record, command Command) error {
 }
 
 func (r *Record) dispatchCommand(command Command) error {
+	if err := r.ValidateNotBlocked(); err != nil && isRefusedWhileBlocked(command) {
+		return err
+	}
 	switch command.Operation {
 	case operationAssign:
 		return r.assignOwner(command)
@@ -292,28 +292,5 @@ func (r *Record) updateSpec(command Command) error {
 	}
 	r.setDesiredSpec(*command.Spec)
 	r.addUpdateID(command.UpdateID)
-	return nil
-}
-
-func (r *Record) reportRecovery(command Command) error {
-	if r.LastEpoch >= command.Epoch {
-		return errNoChange
-	}
-	if r.RestartCause == "" {
-		r.RestartCause, r.PreviousHost = CauseRecovery, r.Owner.Name
-	}
-	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
-	r.startEpoch(command.Epoch, Owner{})
-	if command.DiskBytes > 0 {
-		desired := r.GetDesiredSpec()
-		r.Spec.DiskBytes, desired.DiskBytes = max(r.Spec.DiskBytes, command.DiskBytes), max(desired.DiskBytes, command.DiskBytes)
-		if r.NextSpec = nil; !r.Spec.HasEqualResources(desired) {
-			r.NextSpec = new(Spec{}.WithResources(desired))
-		}
-	}
-	if command.IsCounted {
-		r.ChangeCount += recoveryChangeGap
-	}
-	r.appendEvent(command.Time, Event{Type: EventRecovered, Cause: CauseRecovery, Message: RecoveryWarning})
 	return nil
 }

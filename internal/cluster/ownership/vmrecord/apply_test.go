@@ -120,7 +120,7 @@ func TestRecoveryReusesNoChangeCount(t *testing.T) {
 	for _, intent := range []Intent{IntentStopped, IntentRunning, IntentStopped} {
 		applyAll(t, lost, SetIntent(lost.Revision, intent))
 	}
-	applyAll(t, survivor, ReportRecovery(lost.LastEpoch+1))
+	applyAll(t, survivor, ApplyRecovery(lost.LastEpoch+1, RecoveryOutcome{}))
 	if survivor.ChangeCount <= lost.ChangeCount {
 		t.Errorf("ChangeCount is %d after the recovery, expected more than %d", survivor.ChangeCount, lost.ChangeCount)
 	}

@@ -75,7 +75,7 @@ func TestDeletedIsLastEvent(t *testing.T) {
 	record := newBootedArchivedRecord(t)
 	record.applyCommand(SetIntent(record.Revision, IntentDeleted))
 	record.applyCommand(Release(record.Epoch, "", ""))
-	record.applyCommand(ReportRecovery(record.LastEpoch + 1))
+	record.applyCommand(ApplyRecovery(record.LastEpoch+1, RecoveryOutcome{}))
 	expected := []EventType{EventCreated, EventStarted, EventStopped, EventDeleted}
 	if !slices.EqualFunc(record.Events, expected, func(event Event, eventType EventType) bool { return event.Type == eventType }) {
 		t.Errorf("events are %v, expected %v", record.Events, expected)

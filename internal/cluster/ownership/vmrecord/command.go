@@ -126,8 +126,9 @@ type Command struct {
 	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty"`
 	// AppliesNextSpec belongs to a Restart, and lets it change the resources of a VM that waits for a host.
 	AppliesNextSpec bool `cbor:"303,keyasint,omitempty"`
-	// DiskBytes belongs to a ReportRecovery. See WithDiskBytes.
-	DiskBytes int64 `cbor:"420,keyasint,omitempty"`
+	// Recovery belongs to an ApplyRecovery. Version 3 had only its DiskBytes.
+	Recovery  *RecoveryOutcome `cbor:"430,keyasint,omitempty"`
+	DiskBytes int64            `cbor:"420,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
@@ -212,18 +213,6 @@ func UpdateSpec(revision uint64, spec Spec) Command {
 // SetStandbyHolder records where the owner of epoch keeps standby pages.
 func SetStandbyHolder(epoch ids.Epoch, holder ids.HostID) Command {
 	return Command{Operation: operationSetStandbyHolder, Time: time.Now(), Epoch: epoch, Owner: Owner{Host: holder}}
-}
-
-// ReportRecovery follows a forced rebuild of the group, which may have lost entries. It evicts
-// the owner and continues at newEpoch, which must exceed every epoch that was ever allocated.
-func ReportRecovery(newEpoch ids.Epoch) Command {
-	return Command{Operation: operationReportRecovery, Time: time.Now(), Epoch: newEpoch, IsCounted: true}
-}
-
-// WithDiskBytes makes a result of ReportRecovery raise the size of the disk, whose growth the group may have lost.
-func (c Command) WithDiskBytes(diskBytes int64) Command {
-	c.DiskBytes = diskBytes
-	return c
 }
 
 // ClaimDisk gives a VM that is stopped at epoch a new epoch without an owner, under which the

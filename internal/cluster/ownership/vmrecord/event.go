@@ -1,6 +1,7 @@
 package vmrecord
 
 import (
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -30,6 +31,7 @@ const (
 	EventDiskLost         EventType = "disk_lost"
 	EventDiskDamaged      EventType = "disk_damaged"
 	EventRecovered        EventType = "recovered"
+	EventRecoveryBlocked  EventType = "recovery_blocked"
 	EventHostRevoked      EventType = "host_revoked"
 	EventHostDraining     EventType = "host_draining"
 	EventHostReleased     EventType = "host_released"
@@ -50,7 +52,7 @@ var EventTypes = []EventType{
 	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
 	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventHostDegraded, EventHostRecovered, EventConflict, EventCatalogRecovered,
-	EventAPIChange, EventMoveComing, EventRestartExpected,
+	EventAPIChange, EventMoveComing, EventRestartExpected, EventRecoveryBlocked,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.
@@ -103,7 +105,7 @@ func (r *Record) getLatestEvent() Event {
 // GetFailureCause returns the cause of the end of the guest of bootID. It is empty after a stop, or if the event is archived.
 func (r *Record) GetFailureCause(bootID ids.BootID) Cause {
 	for _, event := range r.Events {
-		if bootID != 0 && event.BootID == bootID && (event.Type == EventStopped || event.Type == EventEvicted || event.Type == EventRecovered) {
+		if bootID != 0 && event.BootID == bootID && slices.Contains([]EventType{EventStopped, EventEvicted, EventRecovered, EventRecoveryBlocked}, event.Type) {
 			return event.Cause
 		}
 	}

@@ -8,6 +8,7 @@
 //   - BootID changes only together with a started or restarted event.
 //   - The resources in Spec change only while there is no owner.
 //   - Intent is not IntentRunning while an import is unfinished.
+//   - A record with a RecoveryBlock has no owner.
 //   - No event is removed before the catalog has it, and none follows deleted.
 //   - Unfenced is true from a forced eviction until an owner has waited out the route leases.
 //
@@ -154,6 +155,10 @@ type Record struct {
 	NameGeneration multiraft.Generation `cbor:"49,keyasint,omitempty"`
 	// Conflict says what the VM lost to another VM, until the operator starts or deletes it.
 	Conflict string `cbor:"42,keyasint,omitempty"`
+	// RecoveryBlock, unless it is nil, keeps the VM down and its settings unchanged until a later forced recovery.
+	RecoveryBlock *RecoveryBlock `cbor:"430,keyasint,omitempty"`
+	// RecoveredBootEpoch is the epoch of the latest guest that a forced recovery has evicted, or zero.
+	RecoveredBootEpoch ids.Epoch `cbor:"431,keyasint,omitempty"`
 	// OldestEventSequence is that of the oldest event in the archive or, if that is empty, in Events.
 	OldestEventSequence uint64 `cbor:"43,keyasint,omitempty"`
 

@@ -9,7 +9,7 @@ func TestRecoveryRaisesDiskSize(t *testing.T) {
 		if test.pending > 0 {
 			record.NextSpec = &Spec{DiskBytes: test.pending * mebibyte}
 		}
-		if err := Apply(&record, ReportRecovery(1024).WithDiskBytes(test.found*mebibyte)); err != nil {
+		if err := Apply(&record, ApplyRecovery(1024, RecoveryOutcome{DiskBytes: test.found * mebibyte})); err != nil {
 			t.Fatal(err)
 		}
 		if record.Spec.DiskBytes != test.expected*mebibyte || (record.NextSpec == nil) != (test.expectedPending == 0) ||

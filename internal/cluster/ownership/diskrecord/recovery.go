@@ -1,0 +1,113 @@
+package diskrecord
+
+import (
+	"fmt"
+	"slices"
+
+	"evac/internal/base/ids"
+)
+
+// Recovery describes the latest forced recovery of a disk. It is zero if version 4 or later has made none.
+type Recovery struct {
+	// Epoch exceeds that of every write before the recovery, and precedes that of every write after it.
+	Epoch ids.Epoch `cbor:"1,keyasint,omitempty"`
+	// End is the last write that the recovery has kept, if an operator has named its source, and otherwise zero.
+	End Stamp `cbor:"2,keyasint,omitzero"`
+}
+
+// RecoveryChange is the effect of one forced recovery on a record.
+type RecoveryChange struct {
+	Epoch ids.Epoch `cbor:"1,keyasint,omitempty"`
+	// Acknowledged is a write that the recovered disk must have. With Replacement it is the last one.
+	Acknowledged Stamp    `cbor:"2,keyasint,omitzero"`
+	SizeBytes    int64    `cbor:"3,keyasint,omitempty"`
+	DroppedPins  []string `cbor:"4,keyasint,omitempty"`
+	// FirstVersion, unless it is zero, suspends the checkpoints. The next one has at least this version.
+	FirstVersion uint64 `cbor:"5,keyasint,omitempty"`
+	// Checkpoint, unless it is zero, is a stored one that becomes the latest, so that it can supply blocks.
+	Checkpoint Checkpoint `cbor:"6,keyasint,omitzero"`
+	// Replacement, unless it is nil, takes the place of the replica set. It needs FirstVersion.
+	Replacement *ReplicaSet `cbor:"7,keyasint,omitempty"`
+}
+
+// ReplicaSet holds the fields of a Record with the same names.
+type ReplicaSet struct {
+	SetVersion  uint64       `cbor:"1,keyasint,omitempty"`
+	Replicas    []Replica    `cbor:"2,keyasint,omitempty"`
+	FormerHosts []ids.HostID `cbor:"3,keyasint,omitempty"`
+	Lost        bool         `cbor:"4,keyasint,omitempty"`
+}
+
+// WasRecovered reports whether the disk may have had a forced recovery, and so may have forked copies.
+func (r Record) WasRecovered() bool { return r.Recovery.Epoch > 0 || r.Checkpoints.FirstVersion > 0 }
+
+// ApplyRecovery has no effect on a deleted disk, or one whose latest recovery has reached change.Epoch. A change with
+// a Replacement is rejected with ErrStaleEpoch once a writer has attached after that epoch.
+func ApplyRecovery(change RecoveryChange) Command {
+	return Command{Operation: operationApplyRecovery, Recovery: &change}
+}
+
+// SetForked adds host to Record.ForkedHosts, or removes it.
+func SetForked(expected Version, host ids.HostID, isForked bool) Command {
+	return Command{Operation: operationSetForked, Expected: expected, Hosts: []ids.HostID{host}, IsForked: isForked}
+}
+
+func (r *Record) applyRecovery(change *RecoveryChange) error {
+	switch {
+	case change == nil, change.Replacement != nil && (change.FirstVersion == 0 || len(change.Replacement.Replicas) == 0):
+		return fmt.Errorf("the recovery %+v is incomplete: %w", change, ErrInvalidCommand)
+	case r.Deleted, r.Recovery.Epoch >= change.Epoch:
+		return nil
+	}
+	c := &r.Checkpoints
+	r.Recovery, r.SizeBytes = Recovery{Epoch: change.Epoch}, max(r.SizeBytes, change.SizeBytes)
+	r.SetVersion++
+	c.Revision++
+	c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return slices.Contains(change.DroppedPins, pin.ID) })
+	if change.FirstVersion > 0 {
+		c.suspendCheckpoints(change.FirstVersion)
+	}
+	if change.Replacement != nil {
+		return r.replaceReplicaSet(*change)
+	}
+	r.adoptCheckpoint(change.Checkpoint, 0)
+	r.applyRecoveryReport(ReportAcknowledged(change.Acknowledged))
+	return nil
+}
+
+func (r *Record) replaceReplicaSet(change RecoveryChange) error {
+	if err := r.setOwner(0, change.Epoch); err != nil {
+		return err
+	}
+	set := change.Replacement
+	r.Replicas, r.FormerHosts, r.Lost = slices.Clone(set.Replicas), slices.Clone(set.FormerHosts), set.Lost
+	r.SetVersion = max(r.SetVersion, set.SetVersion)
+	r.RemovalVersion, r.Recovery.End = r.SetVersion, change.Acknowledged
+	r.Acknowledged, r.Detached = change.Acknowledged, false
+	r.ForkedHosts = slices.DeleteFunc(slices.Clone(r.ForkedHosts), func(host ids.HostID) bool {
+		return r.HasReplica(host) || slices.Contains(r.FormerHosts, host)
+	})
+	if c := &r.Checkpoints; change.Checkpoint.Version > 0 || r.Acknowledged.IsBefore(c.Latest.Stamp) {
+		c.Latest = change.Checkpoint
+	}
+	return nil
+}
+
+func (c *Checkpoints) suspendCheckpoints(firstVersion uint64) {
+	c.FirstVersion, c.NeedsRewrite = max(c.GetNextVersion()+recoveryVersionGap, firstVersion), true
+	c.Revision += recoveryVersionGap
+}
+
+func (r *Record) setForked(hosts []ids.HostID, isForked bool) error {
+	if len(hosts) != 1 || isForked && r.HasReplica(hosts[0]) {
+		return fmt.Errorf("hosts %v are not one host outside the replica set: %w", hosts, ErrInvalidCommand)
+	}
+	isNamed := func(host ids.HostID) bool { return host == hosts[0] }
+	r.ForkedHosts = slices.DeleteFunc(slices.Clone(r.ForkedHosts), isNamed)
+	if isForked {
+		// A host that drops out of the list reports its copy again.
+		r.ForkedHosts = append(r.ForkedHosts[max(0, len(r.ForkedHosts)+1-MaxReplicaCount):], hosts[0])
+		r.FormerHosts = slices.DeleteFunc(r.FormerHosts, isNamed)
+	}
+	return nil
+}
