@@ -39,7 +39,8 @@ type claimCommand struct {
 	Shard   Shard        `cbor:"2,keyasint"`
 	Network netip.Prefix `cbor:"3,keyasint"`
 	// Address is zero to claim any free address.
-	Address netip.Addr `cbor:"4,keyasint"`
+	Address netip.Addr   `cbor:"4,keyasint"`
+	Scope   AddressScope `cbor:"5,keyasint,omitzero"`
 }
 
 type addressCommand struct {
@@ -74,12 +75,15 @@ func (s Shard) allocatesAddress(address netip.Addr) bool {
 	return address.IsValid() && getAddressShard(address) == s
 }
 
+func isAllocatable(address netip.Addr, network netip.Prefix) bool {
+	return network.Contains(address) && !address.Less(Shard(0).getAddress(network, 0)) && network.Contains(address.Next())
+}
+
 // ParseRequestedAddress returns an error unless text is an address that a shard allocates.
 func (c *Client) ParseRequestedAddress(text string) (netip.Addr, error) {
 	address, _ := netip.ParseAddr(text) // An invalid address is in no network.
-	first := Shard(0).getAddress(c.Network, 0)
-	if !c.Network.Contains(address) || address.Less(first) || !c.Network.Contains(address.Next()) {
-		return address, fmt.Errorf("%w: address %.40q must be in the VM network %s, from %s on, and not its last", vmrecord.ErrInvalidSpec, text, c.Network, first)
+	if !isAllocatable(address, c.Network) {
+		return address, fmt.Errorf("%w: address %.40q must be in the VM network %s, from %s on, and not its last", vmrecord.ErrInvalidSpec, text, c.Network, Shard(0).getAddress(c.Network, 0))
 	}
 	return address, nil
 }
@@ -90,15 +94,15 @@ func (c *Client) ClaimRequestedAddress(ctx context.Context, entry Entry) (Entry,
 	if err != nil {
 		return Entry{}, err
 	}
-	return c.claimAddress(ctx, entry, getAddressShard(address), address)
+	return c.claimAddress(ctx, entry, claimCommand{Shard: getAddressShard(address), Address: address})
 }
 
-// findLender returns the first shard that reports a free address.
-func (c *Client) findLender(ctx context.Context) (Shard, error) {
+// findLender returns the first shard that reports a free address in scope.
+func (c *Client) findLender(ctx context.Context, scope AddressScope) (Shard, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	lenders, errs := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Shard, error) {
-		if hasAddress, err := runQuery[bool](ctx, c, shard, query{FreeAddressIn: &c.Network, Time: time.Now()}); !hasAddress {
+		if hasAddress, err := runQuery[bool](ctx, c, shard, query{FreeAddressIn: &c.Network, Scope: scope, Time: time.Now()}); !hasAddress {
 			return nil, err
 		}
 		cancel()
@@ -114,28 +118,29 @@ func (c *Client) findLender(ctx context.Context) (Shard, error) {
 }
 
 // borrowAddress gives entry a free address of any shard, and returns the updated entry.
-func (c *Client) borrowAddress(ctx context.Context, entry Entry) (Entry, error) {
+func (c *Client) borrowAddress(ctx context.Context, entry Entry, scope AddressScope) (Entry, error) {
 	for {
-		lender, err := c.findLender(ctx)
+		lender, err := c.findLender(ctx, scope)
 		if err != nil {
 			return Entry{}, err
 		}
-		if updated, err := c.claimAddress(ctx, entry, lender, netip.Addr{}); !errors.Is(err, ErrNoAddresses) {
+		if updated, err := c.claimAddress(ctx, entry, claimCommand{Shard: lender, Scope: scope}); !errors.Is(err, ErrNoAddresses) {
 			return updated, err
 		}
 	}
 }
 
-// claimAddress claims address, or any if it is zero, in shard and stores it in entry. The entry lists
+// claimAddress completes and proposes request, and stores the address in entry. The entry lists
 // the shard first, so that Remove also frees the claim of an interrupted call.
-func (c *Client) claimAddress(ctx context.Context, entry Entry, shard Shard, address netip.Addr) (Entry, error) {
-	vm := entry.Record.ID
+func (c *Client) claimAddress(ctx context.Context, entry Entry, request claimCommand) (Entry, error) {
+	vm, shard := entry.Record.ID, request.Shard
+	request.VM, request.Network = vm, c.Network
 	if shard != entry.getShard() {
 		if err := c.proposeCommand(ctx, entry.getShard(), command{AddLender: &lenderCommand{VM: vm, Lender: shard}}); err != nil {
 			return Entry{}, err
 		}
 	}
-	claim, err := runCommand[addressClaim](ctx, c, shard, command{ClaimAddress: &claimCommand{VM: vm, Shard: shard, Network: c.Network, Address: address}})
+	claim, err := runCommand[addressClaim](ctx, c, shard, command{ClaimAddress: &request})
 	if err != nil {
 		return Entry{}, err
 	}
@@ -184,7 +189,7 @@ func (s shardState) claimAddress(request claimCommand) (addressClaim, error) {
 	case len(claimed) > 0:
 		claim.Address = claimed[0]
 	default:
-		claim.Address, err = s.allocateAddress(request.Shard, request.Network, request.VM)
+		claim.Address, err = s.allocateAddress(request.Shard, request.Network, request.Scope, request.VM)
 	}
 	return claim, err
 }
@@ -222,26 +227,4 @@ func (s shardState) listClaimedAddresses(vm ids.VMID) (addresses []netip.Addr) {
 		return true
 	})
 	return addresses
-}
-
-// findFreeAddress searches round-robin, so that a freed address is reused as late as possible.
-func (s shardState) findFreeAddress(shard Shard, network netip.Prefix) (index uint64, isFound bool) {
-	firstIndex, addressCount := s.getCounter(nextAddressKey), shard.countAddresses(network)
-	for offset := range addressCount {
-		if index = (firstIndex + offset) % addressCount; s.isFree(shard.getAddress(network, index)) {
-			return index, true
-		}
-	}
-	return 0, false
-}
-
-func (s shardState) allocateAddress(shard Shard, network netip.Prefix, vm ids.VMID) (netip.Addr, error) {
-	index, isFound := s.findFreeAddress(shard, network)
-	if !isFound {
-		return netip.Addr{}, fmt.Errorf("%w %s (catalog shard %d)", ErrNoAddresses, network, shard)
-	}
-	address := shard.getAddress(network, index)
-	s.putClaim(address, vm)
-	s.Put(nextAddressKey, wire.Encode(index+1))
-	return address, nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -31,6 +32,8 @@ type Client struct {
 	SettingsPath string
 
 	settings settingsCache
+	// pools is the decoded value of AddressPools in settings.
+	pools atomic.Pointer[PoolCopy]
 }
 
 func encodeCommand(request command) []byte {

@@ -52,7 +52,7 @@ func (c *Client) Register(ctx context.Context, summary Summary, replacedVM ids.V
 		return entry, err
 	}
 	// A full network refuses the creation before it leaves an entry or a tombstone.
-	if _, err := c.findLender(ctx); err != nil {
+	if _, err := c.findLender(ctx, AddressScope{}); err != nil {
 		return Entry{}, err
 	}
 	request.BorrowsAddress = true
@@ -60,10 +60,16 @@ func (c *Client) Register(ctx context.Context, summary Summary, replacedVM ids.V
 	if err != nil || entry.Record.ID != summary.Record.ID || entry.Record.Address.IsValid() {
 		return entry, err
 	}
-	if entry, err = c.borrowAddress(ctx, entry); err != nil {
+	if entry, err = c.borrowAddress(ctx, entry, AddressScope{}); err != nil {
 		_ = c.Remove(ctx, name, summary.Record.ID, nil) // Otherwise the leader of the shard abandons the entry.
 	}
 	return entry, err
+}
+
+// RegisterWithoutAddress is Register for an entry that gets its address from ClaimFreeAddress.
+func (c *Client) RegisterWithoutAddress(ctx context.Context, summary Summary, replacedVM ids.VMID) (Entry, error) {
+	request := registerCommand{Summary: summary, Network: c.Network, BorrowsAddress: true, ReplacedVM: replacedVM}
+	return runCommand[Entry](ctx, c, GetShard(summary.Record.Spec.Name), command{Register: &request})
 }
 
 // SetState ends a creation. It returns vmrecord.ErrConflict if that has ended the other way.
@@ -141,7 +147,7 @@ func (s shardState) registerEntry(request registerCommand) (Entry, error) {
 		return Entry{}, err
 	}
 	if !request.BorrowsAddress {
-		address, err := s.allocateAddress(entry.getShard(), request.Network, entry.Record.ID)
+		address, err := s.allocateAddress(entry.getShard(), request.Network, AddressScope{}, entry.Record.ID)
 		if err != nil {
 			return Entry{}, err
 		}

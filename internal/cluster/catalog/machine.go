@@ -24,12 +24,13 @@ const (
 	nextEventKey     = "next-event"
 	lastHostEventKey = "last-host-event"
 
-	generationStartPrefix = "generation-start/" // + generation in hexadecimal: the index of its first event
-	eventIDPrefix         = "event-id/"         // + event ID: present for a retained event that no VM record holds
-	retainedPrefix        = "retained/"         // + address: the end of its AddressRetention in Unix seconds
-	hostPrefix            = "host/"             // + host ID: HostEntry
-	downHostPrefix        = "down-host/"        // + role, "/" and name: HostEntry
-	replacementPrefix     = "replacement/"      // + name: PendingReplacement
+	generationStartPrefix = "generation-start/"  // + generation in hexadecimal: the index of its first event
+	eventIDPrefix         = "event-id/"          // + event ID: present for a retained event that no VM record holds
+	retainedPrefix        = "retained/"          // + address: the end of its AddressRetention in Unix seconds
+	hostPrefix            = "host/"              // + host ID: HostEntry
+	downHostPrefix        = "down-host/"         // + role, "/" and name: HostEntry
+	replacementPrefix     = "replacement/"       // + name: PendingReplacement
+	nextPoolAddressPrefix = "next-pool-address/" // + prefix of a pool: an index among its addresses in this shard
 	rebuiltGenerationKey  = "rebuilt-generation"
 	eventGenerationKey    = "event-generation"
 
@@ -87,6 +88,8 @@ type query struct {
 
 	// Shard is the shard that is asked.
 	Shard Shard `cbor:"8,keyasint,omitempty"`
+	// Scope limits FreeAddressIn.
+	Scope AddressScope `cbor:"420,keyasint,omitzero"`
 	// Time is the caller's clock, for FreeAddressIn.
 	Time time.Time `cbor:"261,keyasint,omitzero"`
 	// Containing limits ListEntries to those whose encoding has this text, which saves decoding the others.
@@ -173,7 +176,7 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.VM != 0:
 		result, err = shard.getEntryByID(request.VM)
 	case request.FreeAddressIn != nil:
-		_, result = shard.findFreeAddress(request.Shard, *request.FreeAddressIn)
+		_, _, result = shard.findFreeAddress(request.Shard, *request.FreeAddressIn, request.Scope)
 	case request.ListEntries:
 		var entries [][]byte
 		state.Scan(entryPrefix, func(_ string, value []byte) bool {

@@ -52,10 +52,10 @@ func (c *Client) confirmIdentity(ctx context.Context, summary Summary) (vmrecord
 	}
 	entry, address := restored, restored.Record.Address
 	if address.IsValid() {
-		entry, err = c.claimAddress(ctx, restored, getAddressShard(address), address)
+		entry, err = c.claimAddress(ctx, restored, claimCommand{Shard: getAddressShard(address), Address: address})
 	}
 	if !address.IsValid() || errors.Is(err, ErrAddressTaken) {
-		entry, err = c.borrowAddress(ctx, restored)
+		entry, err = c.borrowAddress(ctx, restored, AddressScope{})
 	}
 	if errors.Is(err, ErrNoAddresses) {
 		entry, err = c.setAddress(ctx, restored, addressClaim{})

@@ -101,6 +101,7 @@ func (c *Client) FollowSettings() (stop func()) {
 		})
 		return values, err
 	})
+	c.servePools()
 	announceSettingsMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, values settingValues) (struct{}, error) {
 		c.settings.mergeValues(values)
 		return struct{}{}, nil

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -59,6 +60,8 @@ type Demand struct {
 	Zones      []string `cbor:"-"`
 	NeedsZones bool     `cbor:"-"`
 	LastHost   string   `cbor:"-"`
+	// Address selects the home zone, which applies if the fields above prefer none. Only the searching host uses it.
+	Address netip.Addr `cbor:"-"`
 }
 
 type reservation struct {

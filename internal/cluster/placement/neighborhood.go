@@ -48,7 +48,7 @@ func findNeighborhood(members []membership.Member, vm ids.VMID) map[ids.HostID]b
 			agentCount++
 		}
 	}
-	arcStart, arcLength := float64(hashPair(uint64(vm), 0))/math.MaxUint64, neighborhoodSize/float64(agentCount)
+	arcStart, arcLength := getRingPosition(vm), neighborhoodSize/float64(agentCount)
 	neighbors, zoneRanks := make(map[ids.HostID]bool, neighborhoodSize), map[string]int{}
 	for _, member := range members {
 		if member.Role != membership.RoleAgent {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -116,6 +117,8 @@ func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad
 type Placer struct {
 	Transport *transport.Transport
 	Members   membership.Directory
+	// GetAddressPools must not block. It is nil if no VM has a home zone.
+	GetAddressPools func() addresspool.Set
 }
 
 // Candidate is a host that answered a request for its load.

@@ -45,12 +45,12 @@ type instance struct {
 	// intentChanged wakes superviseShutdown.
 	intentChanged workqueue.Signal
 	// incoming is the migration that created the instance, or nil for an instance that boots.
-	incoming        *incomingMigration
-	prober          *guestcheck.Prober
-	firewall        firewall.Firewall
-	ingressChanged  workqueue.Signal
-	requests        guestcheck.RequestTracker
-	sentPacketCount atomic.Int64
+	incoming                     *incomingMigration
+	prober                       *guestcheck.Prober
+	firewall                     firewall.Firewall
+	ingressChanged               workqueue.Signal
+	requests                     guestcheck.RequestTracker
+	sentPacketCount, packetBytes atomic.Int64
 	// zeroByteCount estimates the populated memory that is zero, for a streamed guest that has arrived.
 	zeroByteCount atomic.Int64
 	// passedProbe is the probe whose latest attempt has passed, or nil.

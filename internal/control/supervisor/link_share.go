@@ -8,15 +8,21 @@ import (
 // packetOverheadBytes approximates the overlay's headers for one guest packet.
 const packetOverheadBytes = 100
 
-// waitForPacketShare reports whether the guest's share of the link has room for packets. The output of a
-// guest that is parking is neither delayed nor dropped, because either would lengthen its pause.
-func (i *instance) waitForPacketShare(packets [][]byte) bool {
-	i.sentPacketCount.Add(int64(len(packets)))
+// countWireBytes adds packets to InstanceStatus.PacketBytes, and returns their part.
+func (i *instance) countWireBytes(packets [][]byte) int {
 	wireBytes := len(packets) * packetOverheadBytes
 	for _, packet := range packets {
 		wireBytes += len(packet)
 	}
-	delay, isAdmitted := i.Transport.GetScheduler().AdmitPackets(i.key.VM, wireBytes)
+	i.packetBytes.Add(int64(wireBytes))
+	return wireBytes
+}
+
+// waitForPacketShare reports whether the guest's share of the link has room for packets. The output of a
+// guest that is parking is neither delayed nor dropped, because either would lengthen its pause.
+func (i *instance) waitForPacketShare(packets [][]byte) bool {
+	i.sentPacketCount.Add(int64(len(packets)))
+	delay, isAdmitted := i.Transport.GetScheduler().AdmitPackets(i.key.VM, i.countWireBytes(packets))
 	return delay == 0 || i.getState().Guest != lifecycle.GuestRunning || isAdmitted && workqueue.Sleep(i.ctx, delay) == nil
 }
 

@@ -35,6 +35,7 @@ type ingress struct {
 
 // deliverPackets passes on the overlay's packets that the VM's rules admit.
 func (i *instance) deliverPackets(packets [][]byte) {
+	i.countWireBytes(packets)
 	if packets = i.firewall.FilterInput(packets); len(packets) > 0 {
 		i.guest.DeliverPackets(packets)
 	}

@@ -83,7 +83,9 @@ type InstanceStatus struct {
 	SentPacketCount      int64
 	// The totals of the guest's disk requests count from the start of the instance, like SentPacketCount.
 	DiskReadBytes, DiskWrittenBytes int64
-	HasProbePassed, HasProbeFailed  bool
+	// PacketBytes estimates the wire bytes of the guest's packets in both directions, since the start of the instance.
+	PacketBytes                    int64
+	HasProbePassed, HasProbeFailed bool
 	// Profile is set while PID is.
 	Profile            memory.Profile
 	Standby            standby.Status
@@ -101,7 +103,7 @@ func (i *instance) getStatus() InstanceStatus {
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.sentPacketCount.Load(),
 	}
 	status.IsShuttingDown, status.HasProbeFailed = i.isShuttingDownForRestartLocked(), i.hasProbeFailed.Load()
-	status.HasPowerButton = i.powerButton != nil
+	status.HasPowerButton, status.PacketBytes = i.powerButton != nil, i.packetBytes.Load()
 	status.DiskReadBytes, status.DiskWrittenBytes = i.disk.readBytes.Load(), i.disk.writtenBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath

@@ -176,7 +176,7 @@ func GetDemand(record vmrecord.Record, displaced bool) placement.Demand {
 	return placement.Demand{
 		VM: record.ID, MemoryBytes: record.Spec.MemoryBytes, Priority: record.Spec.Priority,
 		AntiAffinityGroup: record.Spec.AntiAffinityGroup, Displaced: displaced, Driver: record.Spec.Driver,
-		LastHost: cmp.Or(record.Owner.Name, record.PreviousHost), CPU: placement.GetCPUDemand(record),
+		LastHost: cmp.Or(record.Owner.Name, record.PreviousHost), CPU: placement.GetCPUDemand(record), Address: record.Address,
 	}
 }
 

@@ -43,6 +43,14 @@ func (m *Manager) getZone(host ids.HostID) string {
 	return member.Zone
 }
 
+// getHomeZone returns "" for a guest without one.
+func (m *Manager) getHomeZone(demand placement.Demand) string {
+	if m.config.GetAddressPools == nil {
+		return ""
+	}
+	return m.config.GetAddressPools().GetHomeZone(demand.Address)
+}
+
 func (m *Manager) isInLocalZone(host ids.HostID) bool {
 	return m.getZone(host) == m.getZone(m.config.Transport.GetHost())
 }
@@ -98,7 +106,12 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, constrain
 		}
 	}
 	var errs []error
-	samples := [...][]membership.Member{preferred, others, nil}
+	// A copy in the home zone makes the guest's return cheap.
+	homeZone := m.getHomeZone(constraints.demand)
+	atHome := slices.DeleteFunc(slices.Clone(preferred), func(member membership.Member) bool {
+		return constraints.isInZone || homeZone == "" || member.Zone != homeZone
+	})
+	samples := [...][]membership.Member{atHome, preferred, others, nil}
 	const fallbackIndex = len(samples) - 1
 	for index := range samples {
 		for _, best := range m.rankSample(ctx, request, constraints.demand, samples[index]) {

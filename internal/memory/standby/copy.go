@@ -47,7 +47,9 @@ type Copy struct {
 	// replicas starts with the primary one. Only maintainReplicas replaces the slice, and nothing modifies it.
 	replicas []*replica
 	// zoneReplicaCount is the number of replicas that the guest needs in this host's zone.
-	zoneReplicaCount  int
+	zoneReplicaCount int
+	// willStayAtHome is set if the guest runs in its home zone, and its expected notice would keep it there.
+	willStayAtHome    bool
 	divergence        divergenceMeter
 	refreshLoad       float64
 	firstFillDeadline time.Time

@@ -31,6 +31,10 @@ const (
 	divergenceSampleCount = 60
 )
 
+// MaxHomeZoneFraction is the part of a notice within which whole copies of a host's guests must fit its link for them
+// to stay in their home zone. See journal/packets/home-zones.md.
+const MaxHomeZoneFraction = 2.0 / 3
+
 // divergenceMeter measures by how many wire bytes per second a guest would depart from a replica without refresh.
 type divergenceMeter struct {
 	// totalBytes is the stale and the refreshed bytes of source at sampleTime.
@@ -136,6 +140,11 @@ func (d *deadlineModel) countZoneReplicas(guest guestDemand, previousCount int) 
 	return 1
 }
 
+// keepsGuestsAtHome reports whether a notice is expected, and leaves the time to evacuate within the zone.
+func (d *deadlineModel) keepsGuestsAtHome() bool {
+	return d.notice > 0 && d.computeNoticeFraction(d.fullBytes) <= MaxHomeZoneFraction
+}
+
 func (d *deadlineModel) computeRefreshLoad(guest exposure) float64 {
 	if !d.dependsOnCopies() {
 		return 0
@@ -149,6 +158,8 @@ func (c *Copy) applyModel(model *deadlineModel, demand guestDemand) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.refreshLoad = model.computeRefreshLoad(demand.exposure)
+	homeZone := c.manager.getHomeZone(c.guest.Demand)
+	c.willStayAtHome = model.keepsGuestsAtHome() && homeZone != "" && homeZone == c.manager.getZone(c.manager.config.Transport.GetHost())
 	if count := model.countZoneReplicas(demand, c.zoneReplicaCount); count != c.zoneReplicaCount {
 		c.zoneReplicaCount = count
 		workqueue.Notify(c.changed)

@@ -34,6 +34,10 @@ func (c *Copy) adjustLayout(state *layoutState) {
 	c.updatePrimary()
 	c.mu.Lock()
 	replicas, neededCount := c.replicas, c.zoneReplicaCount
+	// Otherwise every page of an evacuation within the zone would come from another zone.
+	if c.willStayAtHome && len(replicas) > 0 {
+		neededCount = max(neededCount, 1)
+	}
 	c.mu.Unlock()
 	if slices.ContainsFunc(replicas, (*replica).hasBeenFilled) {
 		c.endFirstFill()

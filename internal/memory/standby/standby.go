@@ -48,6 +48,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
@@ -120,7 +121,9 @@ type Config struct {
 	Disks     Disk
 	// GetObjectStore may be nil, and returns nil while the cluster has no store.
 	GetObjectStore func() *objectstore.Store
-	Logger         *slog.Logger
+	// GetAddressPools must not block. It is nil if no VM has a home zone.
+	GetAddressPools func() addresspool.Set
+	Logger          *slog.Logger
 }
 
 // Manager is the owner, holder and target roles of one host. It is safe for concurrent use.

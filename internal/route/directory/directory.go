@@ -61,6 +61,8 @@ var changesMethod = transport.Method[digests, map[catalog.Shard]catalog.Listing]
 // Directory is safe for concurrent use. The zero value knows no shard.
 type Directory struct {
 	shards [catalog.ShardCount]atomic.Pointer[shardIndex]
+	// leaderTimes holds the start of each shard's latest poll that found a leader, or nil.
+	leaderTimes [catalog.ShardCount]atomic.Pointer[time.Time]
 }
 
 // shardIndex is immutable.
@@ -139,6 +141,7 @@ func (d *Directory) FollowCatalog(ctx context.Context, t *transport.Transport, m
 		polls.Go(func() {
 			known, timeout := catalog.Listing{}, callTimeout
 			for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = catalogPollInterval {
+				startTime := time.Now()
 				callCtx, cancel := context.WithTimeout(ctx, timeout)
 				listing, err := catalog.ReadListing(callCtx, t, members, shard, known)
 				timeout = computeNextTimeout(timeout, err)
@@ -149,10 +152,23 @@ func (d *Directory) FollowCatalog(ctx context.Context, t *transport.Transport, m
 				if listing.Digest != known.Digest {
 					d.storeListing(shard, listing)
 				}
-				known = listing
+				if known = listing; known.Leader != 0 {
+					d.leaderTimes[shard].Store(&startTime)
+				}
 			}
 		})
 	}
+}
+
+// HaveMostShardsLeaders reports whether FollowCatalog has found the leaders of over half of the shards within maxAge.
+func (d *Directory) HaveMostShardsLeaders(maxAge time.Duration) bool {
+	leaderCount := 0
+	for shard := range d.leaderTimes {
+		if leaderTime := d.leaderTimes[shard].Load(); leaderTime != nil && time.Since(*leaderTime) < maxAge {
+			leaderCount++
+		}
+	}
+	return 2*leaderCount > catalog.ShardCount
 }
 
 func (d *Directory) serveChanges(t *transport.Transport) {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/route/directory"
 	"evac/internal/route/routelease"
 	"evac/internal/vm/driver"
@@ -114,7 +115,9 @@ func TestAgentsAvoidGatewayWhoseFirewallWasClosedAtItsStart(t *testing.T) {
 	var state atomic.Int64
 	agent := c.agents[0]
 	// This voucher replaces the endpoint's as the receiver of heartbeats.
-	voucher := routelease.StartVoucher(agent.transport, agent.groups, func(_ ids.HostID, reported routelease.GatewayState) { state.Store(int64(reported)) })
+	voucher := routelease.StartVoucher(agent.transport, agent.groups, func(_ ids.HostID, reported routelease.GatewayState, _ addresspool.Ranges) {
+		state.Store(int64(reported))
+	})
 	defer voucher.Close()
 	openFirewall := c.closeFirewall()
 	c.startGateway(0)

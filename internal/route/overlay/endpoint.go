@@ -17,7 +17,8 @@
 //
 // Guest output returns through the gateway from which its flow's input last arrived, while that
 // gateway's heartbeats arrive and report it ready, and it answers pings about as fast as the others. Other
-// flows are spread by rendezvous hashing over such gateways, those of this host's zone if there are any.
+// flows are spread by rendezvous hashing over such gateways: those that serve the VM's address pool if there are any,
+// or else those of this host's zone.
 package overlay
 
 import (
@@ -35,6 +36,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/network/pki"
@@ -118,14 +120,14 @@ func Start(config Config) (*Endpoint, error) {
 		inheritedPermitExpiry: time.Now().Add(addClockMargin(tunnel.MaxPermitLifetime)),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID, state routelease.GatewayState) {
+	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID, state routelease.GatewayState, pools addresspool.Ranges) {
 		// A new gateway can reach this host before gossip has spread its address.
 		member, ok := config.Members.GetMember(gateway)
 		if !ok {
 			return
 		}
 		local, _ := config.Members.GetMember(config.Transport.GetHost())
-		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway, state, member.Zone == local.Zone)
+		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway, state, member.Zone == local.Zone, pools)
 		if isAnnouncementDue {
 			e.announcePorts(gateway)
 		}

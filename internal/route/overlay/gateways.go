@@ -1,15 +1,16 @@
 package overlay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -35,11 +36,23 @@ type gatewayContact struct {
 	lastHeartbeat, lastAnnouncement, lastProbe time.Time
 	state                                      routelease.GatewayState
 	isInLocalZone                              bool
+	pools                                      addresspool.Ranges
 	// pingTime is the send time of the unanswered ping, or zero. roundTrip is that of the last answered one.
 	pingTime, slowUntil time.Time
 	roundTrip           time.Duration
 	pingNumber          ids.Epoch
 	clockSample         clockSample
+}
+
+// getAffinity is higher for a gateway that the output of address should prefer.
+func (c *gatewayContact) getAffinity(address netip.Addr) (affinity int) {
+	if c.pools.Contains(address) {
+		affinity += 2
+	}
+	if c.isInLocalZone {
+		affinity++
+	}
+	return affinity
 }
 
 // gatewaySet tracks which gateways are alive. Its methods are safe for concurrent use.
@@ -49,7 +62,7 @@ type gatewaySet struct {
 }
 
 // recordHeartbeat reports whether the gateway is due for announcements, and for a probe.
-func (s *gatewaySet) recordHeartbeat(gateway ids.HostID, state routelease.GatewayState, isInLocalZone bool) (isAnnouncementDue, isProbeDue bool) {
+func (s *gatewaySet) recordHeartbeat(gateway ids.HostID, state routelease.GatewayState, isInLocalZone bool, pools addresspool.Ranges) (isAnnouncementDue, isProbeDue bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -62,7 +75,7 @@ func (s *gatewaySet) recordHeartbeat(gateway ids.HostID, state routelease.Gatewa
 			others = append(others, contact)
 		}
 	}
-	current.lastHeartbeat, current.isInLocalZone = now, isInLocalZone
+	current.lastHeartbeat, current.isInLocalZone, current.pools = now, isInLocalZone, pools
 	// An earlier heartbeat can arrive after the announcement of the stop.
 	if current.state != routelease.GatewayStopping {
 		current.state = state
@@ -135,11 +148,11 @@ func (s *gatewaySet) finishPingLocked(contact *gatewayContact) {
 
 // appendUsable appends the gateways for guest output: the live ones with the best state, without the
 // slow ones if others remain. If all are silent, as after a local freeze, it appends the one that was
-// heard last. The first localCount of them are in this host's zone.
-func (s *gatewaySet) appendUsable(gateways []ids.HostID) (usable []ids.HostID, localCount int) {
+// heard last. The first preferredCount of them have the highest affinity to address.
+func (s *gatewaySet) appendUsable(gateways []ids.HostID, address netip.Addr) (usable []ids.HostID, preferredCount int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	now, initialCount, bestRank := time.Now(), len(gateways), math.MaxInt
+	now, initialCount, bestRank, bestAffinity := time.Now(), len(gateways), math.MaxInt, 0
 	for i := range s.contacts {
 		contact := &s.contacts[i]
 		rank := 2 * int(contact.state)
@@ -150,16 +163,20 @@ func (s *gatewaySet) appendUsable(gateways []ids.HostID) (usable []ids.HostID, l
 			continue
 		}
 		if rank < bestRank {
-			gateways, bestRank, localCount = gateways[:initialCount], rank, 0
+			gateways, bestRank, bestAffinity, preferredCount = gateways[:initialCount], rank, 0, 0
 		}
-		if contact.isInLocalZone {
-			gateways = slices.Insert(gateways, initialCount, contact.id)
-			localCount++
+		affinity := contact.getAffinity(address)
+		if affinity > bestAffinity {
+			bestAffinity, preferredCount = affinity, 0
+		}
+		if affinity == bestAffinity {
+			gateways = slices.Insert(gateways, initialCount+preferredCount, contact.id)
+			preferredCount++
 		} else {
 			gateways = append(gateways, contact.id)
 		}
 	}
-	return gateways, localCount
+	return gateways, preferredCount
 }
 
 // hashFlow identifies the flow of a valid IPv4 packet. Both directions have the same hash.
@@ -192,13 +209,13 @@ func (c *flowCache) recordInput(sender ids.HostID, packet []byte) {
 }
 
 // selectReturnGateway returns the flow's latest sender if it is one of gateways, and otherwise
-// the result of selectGateway among the first localCount, or among all if that is 0.
-func (c *flowCache) selectReturnGateway(gateways []ids.HostID, localCount int, packet []byte) ids.HostID {
+// the result of selectGateway among the first preferredCount.
+func (c *flowCache) selectReturnGateway(gateways []ids.HostID, preferredCount int, packet []byte) ids.HostID {
 	flow := hashFlow(packet)
 	if sender := ids.HostID(c[flow%uint64(len(c))].Load() ^ flow); slices.Contains(gateways, sender) {
 		return sender
 	}
-	return selectGateway(gateways[:cmp.Or(localCount, len(gateways))], packet)
+	return selectGateway(gateways[:preferredCount], packet)
 }
 
 // selectGateway picks a gateway for a valid IPv4 packet by rendezvous hashing, so the loss of one

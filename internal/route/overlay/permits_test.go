@@ -17,7 +17,7 @@ func TestChangeOfPermitsOutlastsThemOnASlowClock(t *testing.T) {
 		const gateway ids.HostID = 1
 		e, start := &Endpoint{ports: make(map[ids.VMID][]*Port)}, time.Now()
 		readGatewayClock := func() time.Duration { return time.Hour + time.Since(start)*1000/1049 }
-		e.gateways.recordHeartbeat(gateway, routelease.GatewayReady, false)
+		e.gateways.recordHeartbeat(gateway, routelease.GatewayReady, false, nil)
 		e.gateways.recordClock(gateway, readGatewayClock())
 		port := e.OpenPort(1, netip.Addr{}, 1)
 		time.Sleep(time.Second)

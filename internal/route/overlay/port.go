@@ -71,7 +71,7 @@ func (p *Port) SendPackets(packets [][]byte) {
 	if now := time.Now().Unix(); e.lastOutputTime.Load() != now {
 		e.lastOutputTime.Store(now)
 	}
-	gateways, localCount := e.gateways.appendUsable(make([]ids.HostID, 0, typicalGatewayCount))
+	gateways, preferredCount := e.gateways.appendUsable(make([]ids.HostID, 0, typicalGatewayCount), p.address)
 	if len(gateways) == 0 {
 		e.unroutableCount.Add(int64(len(packets)))
 		return
@@ -84,7 +84,7 @@ func (p *Port) SendPackets(packets [][]byte) {
 			e.invalidPacketCount.Add(1)
 			continue
 		}
-		gateway := e.flows.selectReturnGateway(gateways, localCount, packet)
+		gateway := e.flows.selectReturnGateway(gateways, preferredCount, packet)
 		if !slices.Contains(usedGateways, gateway) {
 			usedGateways = append(usedGateways, gateway)
 			if permit := p.issuePermit(gateway, true); permit.Expiry != 0 {

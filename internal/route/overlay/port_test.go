@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/route/routelease"
 )
 
@@ -40,17 +41,17 @@ func TestFlowsSpreadEvenlyAndOnlyLeaveLostGateway(t *testing.T) {
 func TestSilentGatewayIsUsedOnlyAsLastResort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var set gatewaySet
-		set.recordHeartbeat(1, routelease.GatewayReady, false)
-		set.recordHeartbeat(2, routelease.GatewayReady, false)
+		set.recordHeartbeat(1, routelease.GatewayReady, false, nil)
+		set.recordHeartbeat(2, routelease.GatewayReady, false, nil)
 		expectUsable := func(expected ...ids.HostID) {
 			t.Helper()
-			if usable, _ := set.appendUsable(nil); !slices.Equal(usable, expected) {
+			if usable, _ := set.appendUsable(nil, netip.Addr{}); !slices.Equal(usable, expected) {
 				t.Errorf("usable gateways are %v, expected %v", usable, expected)
 			}
 		}
 		expectUsable(1, 2)
 		time.Sleep(gatewayTimeout)
-		set.recordHeartbeat(1, routelease.GatewayReady, false)
+		set.recordHeartbeat(1, routelease.GatewayReady, false, nil)
 		expectUsable(1)
 		time.Sleep(time.Minute)
 		expectUsable(1)
@@ -108,11 +109,11 @@ func TestRepliesReturnThroughTheGatewayOfTheirFlow(t *testing.T) {
 		request := slices.Concat(reply[:12], reply[16:20], reply[12:16], reply[22:24], reply[20:22], reply[24:])
 		for _, sender := range gateways {
 			flows.recordInput(sender, request)
-			if selected := flows.selectReturnGateway(gateways, 0, reply); selected != sender {
+			if selected := flows.selectReturnGateway(gateways, 3, reply); selected != sender {
 				t.Fatalf("port %d: selected gateway %d, expected the sender %d", port, selected, sender)
 			}
 		}
-		if selected := flows.selectReturnGateway(gateways[:2], 0, reply); selected != selectGateway(gateways[:2], reply) {
+		if selected := flows.selectReturnGateway(gateways[:2], 2, reply); selected != selectGateway(gateways[:2], reply) {
 			t.Fatalf("port %d: selected gateway %d after the loss of gateway 3, expected the hashed one", port, selected)
 		}
 	}
@@ -133,8 +134,8 @@ func TestOutputUsesGatewaysWithBestState(t *testing.T) {
 			{2, routelease.GatewayReady, []ids.HostID{1}},
 			{1, routelease.GatewayFailed, []ids.HostID{2}},
 		} {
-			set.recordHeartbeat(step.gateway, step.state, false)
-			if usable, _ := set.appendUsable(nil); !slices.Equal(usable, step.expected) {
+			set.recordHeartbeat(step.gateway, step.state, false, nil)
+			if usable, _ := set.appendUsable(nil, netip.Addr{}); !slices.Equal(usable, step.expected) {
 				t.Errorf("after heartbeat %d the gateways are %v, expected %v", index, usable, step.expected)
 			}
 		}
@@ -160,14 +161,27 @@ func TestOutputPrefersResponsiveGatewaysOfLocalZone(t *testing.T) {
 				}
 			}
 			time.Sleep(slowGatewayDuration * 2 / 5)
-			set.recordHeartbeat(1, routelease.GatewayReady, true)
-			set.recordHeartbeat(2, routelease.GatewayReady, false)
-			gateways, localCount := set.appendUsable(nil)
+			set.recordHeartbeat(1, routelease.GatewayReady, true, nil)
+			set.recordHeartbeat(2, routelease.GatewayReady, false, nil)
+			gateways, preferredCount := set.appendUsable(nil, netip.Addr{})
 			for port := range uint16(20) {
-				if selected := flows.selectReturnGateway(gateways, localCount, buildTCPPacket(port)); selected != step.expected {
+				if selected := flows.selectReturnGateway(gateways, preferredCount, buildTCPPacket(port)); selected != step.expected {
 					t.Fatalf("step %d selected gateway %d, expected %d", index, selected, step.expected)
 				}
 			}
 		}
 	})
+}
+
+func TestOutputPrefersTheGatewayOfItsPool(t *testing.T) {
+	pools, _ := addresspool.SplitPrefix(netip.MustParsePrefix("10.200.0.0/26"), "a")
+	var set gatewaySet
+	set.recordHeartbeat(1, routelease.GatewayReady, true, nil)
+	set.recordHeartbeat(2, routelease.GatewayReady, false, pools.MergeRanges())
+	set.recordHeartbeat(3, routelease.GatewayReady, true, nil)
+	for address, expected := range map[string][]ids.HostID{"10.200.0.63": {2}, "10.200.0.64": {1, 3}} {
+		if gateways, preferredCount := set.appendUsable(nil, netip.MustParseAddr(address)); len(gateways) != 3 || !slices.Equal(gateways[:preferredCount], expected) {
+			t.Errorf("%s prefers the first %d of %v, expected %v", address, preferredCount, gateways, expected)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/network/transport"
@@ -37,6 +38,7 @@ type Client struct {
 
 	mu    sync.Mutex
 	state GatewayState
+	pools addresspool.Ranges
 	// triggers holds, for each agent with a heartbeat loop, the channel that starts a heartbeat.
 	triggers map[ids.HostID]chan struct{}
 	// stallEndTimes holds when each agent last answered again after a failed heartbeat, without having restarted.

@@ -31,6 +31,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -76,8 +77,9 @@ type cursor struct {
 
 type heartbeatRequest struct {
 	// Known is the Current of the last reply that the gateway applied.
-	Known cursor       `cbor:"1,keyasint"`
-	State GatewayState `cbor:"2,keyasint,omitempty"`
+	Known cursor             `cbor:"1,keyasint"`
+	State GatewayState       `cbor:"2,keyasint,omitempty"`
+	Pools addresspool.Ranges `cbor:"3,keyasint,omitempty"`
 }
 
 // heartbeatReply renews every vouch that remains after the delta is applied.

@@ -136,6 +136,19 @@ func (t *Table) CountValidRoutes() int {
 	return count
 }
 
+// AreMostLeasesRenewed reports whether over half of the routes have leases that began within maxAge.
+func (t *Table) AreMostLeasesRenewed(maxAge time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	renewedCount, minStart := 0, time.Now().Add(-maxAge)
+	for _, route := range t.routesByAddress {
+		if route.leaseStart.After(minStart) {
+			renewedCount++
+		}
+	}
+	return 2*renewedCount > len(t.routesByAddress)
+}
+
 // CountSupersededRoutes returns the number of VMs for which only the majority of a superseded generation vouches.
 func (t *Table) CountSupersededRoutes() (count int) {
 	t.mu.Lock()

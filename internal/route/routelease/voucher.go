@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/network/transport"
@@ -20,11 +21,14 @@ const minNudgeInterval = 10 * time.Millisecond
 
 var errVoucherClosed = errors.New("route voucher is closed")
 
+// HeartbeatHandler receives what a gateway reports about itself.
+type HeartbeatHandler func(gateway ids.HostID, state GatewayState, pools addresspool.Ranges)
+
 // Voucher answers the gateways' heartbeats for the local replicas of address groups.
 type Voucher struct {
 	transport   *transport.Transport
 	groups      *multiraft.Node
-	onHeartbeat func(gateway ids.HostID, state GatewayState)
+	onHeartbeat HeartbeatHandler
 	unsubscribe func()
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -46,7 +50,7 @@ type Voucher struct {
 
 // StartVoucher registers the heartbeat handler on t. If onHeartbeat is not nil, it is called for
 // every heartbeat, possibly concurrently.
-func StartVoucher(t *transport.Transport, groups *multiraft.Node, onHeartbeat func(gateway ids.HostID, state GatewayState)) *Voucher {
+func StartVoucher(t *transport.Transport, groups *multiraft.Node, onHeartbeat HeartbeatHandler) *Voucher {
 	v := &Voucher{
 		transport:   t,
 		groups:      groups,
@@ -95,7 +99,7 @@ func (v *Voucher) handleHeartbeat(_ context.Context, gateway ids.HostID, request
 	}
 	v.mu.Unlock()
 	if v.onHeartbeat != nil {
-		v.onHeartbeat(gateway, request.State)
+		v.onHeartbeat(gateway, request.State, request.Pools)
 	}
 	return reply, nil
 }

@@ -112,10 +112,13 @@ func (r *IngressRule) addSource(source string) error {
 	return nil
 }
 
-// validateNetwork checks Ingress and Address.
+// validateNetwork checks Ingress, Address and Zone.
 func (s Spec) validateNetwork() error {
 	if address, _ := netip.ParseAddr(s.Address); s.Address != "" && !address.Is4() {
 		return fmt.Errorf("address %.40q is no IPv4 address", s.Address)
+	}
+	if err := ValidateName("zone", s.Zone); err != nil && s.Zone != "" {
+		return err
 	}
 	_, err := ParseIngress(s.Ingress)
 	return err

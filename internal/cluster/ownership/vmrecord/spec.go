@@ -49,6 +49,8 @@ type Spec struct {
 	Ingress []string `cbor:"261,keyasint,omitempty"`
 	// Address is the requested Record.Address, or empty.
 	Address string `cbor:"262,keyasint,omitempty"`
+	// Zone is the requested home zone of Record.Address, or empty.
+	Zone string `cbor:"420,keyasint,omitempty"`
 }
 
 // GetFailoverTimeout returns the silence of its owner after which the VM is evicted.
@@ -125,6 +127,6 @@ func (s Spec) HasEqualResources(other Spec) bool {
 // Equal reports whether all fields are equal.
 func (s Spec) Equal(other Spec) bool {
 	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe && s.SnapshotSchedule == other.SnapshotSchedule && s.FailoverTimeout == other.FailoverTimeout &&
-		slices.Equal(s.Ingress, other.Ingress) && s.Address == other.Address &&
+		slices.Equal(s.Ingress, other.Ingress) && s.Address == other.Address && s.Zone == other.Zone &&
 		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
 }

@@ -1,0 +1,175 @@
+package poolclaim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog/addresspool"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/transport/simnet"
+)
+
+type testGateway struct {
+	*Claimer
+	id   ids.HostID
+	name string
+	// isolationTime is nil while the gateway reaches the cluster.
+	isolationTime atomic.Pointer[time.Time]
+	isHookBroken  atomic.Bool
+	hookDuration  atomic.Int64
+}
+
+// testRouter is the network of gateways a1, a2 and b1, with four pools in zone a and four in zone b.
+type testRouter struct {
+	t        *testing.T
+	network  *simnet.Network
+	pools    addresspool.Set
+	gateways map[string]*testGateway
+
+	mu     sync.Mutex
+	routes map[netip.Prefix]string
+}
+
+var initialRoutes = []string{"a1", "a1", "a2", "a2", "b1", "b1", "b1", "b1"}
+
+func runWithGateways(t *testing.T, test func(r *testRouter)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &testRouter{t: t, network: simnet.New(1), gateways: map[string]*testGateway{}, routes: map[netip.Prefix]string{}}
+		defer r.network.Close()
+		for zone, prefix := range map[string]string{"a": "10.200.0.0/24", "b": "10.200.1.0/24"} {
+			added, _ := addresspool.SplitPrefix(netip.MustParsePrefix(prefix), zone)
+			r.pools, _ = r.pools.AddPools(added)
+		}
+		members := membership.NewStatic()
+		for index, name := range []string{"a1", "a2", "b1"} {
+			r.gateways[name] = r.addGateway(members, ids.HostID(index+1), name)
+		}
+		var runs sync.WaitGroup
+		defer runs.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for _, g := range r.gateways {
+			runs.Go(func() { g.Run(ctx) })
+		}
+		r.requireRoutesAfter(time.Second, initialRoutes...)
+		test(r)
+	})
+}
+
+func (r *testRouter) addGateway(members *membership.Static, id ids.HostID, name string) *testGateway {
+	peers, err := r.network.NewTransport(id)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	g := &testGateway{id: id, name: name}
+	g.Claimer = New(Config{
+		Transport: peers, Members: members.Join(membership.Member{ID: id, Name: name, Zone: name[:1], Role: membership.RoleGateway}),
+		RunHook: func(ctx context.Context, pool addresspool.Pool) error {
+			if err := workqueue.Sleep(ctx, time.Duration(g.hookDuration.Load())); err != nil || g.isHookBroken.Load() {
+				return errors.New("access denied")
+			}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.routes[pool.Prefix] = name
+			return nil
+		},
+		HasReachedMajority: func(maxAge time.Duration) bool {
+			isolationTime := g.isolationTime.Load()
+			return isolationTime == nil || time.Since(*isolationTime) < maxAge
+		},
+		IsForwarding: func() bool { return true }, OnRound: func(addresspool.Ranges) {}, Logger: slog.New(slog.DiscardHandler),
+	})
+	g.pools.Pools = r.pools
+	return g
+}
+
+func (r *testRouter) isolateGateway(name string) {
+	r.gateways[name].isolationTime.Store(new(time.Now()))
+	r.network.Isolate(r.gateways[name].id)
+}
+
+func (r *testRouter) healNetwork() {
+	r.network.Heal()
+	for _, g := range r.gateways {
+		g.isolationTime.Store(nil)
+	}
+}
+
+func (r *testRouter) requireRoutesAfter(delay time.Duration, expected ...string) {
+	r.t.Helper()
+	time.Sleep(delay)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var routes []string
+	for _, pool := range r.pools {
+		routes = append(routes, r.routes[pool.Prefix])
+	}
+	if !slices.Equal(routes, expected) {
+		r.t.Fatalf("the routes are %v, expected %v", routes, expected)
+	}
+}
+
+func TestPoolsFailOverWithinTheirZoneFirstAndReturn(t *testing.T) {
+	runWithGateways(t, func(r *testRouter) {
+		// The isolated gateways can still run their hooks, and must not.
+		r.isolateGateway("a1")
+		r.requireRoutesAfter(2100*time.Millisecond, "a2", "a2", "a2", "a2", "b1", "b1", "b1", "b1")
+		r.isolateGateway("a2")
+		r.requireRoutesAfter(2100*time.Millisecond, slices.Repeat([]string{"b1"}, 8)...)
+		r.requireRoutesAfter(2*refreshInterval, slices.Repeat([]string{"b1"}, 8)...)
+		r.healNetwork()
+		r.requireRoutesAfter(2*rebalanceDelay, initialRoutes...)
+		for index, pool := range r.pools {
+			for name, g := range r.gateways {
+				if isListed := g.GetStatus().Served.Contains(pool.Prefix.Addr()); isListed != (name == initialRoutes[index]) {
+					t.Errorf("gateway %s lists pool %s: %t, but its route is to %s", name, pool.Prefix, isListed, initialRoutes[index])
+				}
+			}
+		}
+	})
+}
+
+func TestPoolSkipsAGatewayWhoseHookFails(t *testing.T) {
+	runWithGateways(t, func(r *testRouter) {
+		r.gateways["a2"].isHookBroken.Store(true)
+		r.isolateGateway("a1")
+		r.requireRoutesAfter(3*time.Second, "b1", "b1", "a2", "a2", "b1", "b1", "b1", "b1")
+		if failure := r.gateways["a2"].GetStatus().HookFailure; failure != "the hook for pool 10.200.0.0/26 has failed: access denied" {
+			t.Errorf("the gateway reports the failure %q", failure)
+		}
+		r.gateways["a2"].isHookBroken.Store(false)
+		r.requireRoutesAfter(failureRetention+rebalanceDelay, "a2", "a2", "a2", "a2", "b1", "b1", "b1", "b1")
+	})
+}
+
+func TestLostRoutesAreRestored(t *testing.T) {
+	runWithGateways(t, func(r *testRouter) {
+		r.mu.Lock()
+		clear(r.routes)
+		r.mu.Unlock()
+		r.requireRoutesAfter(refreshInterval+time.Second, initialRoutes...)
+	})
+}
+
+func TestStoppingGatewayWaitsForItsSuccessorsHooks(t *testing.T) {
+	runWithGateways(t, func(r *testRouter) {
+		r.gateways["a2"].hookDuration.Store(int64(5 * time.Second))
+		r.gateways["a1"].HandOver(r.t.Context())
+		r.requireRoutesAfter(0, "a2", "a2", "a2", "a2", "b1", "b1", "b1", "b1")
+		r.gateways["a2"].HandOver(r.t.Context())
+		startTime := time.Now()
+		if r.gateways["b1"].HandOver(r.t.Context()); time.Since(startTime) > 2*roundInterval {
+			t.Errorf("the last gateway waited %v for a successor", time.Since(startTime))
+		}
+	})
+}
