@@ -21,6 +21,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/clusterversion"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
@@ -324,6 +325,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
 		Provisioner: provisioner, Objects: n.Objects, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
 		Backups: backups, Meter: n.Metrics.Meter, Keys: n.Keys, Logger: logger,
+		IsSlow: func() bool { return hoststate.FromHeartbeats(monitor.GetStatus(member.ID)).IsSlow() },
 	})
 	n.cleanup.pushCloser(n.API.Close)
 	return nil

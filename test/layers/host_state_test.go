@@ -11,7 +11,7 @@ import (
 // hostFlags has, by package, the fields that describe notices, drains, cordons and health.
 var hostFlags = map[string][]string{
 	"evac/internal/cluster/membership": {"Leaving", "Cordoned", "LastResort", "IsDrainAdvisory", "IsUnfitVoter"},
-	"evac/internal/cluster/liveness":   {"Leaving", "Deadline", "HasDrainTimeout"},
+	"evac/internal/cluster/liveness":   {"Leaving", "Deadline", "HasDrainTimeout", "Slow"},
 }
 
 func TestOnlyPackageHostStateUsesHostFlags(t *testing.T) {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	formatVersion = 1
-	heartbeatSize = 2 + 6*8 + 4
+	formatVersion = 2
+	headerSize    = 3
+	heartbeatSize = headerSize + 6*8 + 4
 )
 
 const (
@@ -22,14 +23,21 @@ const (
 	flagHasDeadline
 	flagMigrating
 	flagDrainTimeout
+	// flagSlow is Status.Slow, and flagLate says that the sender's latest tick was late.
+	flagSlow
+	flagLate
+	// flagLoss says that a heartbeat from the receiver was lost since the sender's previous one.
+	flagLoss
+	// flagSlowReplica says that the receiver's disk replicas delay the sender's writes.
+	flagSlowReplica
 )
 
 // heartbeat is the only message. It is encoded as formatVersion followed by the fields in order,
 // little-endian. A receiver ignores trailing bytes.
 type heartbeat struct {
-	flags       uint8
+	flags       uint16
 	incarnation ids.Incarnation
-	// sequence increases with every heartbeat of one incarnation.
+	// sequence increases with every heartbeat of one incarnation, by one while both hosts stay peers.
 	sequence uint64
 	// sendTime is on the sender's activeClock.
 	sendTime time.Duration
@@ -43,7 +51,7 @@ type heartbeat struct {
 }
 
 func (h heartbeat) encode() []byte {
-	data := append(make([]byte, 0, heartbeatSize), formatVersion, h.flags)
+	data := binary.LittleEndian.AppendUint16(append(make([]byte, 0, heartbeatSize), formatVersion), h.flags)
 	for _, value := range [...]uint64{
 		uint64(h.incarnation), h.sequence, uint64(h.sendTime),
 		uint64(h.echoIncarnation), uint64(h.echoTime), uint64(h.timeToDeadline),
@@ -60,16 +68,16 @@ func decodeHeartbeat(data []byte) (heartbeat, error) {
 	if data[0] != formatVersion {
 		return heartbeat{}, fmt.Errorf("heartbeat has format version %d, expected %d", data[0], formatVersion)
 	}
-	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[2+8*index:]) }
+	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[headerSize+8*index:]) }
 	return heartbeat{
-		flags:           data[1],
+		flags:           binary.LittleEndian.Uint16(data[1:]),
 		incarnation:     ids.Incarnation(getField(0)),
 		sequence:        getField(1),
 		sendTime:        time.Duration(getField(2)),
 		echoIncarnation: ids.Incarnation(getField(3)),
 		echoTime:        time.Duration(getField(4)),
 		timeToDeadline:  time.Duration(getField(5)),
-		leavingVersion:  binary.LittleEndian.Uint32(data[2+8*6:]),
+		leavingVersion:  binary.LittleEndian.Uint32(data[headerSize+8*6:]),
 	}, nil
 }
 

@@ -6,6 +6,9 @@
 // frozen does not count as a peer's silence. Ticks fall on multiples of the interval in wall-clock
 // time, so that the heartbeats of all peers arrive in one burst and cause few wake-ups.
 //
+// A host that is itself slow sees its peers as late. The monitor therefore also keeps a score of the local host's
+// slowness, and distinguishes a silent host from one that shows signs of life without timely contact.
+//
 // A status only triggers work. Safety never depends on it.
 package liveness
 
@@ -40,6 +43,8 @@ type Status struct {
 	Suspect, Failed bool
 	// Silence is the time since the last round trip or the start of the watch.
 	Silence time.Duration
+	// EffectiveSilence is the time since the latest sign of life, but at least Silence less MaxLifeExtension.
+	EffectiveSilence time.Duration
 	// HasContact is true if Silence counts from a round trip.
 	HasContact bool
 	// Incarnation is zero until the host has been heard.
@@ -48,6 +53,8 @@ type Status struct {
 	Leaving bool
 	// Deadline is the end of the notice on the local clock, or zero.
 	Deadline time.Time
+	// Slow is true while the host's timers keep firing late, or it keeps losing heartbeats with most of its peers.
+	Slow bool
 	// noticeTime is when Deadline became known, or zero.
 	noticeTime time.Time
 	// HasDrainTimeout is true if Deadline is the drain timeout of an exiting agent, and the host has no notice.
@@ -57,7 +64,7 @@ type Status struct {
 // peer is a host that is watched locally, watches the local host, or both. Durations are readings
 // of the activeClock.
 type peer struct {
-	// status has zero Silence and HasContact, so that comparing two values detects a reportable change.
+	// status has zero silences and HasContact, so that comparing two values detects a reportable change.
 	status            Status
 	watchCount        int
 	remoteWatchExpiry time.Duration
@@ -68,6 +75,13 @@ type peer struct {
 	contactStart time.Duration
 	// previousIncarnation identifies delayed heartbeats from before the peer's restart.
 	previousIncarnation ids.Incarnation
+	// sequence is that of the latest heartbeat to the peer.
+	sequence uint64
+	// lifeSignTime is when the peer last showed, while it was suspect, that its agent runs. It may be zero.
+	lifeSignTime time.Duration
+	path         pathQuality
+	// slowReplicaExpiry is when the heartbeats to the peer stop to carry flagSlowReplica.
+	slowReplicaExpiry time.Duration
 }
 
 type outgoingHeartbeat struct {
@@ -92,12 +106,16 @@ type Monitor struct {
 	clock          activeClock
 	local          Status
 	leavingVersion uint32
-	sequence       uint64
-	peers          map[ids.HostID]*peer
-	subscribers    map[*func(ids.HostID)]struct{}
-	// timer is nil while there are no peers.
-	timer    *time.Timer
-	nextTick time.Time
+	// sequence counts all heartbeats.
+	sequence    uint64
+	peers       map[ids.HostID]*peer
+	subscribers map[*func(ids.HostID)]struct{}
+	// timer is nil before Start. It also runs without peers, because its lateness shows a slow host. delayTimer
+	// maps its delays to those of a simulated host.
+	timer      *time.Timer
+	delayTimer func(time.Duration) time.Duration
+	nextTick   time.Time
+	slowness   slowness
 	// closed is true before Start and after Close.
 	closed      bool
 	isSuspended bool
@@ -116,6 +134,7 @@ func New(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
 func NewStopped(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
 	m := &Monitor{
 		closed:       true,
+		delayTimer:   func(delay time.Duration) time.Duration { return delay },
 		transport:    t,
 		host:         t.GetHost(),
 		isShortOfCPU: t.GetScheduler().IsShortOfCPU,
@@ -134,8 +153,9 @@ func (m *Monitor) Start() {
 	m.mu.Lock()
 	m.closed = false
 	now := m.clock.advance(time.Now())
-	for host := range m.peers {
-		p := m.ensurePeerLocked(host)
+	m.nextTick = workqueue.GetNextTick(m.clock.lastReading)
+	m.timer = time.AfterFunc(time.Until(m.nextTick), m.handleTimer)
+	for host, p := range m.peers {
 		p.lastContact = now
 		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
 	}
@@ -165,7 +185,7 @@ func (m *Monitor) Watch(host ids.HostID) (release func()) {
 	p := m.ensurePeerLocked(host)
 	p.watchCount++
 	if p.watchCount == 1 {
-		p.hasContact, p.lastContact = false, now
+		p.hasContact, p.lastContact, p.lifeSignTime = false, now, 0
 		p.status.Suspect, p.status.Failed = false, false
 		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
 	}
@@ -204,7 +224,9 @@ func (m *Monitor) GetStatus(host ids.HostID) Status {
 	}
 	status := p.status
 	if !m.closed {
-		status.Silence, status.HasContact = m.clock.advance(time.Now())-p.lastContact, p.hasContact
+		now := m.clock.advance(time.Now())
+		status.Silence, status.HasContact = now-p.lastContact, p.hasContact
+		status.EffectiveSilence = p.getEffectiveSilence(m.clock)
 	}
 	return status
 }
@@ -230,8 +252,8 @@ func (m *Monitor) SetSuspended(isSuspended bool) {
 	m.isSuspended = isSuspended
 }
 
-// Subscribe calls callback after any field but Silence and HasContact changes for a watched host or the local
-// host. Calls may be concurrent, and one may still run after cancel returns. The callback must not
+// Subscribe calls callback after any field but the silences and HasContact changes for a watched host or the local
+// host, and when a sign of life ends an effective silence. Calls may be concurrent, and one may still run after cancel returns. The callback must not
 // block; it may call the monitor.
 func (m *Monitor) Subscribe(callback func(host ids.HostID)) (cancel func()) {
 	m.mu.Lock()
@@ -265,12 +287,8 @@ func (m *Monitor) SetLeaving(leaving bool, deadline time.Time) {
 func (m *Monitor) ensurePeerLocked(host ids.HostID) *peer {
 	p := m.peers[host]
 	if p == nil {
-		p = &peer{}
+		p = &peer{sequence: m.sequence}
 		m.peers[host] = p
-	}
-	if m.timer == nil && !m.closed {
-		m.nextTick = workqueue.GetNextTick(m.clock.lastReading)
-		m.timer = time.AfterFunc(time.Until(m.nextTick), m.handleTimer)
 	}
 	return p
 }
@@ -282,6 +300,7 @@ func (m *Monitor) handleTimer() {
 	now := m.clock.advance(time.Now())
 	isTick := !m.clock.lastReading.Before(m.nextTick)
 	if isTick {
+		m.judgeTickLocked(&pending, m.clock.lastReading.Sub(m.nextTick))
 		// The offset prevents a second tick if the wall clock is slightly behind the timer.
 		m.nextTick = workqueue.GetNextTick(m.clock.lastReading.Add(time.Millisecond))
 		pending.heartbeats = make([]outgoingHeartbeat, 0, len(m.peers))
@@ -292,7 +311,7 @@ func (m *Monitor) handleTimer() {
 			delete(m.peers, host)
 			continue
 		}
-		var flags uint8
+		var flags uint16
 		if p.watchCount > 0 {
 			if p.updateTimeouts(now) {
 				pending.changed = append(pending.changed, host)
@@ -311,10 +330,8 @@ func (m *Monitor) handleTimer() {
 			m.queueHeartbeatLocked(&pending, host, p, flags)
 		}
 	}
-	if len(m.peers) == 0 || m.closed {
-		m.timer = nil
-	} else {
-		m.timer.Reset(delay)
+	if !m.closed {
+		m.timer.Reset(m.delayTimer(delay))
 	}
 	m.mu.Unlock()
 	m.applyEffects(pending)
@@ -364,18 +381,28 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	p.status.Incarnation = received.incarnation
 	p.status.Leaving = received.flags&flagLeaving != 0
 	p.status.HasDrainTimeout = received.flags&flagDrainTimeout != 0
+	p.status.Slow = received.flags&flagSlow != 0
+	isEcho := received.echoIncarnation == m.local.Incarnation
+	showsLife := isEcho && received.echoTime > p.latest.echoTime || received.flags&flagLate != 0
+	if !isNewIncarnation {
+		p.path.recordHeartbeat(received, p.latest, now)
+	}
+	if received.flags&flagSlowReplica != 0 {
+		m.slowness.slowReplicaExpiry = now + FailureTimeout
+	}
 	p.latest = received
 	if isWatching {
 		p.remoteWatchExpiry = now + remoteWatchTimeout
 	}
-	if contactTime := min(now, received.echoTime+maxEchoAge); received.echoIncarnation == m.local.Incarnation && contactTime >= p.lastContact {
+	if contactTime := min(now, received.echoTime+maxEchoAge); isEcho && contactTime >= p.lastContact {
 		if !p.hasContact || now-p.lastContact >= SuspectTimeout {
 			p.hasContact, p.contactStart = true, now
 		}
 		p.lastContact = contactTime
 	}
 	p.updateTimeouts(now)
-	if p.watchCount > 0 && p.status != previousStatus {
+	hasEndedSilence := showsLife && p.recordLifeSign(m.clock)
+	if p.watchCount > 0 && (p.status != previousStatus || hasEndedSilence) {
 		pending.changed = append(pending.changed, from)
 	}
 	if received.flags&flagReplyRequested != 0 || (isNewIncarnation && isWatching) {
@@ -391,15 +418,16 @@ func (p *peer) updateTimeouts(now time.Duration) bool {
 	return p.status != previousStatus
 }
 
-func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer, flags uint8) {
+func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer, flags uint16) {
 	if m.closed || m.isSuspended {
 		return
 	}
 	m.sequence++
+	p.sequence++
 	h := heartbeat{
-		flags:           flags,
+		flags:           flags | m.takeSlownessFlagsLocked(p),
 		incarnation:     m.local.Incarnation,
-		sequence:        m.sequence,
+		sequence:        p.sequence,
 		sendTime:        m.clock.elapsed,
 		echoIncarnation: p.latest.incarnation,
 		echoTime:        p.latest.sendTime,

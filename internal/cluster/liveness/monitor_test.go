@@ -155,7 +155,7 @@ func TestLeavingAndRestartAreReported(t *testing.T) {
 	})
 }
 
-func TestLastReleaseStopsBothTimers(t *testing.T) {
+func TestLastReleaseEndsHeartbeatsOfBothHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := simnet.New(1)
 		t.Cleanup(network.Close)
@@ -171,8 +171,8 @@ func TestLastReleaseStopsBothTimers(t *testing.T) {
 		time.Sleep(2 * remoteWatchTimeout)
 		for _, m := range []*Monitor{watcher, watched} {
 			m.mu.Lock()
-			if m.timer != nil {
-				t.Errorf("host %s still has a timer", m.host)
+			if len(m.peers) > 0 {
+				t.Errorf("host %s still sends heartbeats to %d peers", m.host, len(m.peers))
 			}
 			m.mu.Unlock()
 		}

@@ -7,11 +7,11 @@ import (
 	"evac/internal/base/ids"
 )
 
-// GetWitnessedSilence returns the part of the silence of host throughout which the local host has had
+// GetWitnessedSilence returns the part of the effective silence of host throughout which the local host has had
 // contact with a majority of witnesses, itself included if it is one. The rest of the silence says
 // nothing about host, because the local host was cut off or starved. All hosts must be watched.
 func (m *Monitor) GetWitnessedSilence(host ids.HostID, witnesses []ids.HostID) time.Duration {
-	silence := m.GetStatus(host).Silence
+	silence := m.GetStatus(host).EffectiveSilence
 	if len(witnesses) == 0 {
 		return 0
 	}

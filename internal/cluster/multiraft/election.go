@@ -119,10 +119,11 @@ func (r *replica) raiseTerm(term uint64) bool {
 // have the same order, and other groups have independent orders.
 func (r *replica) rankVoters() []member {
 	getScore := func(m member) uint64 {
-		score := rand.NewPCG(r.group.Key, uint64(m.Host)).Uint64() >> 3
-		for bit, isPenalized := range []bool{r.node.isHostLeaving(m.Host), m.isOutgoing(), r.node.getHostStatus(m.Host).Suspect} {
+		score := rand.NewPCG(r.group.Key, uint64(m.Host)).Uint64() >> 4
+		state := r.node.getHostState(m.Host)
+		for bit, isPenalized := range []bool{!state.CanLead(), state.IsLeaving(), m.isOutgoing(), state.IsSuspect()} {
 			if isPenalized {
-				score |= 1 << (61 + bit)
+				score |= 1 << (60 + bit)
 			}
 		}
 		return score

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 )
 
 const (
@@ -102,6 +103,17 @@ func (r *replica) hasUnverifiedMember() bool {
 	return slices.ContainsFunc(r.storage.Config.Members, r.isUnverified)
 }
 
+// rankLeader is lower for a better leader. A slow host is still better than one that leaves.
+func rankLeader(state hoststate.State) uint64 {
+	switch {
+	case state.CanLead():
+		return 0
+	case !state.IsLeaving():
+		return 1
+	}
+	return 2
+}
+
 // chooseTransferee returns the voter that should lead instead of r, if there is one.
 func (r *replica) chooseTransferee() (member, bool) {
 	l := r.leadership
@@ -109,19 +121,19 @@ func (r *replica) chooseTransferee() (member, bool) {
 	mustTransfer := self.isOutgoing() || r.node.isWriteStalled()
 	var requiredHost ids.HostID
 	isSuggested := time.Now().Before(l.suggestionExpiry)
-	if !mustTransfer && !r.node.leaving {
+	if !mustTransfer && r.node.localState.CanLead() {
 		if isSuggested {
 			requiredHost = l.suggestedHost
 		} else if requiredHost = r.getColocationHost(); requiredHost == 0 {
 			return member{}, false
 		}
 	}
-	matchIndexes := r.getMatchIndexes()
+	matchIndexes, requiredRank := r.getMatchIndexes(), max(rankLeader(r.node.localState), 1)-1
 	for _, m := range r.rankVoters() {
 		failureTime, hasFailed := l.transferFailures[m.ID]
 		switch {
 		case m.ID == r.id, m.isOutgoing(), !r.isResponsive(m), matchIndexes[m.ID] < r.storage.Commit:
-		case !mustTransfer && r.node.isHostLeaving(m.Host):
+		case !mustTransfer && rankLeader(r.node.getHostState(m.Host)) > requiredRank:
 		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !isSuggested && !r.hasUnverifiedMember()):
 		case !hasFailed || time.Since(failureTime) >= transferRetryDelay:
 			return m, true

@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 )
 
 const (
@@ -56,7 +57,7 @@ type loopState struct {
 	// peakSyncDuration is that of the longest recent sync, which ended at peakSyncTime.
 	peakSyncDuration time.Duration
 	peakSyncTime     time.Time
-	leaving          bool
+	localState       hoststate.State
 	auditTicker      *time.Ticker
 
 	wakeLimiter, changeLimiter *rate.Limiter
@@ -124,7 +125,7 @@ func (n *Node) runLoop() {
 }
 
 func (n *Node) getAuditInterval() time.Duration {
-	if n.leaving {
+	if n.localState.IsLeaving() {
 		return leavingAuditInterval
 	}
 	return auditInterval

@@ -160,7 +160,7 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 	}
 	// A target that trades a working voter for a suspect one was chosen before their roles were reversed.
 	isOutdated := slices.ContainsFunc(next.Members, func(m member) bool { return m.isNewVoter() && r.isNewlySuspect(m.Host) }) &&
-		len(next.listHosts(func(m member) bool { return m.isOutgoing() && isCurrent(m) && !r.node.isHostLeaving(m.Host) })) >
+		len(next.listHosts(func(m member) bool { return m.isOutgoing() && isCurrent(m) && !r.node.getHostState(m.Host).IsLeaving() })) >
 			len(next.listHosts(func(m member) bool { return m.Role == roleIncoming }))
 	isShrinking := len(next.listHosts(member.isNewVoter)) < len(next.listHosts(member.isOldVoter))
 	switch l := r.leadership; {

@@ -118,7 +118,7 @@ func Open(config Config) (*Node, error) {
 	for group, generation := range contents.fences {
 		n.fences.insertFence(fence{group, generation}, false)
 	}
-	n.leaving = hoststate.FromHeartbeats(config.Liveness.GetStatus(n.host)).IsLeaving()
+	n.localState = hoststate.FromHeartbeats(config.Liveness.GetStatus(n.host))
 	for group, stored := range contents.replicas {
 		n.addFence(fence{group, GetGeneration(stored.ID)}) // Version 1 stored no fences.
 		n.startReplica(group, stored, false).publishView()

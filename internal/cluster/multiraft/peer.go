@@ -43,11 +43,11 @@ func (n *Node) getPeer(host ids.HostID) *peer {
 	return p
 }
 
-func (n *Node) isHostLeaving(host ids.HostID) bool {
+func (n *Node) getHostState(host ids.HostID) hoststate.State {
 	if host == n.host {
-		return n.leaving
+		return n.localState
 	}
-	return hoststate.FromHeartbeats(n.getHostStatus(host)).IsLeaving()
+	return hoststate.FromHeartbeats(n.getHostStatus(host))
 }
 
 func (n *Node) getHostStatus(host ids.HostID) liveness.Status {
@@ -91,10 +91,13 @@ func (n *Node) releasePeers() {
 
 func (n *Node) handleLivenessChange(host ids.HostID) {
 	status := n.config.Liveness.GetStatus(host)
-	isLeaving := hoststate.FromHeartbeats(status).IsLeaving()
+	state := hoststate.FromHeartbeats(status)
+	hasSameRole := func(other hoststate.State) bool {
+		return other.IsLeaving() == state.IsLeaving() && other.CanLead() == state.CanLead()
+	}
 	if host == n.host {
-		if n.leaving != isLeaving {
-			n.leaving = isLeaving
+		if !hasSameRole(n.localState) {
+			n.localState = state
 			n.auditTicker.Reset(n.getAuditInterval())
 			for _, r := range n.replicas {
 				if r.isLeader() {
@@ -111,7 +114,7 @@ func (n *Node) handleLivenessChange(host ids.HostID) {
 	previous := p.status
 	p.status = status
 	// The first incarnation counts as a change, because the host may have restarted before it was heard.
-	if previous.Suspect == status.Suspect && hoststate.FromHeartbeats(previous).IsLeaving() == isLeaving && previous.Incarnation == status.Incarnation {
+	if previous.Suspect == status.Suspect && hasSameRole(hoststate.FromHeartbeats(previous)) && previous.Incarnation == status.Incarnation {
 		return
 	}
 	for r := range p.replicas {

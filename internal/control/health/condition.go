@@ -3,9 +3,7 @@ package health
 import (
 	"slices"
 	"strconv"
-	"time"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 )
 
@@ -26,6 +24,7 @@ const (
 	KindDriverUnusable
 	KindNoticesUnreadable
 	KindAgentRestarting
+	KindHostSlow
 
 	kindCount = iota
 )
@@ -69,6 +68,7 @@ var rules = [kindCount]struct {
 	KindDriverUnusable:      {"driver_unusable", "cannot start guests", SeverityReported, SeverityReported},
 	KindNoticesUnreadable:   {"notices_unreadable", "cannot read its revocation notices", SeverityReported, SeverityAvoided},
 	KindAgentRestarting:     {"agent_restarting", "has an agent that keeps restarting", SeverityAvoided, SeverityAvoided},
+	KindHostSlow:            {"host_slow", "is slow", SeverityAvoided, SeverityDrained},
 }
 
 func (k Kind) String() string {
@@ -131,65 +131,6 @@ func ListGossipedConditions(member membership.Member) (conditions []Condition) {
 		}
 	}
 	return conditions
-}
-
-const (
-	// confirmationTickCount is how long a symptom must outlast its confirmation. After a shared fault
-	// has ended, other hosts may notice that first.
-	confirmationTickCount = 3
-	// A host stays avoided for minHoldTime after a symptom has ended. The time doubles with each return
-	// of the symptom within relapseWindow.
-	minHoldTime   = 10 * time.Second
-	maxHoldTime   = 5 * time.Minute
-	relapseWindow = 2 * maxHoldTime
-)
-
-// symptom is the current result of a check that fails.
-type symptom struct {
-	detail string
-	// targets are the gateways or agents that the host cannot reach.
-	targets []ids.HostID
-	// extraTickCount lengthens confirmationTickCount for a symptom that affects only a part of the traffic.
-	extraTickCount int
-}
-
-// tracker turns the symptoms of one kind into a Condition.
-type tracker struct {
-	Condition
-	// symptomTime is when the host was last avoided because of a current symptom.
-	symptomTime time.Time
-	holdTime    time.Duration
-	isConfirmed bool
-	// confirmedTickCount counts the ticks since isConfirmed was set.
-	confirmedTickCount int
-}
-
-// advanceTick takes the symptom of one tick, or nil. isWidespread is called only before guests would move.
-func (t *tracker) advanceTick(current *symptom, now time.Time, isWidespread func(Kind) bool) {
-	wasAvoided := t.Severity >= SeverityAvoided
-	if current == nil {
-		// The fault may persist: a symptom also ends when gossip gives up on its targets.
-		t.isConfirmed, t.confirmedTickCount = false, 0
-		if t.Severity, t.Detail = SeverityNone, ""; wasAvoided && now.Sub(t.symptomTime) < t.holdTime {
-			t.Severity, t.Detail = SeverityAvoided, "last observed less than "+t.holdTime.String()+" ago"
-		}
-		return
-	}
-	rule := rules[t.Kind]
-	t.Severity, t.Detail = max(min(t.Severity, SeverityAvoided), rule.initial), current.detail
-	t.confirmedTickCount = countStreak(t.confirmedTickCount, t.isConfirmed)
-	if t.confirmedTickCount >= confirmationTickCount+current.extraTickCount && (rule.confirmed < SeverityEvacuated || !isWidespread(t.Kind)) {
-		t.Severity = rule.confirmed
-	}
-	if t.Severity < SeverityAvoided {
-		return
-	}
-	if now.Sub(t.symptomTime) > relapseWindow {
-		t.holdTime = minHoldTime
-	} else if !wasAvoided {
-		t.holdTime = min(2*t.holdTime, maxHoldTime)
-	}
-	t.symptomTime = now
 }
 
 func listConditions(trackers []tracker) (conditions []Condition) {

@@ -1,5 +1,5 @@
 // Package health finds out what a host that still sends heartbeats cannot do: reach the gateways,
-// exchange full-size data with other agents, store data, start guests and read its notices.
+// exchange full-size data with other agents, store data, start guests, read its notices and keep pace with its peers.
 //
 // Each host checks itself. A failing check is a symptom, and a tracker turns it into a Condition with a
 // Severity, which package hostcontrol applies. Guests move only after other hosts have confirmed that
@@ -82,7 +82,7 @@ func New(config Config) *Monitor {
 	}
 	m.Overlay.HandleEchoes(m.handleEcho)
 	m.Transport.HandlePathProbe(m.handlePathProbe)
-	exchangeMethod.Handle(m.Transport, handleExchange)
+	exchangeMethod.Handle(m.Transport, m.handleExchange)
 	compareMethod.Handle(m.Transport, m.handleCompare)
 	return m
 }
@@ -136,6 +136,7 @@ func (m *Monitor) advanceTick() {
 	previous, now := listConditions(m.trackers[:]), time.Now()
 	m.advancePeersLocked(m.advanceGatewaysLocked())
 	m.advanceStorageLocked()
+	m.advanceSlownessLocked()
 	if now.After(m.restartLoopEnd) {
 		m.symptoms[KindAgentRestarting] = nil
 	}

@@ -34,7 +34,13 @@ const (
 // exchangeMethod returns its request.
 var exchangeMethod = transport.Method[[]byte, []byte]{Name: "health.exchange", Class: linksched.ClassControl}
 
-func handleExchange(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+var errNoHeartbeats = errors.New("the host sends no heartbeats")
+
+func (m *Monitor) handleExchange(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+	// The answers of a start that keeps failing would otherwise postpone the failover of the host's VMs.
+	if !m.Liveness.IsSendingHeartbeats() {
+		return nil, errNoHeartbeats
+	}
 	return payload, nil
 }
 
@@ -223,6 +229,9 @@ func (m *Monitor) startExchangeLocked(peer ids.HostID) {
 	m.group.Go(func() {
 		defer cancel()
 		err := m.exchangeData(ctx, peer)
+		if err == nil {
+			m.Liveness.RecordAnswer(peer)
+		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if path.cancelExchange = nil; errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrConnectionLost) {

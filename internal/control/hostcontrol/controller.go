@@ -107,9 +107,10 @@ type Controller struct {
 	// saveTurn is held while the state file is written.
 	saveTurn chan struct{}
 
-	// mu guards inputs, and orders their application to the components.
-	mu     sync.Mutex
-	inputs stateInputs
+	// mu guards the fields below, and orders the application of inputs to the components.
+	mu               sync.Mutex
+	inputs           stateInputs
+	loggedConditions string
 }
 
 // Start restores the saved state and registers the controller's methods with the transport.
@@ -238,9 +239,11 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 		c.SetDiscarded(false)
 		inputs.lacksIdentity = !c.CanRestart()
 	}
-	c.inputs = inputs
 	state := inputs.getState()
-	c.Logger.Info("host state changed", "cordoned", state.Cordoned, "draining", state.Draining, "deadline", state.Deadline)
+	if previous := c.inputs.getState(); state.Cordoned != previous.Cordoned || state.Draining != previous.Draining || !state.Deadline.Equal(previous.Deadline) {
+		c.Logger.Info("host state changed", "cordoned", state.Cordoned, "draining", state.Draining, "deadline", state.Deadline)
+	}
+	c.inputs = inputs
 	deadline := selectEarlier(state.Deadline, inputs.exitDeadline)
 	c.Ledger.SetClosed(state.getClosedReason())
 	report := inputs.buildReport()

@@ -1,6 +1,7 @@
 package hostcontrol
 
 import (
+	"strings"
 	"time"
 
 	"evac/internal/cluster/catalog"
@@ -14,6 +15,13 @@ func (c *Controller) ApplyConditions(conditions []health.Condition) {
 	defer c.mu.Unlock()
 	inputs := c.inputs
 	inputs.severity, inputs.conditions = health.SummarizeConditions(conditions)
+	if inputs.severity < health.SeverityAvoided {
+		inputs.severity = health.SeverityNone // A condition that is only reported changes no state.
+	}
+	if description := formatConditions(conditions); description != c.loggedConditions {
+		c.loggedConditions = description
+		c.Logger.Info("host conditions changed", "conditions", description)
+	}
 	inputs.isUnfitVoter = health.IsUnfitVoter(conditions)
 	if inputs == c.inputs || c.ctx.Err() != nil {
 		return
@@ -32,4 +40,13 @@ func (c *Controller) ApplyConditions(conditions []health.Condition) {
 		addEvent(vmrecord.EventHostRecovered, "", "")
 	}
 	c.setInputsLocked(inputs)
+}
+
+// formatConditions returns a text such as "host_slow:avoided,peer_unreachable:reported".
+func formatConditions(conditions []health.Condition) string {
+	var names []string
+	for _, condition := range conditions {
+		names = append(names, condition.Kind.String()+":"+condition.Severity.String())
+	}
+	return strings.Join(names, ",")
 }

@@ -52,22 +52,26 @@ func (s *suspension) getFenceTime(released addressrecord.Record, now time.Time) 
 
 // reconcileSuspension lets the route leases of a suspect owner run out during the rest of the failure
 // timeout. They last until about its end, so an owner that returns before its eviction loses no packet.
-// Suspending takes a majority, whereas any replica that hears the owner resumes.
+// Suspending takes a majority, whereas any replica that hears the owner, or has a sign of its life, resumes.
 func (r *Reconciler) reconcileSuspension(ctx context.Context, vm ids.VMID) error {
 	address, info, _ := addressrecord.Type.GetLocal(r.Groups, vm)
 	status := r.Liveness.GetStatus(address.Owner)
 	var command addressrecord.Command
 	switch {
-	case address.Suspended && !status.Suspect:
-		if !status.HasContact || status.Silence > maxResumeSilence {
+	case address.Suspended && (!status.Suspect || status.HasLifeSign()):
+		if !status.HasContact && !status.HasLifeSign() || status.EffectiveSilence > maxResumeSilence {
 			return fmt.Errorf("owner %s of suspended address %s has been silent for %v", address.Owner, address.Address, status.Silence)
 		}
 		command = addressrecord.Resume(address.Revision)
 	case !address.Suspended && status.Suspect && info.IsLeader:
+		if status.EffectiveSilence < liveness.SuspectTimeout {
+			r.scheduleStep(r.suspensionQueue, vm, liveness.SuspectTimeout-status.EffectiveSilence)
+			return nil
+		}
 		// One attempt per silence keeps the majority and a replica that hears the owner from alternating.
 		var seenTime time.Time
 		r.withState(vm, func(state *vmState) { seenTime = state.suspension.seenTime })
-		if time.Since(seenTime) < status.Silence {
+		if time.Since(seenTime) < status.EffectiveSilence {
 			return nil
 		}
 		if !quorumcheck.ConfirmSilence(ctx, r.Transport, info, address.Owner, liveness.SuspectTimeout) {

@@ -152,7 +152,9 @@ func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Recor
 	if !quorumcheck.ConfirmSilence(ctx, r.Transport, info, record.Owner.Host, timeout) {
 		return fmt.Errorf("a majority of the voters of VM %s has not lost host %s", record.Spec.Name, record.Owner.Name)
 	}
-	r.Logger.Warn("evicting VM", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch, "cause", cause)
+	status := r.Liveness.GetStatus(record.Owner.Host)
+	r.Logger.Warn("evicting VM", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch, "cause", cause,
+		"silence", status.Silence.Round(time.Millisecond), "showed_life", status.EffectiveSilence < status.Silence)
 	return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, cause))
 }
 

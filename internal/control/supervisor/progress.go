@@ -36,17 +36,20 @@ func (o *outgoingMigration) monitorTarget() {
 	// A ticker drops the ticks that a frozen process has missed.
 	ticker := time.NewTicker(lifecycle.TickInterval)
 	defer ticker.Stop()
-	link := o.Transport.GetScheduler()
+	link, isSuspected := o.Transport.GetScheduler(), false
 	for sentBytes := link.SumSentBytes(linksched.ClassMigration); ; {
 		select {
 		case <-o.migrationCtx.Done():
 			return
 		case <-suspected:
-			o.cancelMigration(fmt.Errorf("host %s has been silent for %v", target.Name, liveness.SuspectTimeout))
+			isSuspected = true
 		case <-ticker.C:
 			previousBytes := sentBytes
 			sentBytes = link.SumSentBytes(linksched.ClassMigration)
 			o.dispatchTick(float64(sentBytes-previousBytes) > float64(link.GetRate())*lifecycle.TickInterval.Seconds()/2)
+		}
+		if isSuspected = isSuspected && o.Liveness.GetStatus(target.Host).Suspect; isSuspected && o.Liveness.IsSilent(target.Host) {
+			o.cancelMigration(fmt.Errorf("host %s has been silent for %v", target.Name, liveness.SuspectTimeout))
 		}
 	}
 }

@@ -185,6 +185,9 @@ func (p *pipeline) advanceRounds(submitted <-chan struct{}) error {
 		}
 	}
 	for range deliveredCount {
+		if p.rounds[0].blockCount > 0 {
+			p.rounds[0].reportSlowReplicas(record)
+		}
 		p.acknowledgeRound(p.rounds[0])
 	}
 	if deliveredCount > 0 {

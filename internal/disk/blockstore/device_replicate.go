@@ -45,6 +45,8 @@ type delivery struct {
 	retryTick int
 	// firstLagTick is the round's lagTickCount when the replica joined the round.
 	firstLagTick int
+	// latency is the time from the start of the round until the replica's acknowledgement.
+	latency time.Duration
 }
 
 func (d *delivery) isReplicaUnusable() bool {
@@ -79,6 +81,8 @@ type round struct {
 	// tick counts all ticks, and lagTickCount those at which a complete replica had the batch.
 	tick, lagTickCount int
 	hasAcknowledgement bool
+	// fastestWait is how long the fastest replicas of this round and of recent ones have taken.
+	fastestWait time.Duration
 	// removalTick is zero until mustDelayRemoval sets it.
 	removalTick int
 }
@@ -180,10 +184,7 @@ func (r *round) recordResult(replica replicaKey, err error) error {
 	state.retryTick = r.tick + 2
 	switch {
 	case err == nil:
-		if !r.hasAcknowledgement {
-			r.hasAcknowledgement = true
-			r.device.store.slowness.recordRound(r.tick)
-		}
+		r.recordConfirmation(state)
 		if !r.request.Batch.IsProbe() {
 			r.restartTimeouts(replica)
 		}
@@ -249,11 +250,6 @@ func (r *round) countUnchangedRead(record diskrecord.Record) {
 	}
 }
 
-func (r *round) isLate(state *delivery, tickLimit int) bool {
-	lagTickCount := r.lagTickCount - state.firstLagTick
-	return lagTickCount >= tickLimit && lagTickCount >= r.device.store.slowness.extendTickLimit(tickLimit)
-}
-
 // listFailedHosts returns the replicas that the round should no longer wait for.
 func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 	var hosts []ids.HostID
@@ -263,8 +259,8 @@ func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 			continue
 		}
 		// Suspicion lasts until the next heartbeat after a partition, so the request itself must have failed or be overdue.
-		isUnreachable := r.device.store.isSuspect(replica.Host) && (state.err != nil || r.tick > 0)
-		if state.isReplicaUnusable() || state.err != nil && r.isLate(state, failingTickLimit) ||
+		isUnreachable := (state.err != nil || r.tick > 0) && r.device.store.config.Liveness.IsSilent(replica.Host)
+		if state.isReplicaUnusable() || r.isFailing(state) && r.isLate(state, failingTickLimit) ||
 			r.isLate(state, silentTickLimit-r.surveyTickCounts[replica.Host]) || isUnreachable {
 			hosts = append(hosts, replica.Host)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
+	"evac/internal/disk/replicalag"
 	"evac/internal/disk/replicastore"
 )
 
@@ -372,7 +373,7 @@ func TestLateReplicaStaysWhileAllDisksAreSlow(t *testing.T) {
 		if record := c.readRecord(); record.SetVersion != version {
 			t.Errorf("record has changed to %+v", record)
 		}
-		time.Sleep(slownessLifetime)
+		time.Sleep(replicalag.MaxTimeout)
 		c.hosts[2].isStalled.Store(true)
 		if stall := c.writeBlock(device, 0, 1); stall >= 3*time.Second {
 			t.Errorf("write took %v of simulated time with one stalled disk, expected less than 3s", stall)

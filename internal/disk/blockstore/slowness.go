@@ -1,40 +1,53 @@
 package blockstore
 
 import (
-	"sync"
+	"errors"
 	"time"
 
-	"evac/internal/base/slidingwindow"
-)
-
-// A late replica is replaced because another host is expected to be faster. When all disks are slow
-// that is false: each replacement adds a rebuild and a deletion to their load, and causes the next
-// one. The wait for a late replica therefore grows with the recent wait for the fastest one.
-const (
-	// slownessFactor is the ratio of the two waits.
-	slownessFactor = 20
-	// slownessLifetime is how long a slow round counts, and the longest wait.
-	slownessLifetime = time.Minute
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicalag"
+	"evac/internal/network/transport"
 )
 
 // slownessMeter covers the rounds of all devices of a host. It is safe for concurrent use.
 type slownessMeter struct {
-	mu         sync.Mutex
-	tickCounts slidingwindow.Peak
+	timeouts replicalag.Timeouts
+	detector replicalag.Detector
 }
 
-// recordRound takes the ticks until the first acknowledgement of a round.
-func (m *slownessMeter) recordRound(tickCount int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.tickCounts.AdvancePeriod(slownessLifetime / 2)
-	m.tickCounts.Current = max(m.tickCounts.Current, tickCount)
+// isFailing reports whether the last request has returned an error for which the replica is to blame. A slow host
+// loses connections to healthy ones, so it treats that like a missing answer.
+func (r *round) isFailing(state *delivery) bool {
+	if errors.Is(state.err, transport.ErrUnreachable) || errors.Is(state.err, transport.ErrConnectionLost) {
+		return r.device.store.config.Liveness.GetTimeoutFactor() < liveness.MaxTimeoutFactor
+	}
+	return state.err != nil
 }
 
-// extendTickLimit returns limit, or more if even the fastest replicas have been slow.
-func (m *slownessMeter) extendTickLimit(limit int) int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.tickCounts.AdvancePeriod(slownessLifetime / 2)
-	return max(limit, min(slownessFactor*m.tickCounts.GetMax(), int(slownessLifetime/roundTickInterval)))
+// recordConfirmation follows the acknowledgement of the round by one replica.
+func (r *round) recordConfirmation(state *delivery) {
+	now := time.Now()
+	if state.latency = now.Sub(r.startTime); !r.hasAcknowledgement {
+		r.hasAcknowledgement = true
+		r.fastestWait = r.device.store.slowness.timeouts.RecordFirstConfirmation(time.Duration(r.tick)*roundTickInterval, now)
+	}
+}
+
+func (r *round) isLate(state *delivery, tickLimit int) bool {
+	lag, timeout := time.Duration(r.lagTickCount-state.firstLagTick)*roundTickInterval, time.Duration(tickLimit)*roundTickInterval
+	return lag >= timeout && lag >= replicalag.ExtendTimeout(timeout, r.fastestWait, r.device.store.config.Liveness.GetTimeoutFactor())
+}
+
+// reportSlowReplicas follows the acknowledgement of the round by every replica of record.
+func (r *round) reportSlowReplicas(record diskrecord.Record) {
+	s, confirmations := r.device.store, make([]replicalag.Confirmation, 0, diskrecord.MaxReplicaCount)
+	for _, replica := range record.Replicas {
+		if replica.Complete {
+			confirmations = append(confirmations, replicalag.Confirmation{Host: replica.Host, Latency: r.getDelivery(replica).latency})
+		}
+	}
+	for _, host := range s.slowness.detector.RecordWrite(confirmations, time.Now()) {
+		s.config.Liveness.ReportSlowReplica(host, replicalag.VerdictLifetime)
+	}
 }

@@ -74,12 +74,15 @@ func (s *Server) serveCall(ctx context.Context, header http.Header, spec connect
 	}
 	// An import validates its delay together with its revision.
 	if spec.StreamType == connect.StreamTypeUnary && spec.IdempotencyLevel != connect.IdempotencyNoSideEffects && spec.Procedure != evacv1connect.EvacServiceReadConsoleProcedure {
+		if header.Get(client.HeaderCanFailOver) != "" && s.isSlowerThanOthers() {
+			return newRefusal(connect.CodeUnavailable, client.RefusalIsolated, "this agent is slow")
+		}
 		if err := arrival.validateDelay(); err != nil {
 			return err
 		}
 	}
 	ctx, hasEffect := provision.TrackEffects(ctx)
-	err = convertError(handle(ctx))
+	err = s.attributeTimeout(convertError(handle(ctx)))
 	s.recordChange(ctx, spec, getRequest(), err, hasEffect())
 	return err
 }

@@ -21,7 +21,7 @@ const (
 // recordRefusal adds a capacity_needed event if createErr means that the fleet is too small.
 func (s *Server) recordRefusal(ctx context.Context, spec vmrecord.Spec, createErr error) {
 	isShortage := errors.Is(createErr, placement.ErrNoCapacity) || errors.Is(createErr, blockstore.ErrNoCapacity)
-	if !isShortage || !s.refusalLimiter.Allow() {
+	if !isShortage || s.isSlowerThanOthers() || !s.refusalLimiter.Allow() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)

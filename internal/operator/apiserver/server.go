@@ -63,6 +63,8 @@ type Config struct {
 	Drivers     map[string]driver.Driver
 	Keys        *keysync.Service
 	Logger      *slog.Logger
+	// IsSlow, unless nil, is hoststate.State.IsSlow of the local host.
+	IsSlow func() bool
 	// Failpoints is nil unless failpoints are enabled.
 	Failpoints *failpoint.Set
 }
@@ -79,6 +81,9 @@ type Server struct {
 // New returns a server.
 func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.IsSlow == nil {
+		config.IsSlow = func() bool { return false }
+	}
 	s := &Server{
 		Config: config, isolation: isolationCache{turn: make(chan struct{}, 1)},
 		refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst),

@@ -183,7 +183,7 @@ func Run(ctx context.Context, config Config) error {
 	defer leases.Close()
 	defer members.Subscribe(leases.DiscoverAgent)()
 
-	probes := &probeMonitor{members: members, logger: logger, missedCounts: map[ids.HostID]int{}}
+	probes := newProbeMonitor(members, logger)
 	defer members.Subscribe(probes.removeAgentIfDead)()
 
 	f := newForwarder(device, socket, fenceSocket, leases, probes, path)

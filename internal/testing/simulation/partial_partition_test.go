@@ -15,7 +15,7 @@ import (
 
 // planPartialFaults draws a lasting fault under which every host keeps sending heartbeats.
 func (e *episode) planPartialFaults() []string {
-	plans := []string{e.drawPlan(e.planZonePairPartition, e.planStalledRaftVolume)}
+	plans := []string{e.drawPlan(e.planZonePairPartition, e.planStalledRaftVolume, e.planSlowHost)}
 	for range 1 + e.random.IntN(4) {
 		plans = append(plans, e.drawPlan(e.planMigration, e.planMigration, e.planGuestExit, e.planStopAndStart, e.planUpdates))
 	}

@@ -3,6 +3,7 @@ package quorumcheck
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -20,7 +21,7 @@ type reachRequest struct {
 	MinCount int          `cbor:"2,keyasint"`
 }
 
-// reachMethod reports whether the called host has contact with MinCount of Hosts.
+// reachMethod reports whether the called host has contact with MinCount of Hosts, or signs of life from them.
 var reachMethod = transport.Method[reachRequest, bool]{Name: "quorumcheck.reach", Class: linksched.ClassControl}
 
 func serveReach(t *transport.Transport, monitor *liveness.Monitor) {
@@ -28,7 +29,13 @@ func serveReach(t *transport.Transport, monitor *liveness.Monitor) {
 		for _, host := range request.Hosts {
 			defer monitor.Watch(host)()
 		}
-		for delay, start := time.Millisecond, time.Now(); len(listContacts(t, monitor, request.Hosts)) < request.MinCount; delay = min(2*delay, pollInterval) {
+		countReached := func() int {
+			contacts := listContacts(t, monitor, request.Hosts)
+			return len(slices.DeleteFunc(slices.Clone(request.Hosts), func(host ids.HostID) bool {
+				return !slices.Contains(contacts, host) && !monitor.GetStatus(host).HasLifeSign()
+			}))
+		}
+		for delay, start := time.Millisecond, time.Now(); countReached() < request.MinCount; delay = min(2*delay, pollInterval) {
 			if time.Since(start) >= reachTimeout {
 				return false, nil
 			}

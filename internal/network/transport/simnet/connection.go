@@ -110,7 +110,7 @@ func (c *connection) Close() error {
 
 func (c *connection) sendSegmentLocked(data []byte) {
 	n := c.endpoint.network
-	latency := n.drawLatencyLocked()
+	latency := n.drawSegmentDelayLocked(c.endpoint.host, c.peer.endpoint.host)
 	c.outbound = append(c.outbound, segment{data, time.Now().Add(latency)})
 	c.bufferedBytes += len(data)
 	n.scheduleAction(latency, c.updateLocked)

@@ -163,8 +163,9 @@ func (p *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
 	defer n.mu.Unlock()
 	if target := n.endpoints[destination.AddrPort()]; n.canDeliverLocked(p.endpoint, target) && !n.exceedsSizeLimitLocked(p.endpoint.host, target.host, len(data)) {
 		sent := packet{p.endpoint.address, bytes.Clone(data)}
-		n.scheduleAction(n.drawLatencyLocked(), func() {
-			if !target.crashed && target.packetConn != nil && len(target.packetConn.packets) < socketQueueLength {
+		delay, isLost := n.drawDatagramDelayLocked(p.endpoint.host, target.host)
+		n.scheduleAction(delay, func() {
+			if !isLost && !target.crashed && target.packetConn != nil && len(target.packetConn.packets) < socketQueueLength {
 				target.packetConn.packets <- sent
 			}
 		})

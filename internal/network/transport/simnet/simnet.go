@@ -41,6 +41,7 @@ type Network struct {
 	sizeLimits   map[[2]ids.HostID]int
 	isolated     map[ids.HostID]bool
 	disconnected map[ids.HostID]bool
+	slowdowns    map[ids.HostID]Slowdown
 	connections  map[*connection]struct{}
 	transports   []*transport.Transport
 }
@@ -65,6 +66,7 @@ func NewWithGroupSize(seed uint64, groupSize int) *Network {
 		sizeLimits:   map[[2]ids.HostID]int{},
 		isolated:     map[ids.HostID]bool{},
 		disconnected: map[ids.HostID]bool{},
+		slowdowns:    map[ids.HostID]Slowdown{},
 		connections:  map[*connection]struct{}{},
 	}
 }
@@ -161,13 +163,14 @@ func (n *Network) EndIsolation(host ids.HostID) {
 	n.changeTopology(func() { delete(n.isolated, host) })
 }
 
-// Heal undoes SetBlocked, SetSizeLimit, BlockConnections and Isolate. Crashed transports stay crashed.
+// Heal undoes SetBlocked, SetSizeLimit, SetSlowdown, BlockConnections and Isolate. Crashed transports stay crashed.
 func (n *Network) Heal() {
 	n.changeTopology(func() {
 		clear(n.blocked)
 		clear(n.sizeLimits)
 		clear(n.isolated)
 		clear(n.disconnected)
+		clear(n.slowdowns)
 	})
 }
 

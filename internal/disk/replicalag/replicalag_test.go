@@ -1,0 +1,69 @@
+package replicalag
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+var testTime = time.Unix(1_000_000, 0)
+
+func TestTimeoutFollowsRecentWaitsAndLocalDoubt(t *testing.T) {
+	const timeout, fastWait = 10 * time.Second, time.Millisecond
+	for name, test := range map[string]struct {
+		earlierWait, age, wait time.Duration
+		localFactor            int
+		expected               time.Duration
+	}{
+		"all fast":            {fastWait, 0, fastWait, 1, timeout},
+		"this write is slow":  {fastWait, 0, time.Second, 1, 20 * time.Second},
+		"another disk slow":   {2 * time.Second, waitHalfLife, fastWait, 1, 20 * time.Second},
+		"after an outage":     {2 * time.Second, 5 * time.Second, fastWait, 1, timeout},
+		"slow writer":         {fastWait, 0, fastWait, 3, 30 * time.Second},
+		"everything is worse": {time.Minute, 0, time.Minute, 8, MaxTimeout},
+	} {
+		var timeouts Timeouts
+		timeouts.RecordFirstConfirmation(test.earlierWait, testTime)
+		if actual := ExtendTimeout(timeout, timeouts.RecordFirstConfirmation(test.wait, testTime.Add(test.age)), test.localFactor); actual != test.expected {
+			t.Errorf("%s: the timeout is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestDetectorNeedsLastingLagOfOneReplica(t *testing.T) {
+	const fast, slow = 5 * time.Millisecond, time.Second
+	selectLatency := func(isSlow bool) time.Duration {
+		if isSlow {
+			return slow
+		}
+		return fast
+	}
+	for name, test := range map[string]struct {
+		// getLatencies returns those of the hosts from 1 on. There are ten writes per second, for a minute.
+		getLatencies func(index int) []time.Duration
+		expected     []ids.HostID
+	}{
+		"always last":        {func(int) []time.Duration { return []time.Duration{fast, slow, fast} }, []ids.HostID{2, 2, 2}},
+		"every third write":  {func(index int) []time.Duration { return []time.Duration{fast, fast, selectLatency(index%3 == 0)} }, []ids.HostID{3, 3, 3}},
+		"outliers":           {func(index int) []time.Duration { return []time.Duration{fast, fast, selectLatency(index%10 == 0)} }, nil},
+		"for 20 s":           {func(index int) []time.Duration { return []time.Duration{fast, fast, selectLatency(index < 200)} }, nil},
+		"farther away":       {func(int) []time.Duration { return []time.Duration{fast, fast, minLagLatency - 1} }, nil},
+		"slow writer":        {func(int) []time.Duration { return []time.Duration{fast, slow, slow} }, nil},
+		"one remote replica": {func(int) []time.Duration { return []time.Duration{fast, slow} }, nil},
+	} {
+		var detector Detector
+		var reported []ids.HostID
+		for index := range 600 {
+			var confirmations []Confirmation
+			for hostIndex, latency := range test.getLatencies(index) {
+				confirmations = append(confirmations, Confirmation{ids.HostID(hostIndex + 1), latency})
+			}
+			reported = append(reported, detector.RecordWrite(confirmations, testTime.Add(time.Duration(index)*100*time.Millisecond))...)
+		}
+		if !slices.Equal(reported, test.expected) {
+			t.Errorf("%s: the reported hosts are %v, expected %v", name, reported, test.expected)
+		}
+	}
+}

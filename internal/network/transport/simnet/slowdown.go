@@ -1,0 +1,68 @@
+package simnet
+
+import (
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+// A lost segment is sent again after a timeout that doubles between these bounds, as on Linux with the transport's options.
+const (
+	minRetransmissionTimeout = 50 * time.Millisecond
+	maxRetransmissionTimeout = time.Second
+)
+
+// Slowdown describes a host that is slow but not partitioned. The zero value is healthy.
+type Slowdown struct {
+	// LossFraction, below 1, of the packets from and to the host are lost.
+	LossFraction float64
+	// DatagramDelay is added to the datagrams that the host sends.
+	DatagramDelay time.Duration
+	// StallPeriod, unless zero, starves the host's process: it reads its packets only for StallRunTime at the start of each period.
+	StallPeriod time.Duration
+}
+
+// StallRunTime is the part of Slowdown.StallPeriod for which the process runs.
+const StallRunTime = 50 * time.Millisecond
+
+// ExtendDelay returns the time after which the process handles an event that is due after delay.
+func (s Slowdown) ExtendDelay(delay time.Duration) time.Duration {
+	if s.StallPeriod == 0 {
+		return delay
+	}
+	if phase := time.Duration(time.Now().Add(delay).UnixNano()) % s.StallPeriod; phase >= StallRunTime {
+		return delay + s.StallPeriod - phase
+	}
+	return delay
+}
+
+// SetSlowdown applies to the later packets of host, until Heal.
+func (n *Network) SetSlowdown(host ids.HostID, slowdown Slowdown) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.slowdowns[host] = slowdown
+}
+
+// GetSlowdown returns the current slowdown of host.
+func (n *Network) GetSlowdown(host ids.HostID) Slowdown {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.slowdowns[host]
+}
+
+func (n *Network) drawLossLocked(from, to ids.HostID) bool {
+	fraction := max(n.slowdowns[from].LossFraction, n.slowdowns[to].LossFraction)
+	return fraction > 0 && n.random.Float64() < fraction
+}
+
+func (n *Network) drawDatagramDelayLocked(from, to ids.HostID) (delay time.Duration, isLost bool) {
+	return n.slowdowns[to].ExtendDelay(n.drawLatencyLocked() + n.slowdowns[from].DatagramDelay), n.drawLossLocked(from, to)
+}
+
+func (n *Network) drawSegmentDelayLocked(from, to ids.HostID) time.Duration {
+	delay := n.drawLatencyLocked()
+	for timeout := minRetransmissionTimeout; n.drawLossLocked(from, to); timeout = min(2*timeout, maxRetransmissionTimeout) {
+		delay += timeout
+	}
+	return n.slowdowns[to].ExtendDelay(delay)
+}

@@ -1,0 +1,73 @@
+# Slow hosts: a local score, signs of life and hold times
+
+## Problem
+
+In a drill of 400 hosts on 5e8de8cd, five machines were short of CPU time. 25 VMs restarted although their hosts recovered within 30 s. Writers on those machines
+removed 241 replicas of other hosts, a creation failed with an error that blamed three healthy hosts, and hosts alternated between evacuating and staying. No condition
+covered slowness, so the machines kept receiving VMs. Only a timely UDP echo counted as contact, and every host trusted its own timeouts.
+
+Scripts on the real programs reproduce each effect with five to seven agents. The numbers before are from the analysis of that drill. The numbers after are from a shared
+machine of 32 cores, with all scripts running at once.
+
+| Fault | Before | After |
+|---|---|---|
+| Heartbeats held for 7 s, or 1% of a CPU for 15 s | 12 of 12 VMs evicted | 0 |
+| A gateway drops a host's packets for 7 s of every 8 | 5 evacuations in 40 s | 1 |
+| The same for all hosts | 35 identical log lines | 0 |
+| 30% loss on a writer's link for 40 s | 11 to 20 removals of healthy replicas | 0 |
+| One of seven hosts is stopped for 1 s of every 1.05 s | Not reported; p90 of a creation 682 to 884 ms | `host_slow`, 0 of 21 new VMs; p90 173 and 174 ms |
+| Creations through an agent that runs every 1.5 s | Errors blame healthy hosts | Errors name the agent |
+| A backlog at a gateway's packet port | Warning about the fence port | None |
+| A replica stalls 8 s after a 2 s outage of the writer | The write takes 32 s | 2.0 s |
+| A replica gets 2 Mbit/s, or stalls for 0.7 s at a time | Never reported | `host_slow` in the check at 34 s with stalls, which had replaced the replica at 94 s |
+
+## The local score
+
+| Input | Verdict |
+|---|---|
+| Lateness of the heartbeat timer | Used: 3 points for 300 ms or more. Steal time and throttling show in it, so neither is read. The timer now also runs without peers, because an empty host attracts new VMs. |
+| The fraction of suspect peers, as Lifeguard suggests | Rejected on paper. A suspicion needs three bad intervals in a row, so at 30% loss few peers are suspect at any time. A zone loss would raise it on healthy hosts. |
+| Gaps in the heartbeats of most peers that are heard | Used: 1 point. It needed a sequence number per peer, and a flag that reports a gap to the sender. A gap of any length is one loss, so an outage does not count as lasting loss. |
+| Stale echoes from most peers | They extend timeouts, but add no points. A host that cannot send is partitioned, and should not stay avoided afterwards. |
+| The duration of the storage probe | Rejected on paper. A threshold without a comparison would fire on every host of a busy test machine. |
+
+A clean tick takes one point away, and a host is slow from 9 points until it has none. One freeze and one outage together give about 8.
+
+Four first versions failed:
+
+- **Multiplying the writer's timeouts by 8 was not enough.** With 30% loss it still removed replicas 7 times, none of them suspect. Connections failed for more than
+  8 s, and a failing replica has a timeout of 1 s. At the highest factor a lost connection now counts as a missing answer, which gave 0.
+- **The VMs of a lossy host did not leave.** In 11 of 16 simulated seeds they were still there after 3 minutes, because the source aborted each migration after 1.5 s without
+  the target's heartbeat. `IsSilent` now applies the factor for both writers and migrations.
+- **The first suspicion came before the first point.** In 2 of 12 seeds a writer removed a replica 2 s after the loss began. Losses with a third of the peers now double
+  the timeouts at once. With few peers such an early removal remains possible.
+- **A lossy writer reported a healthy replica as slow,** once in the first run. One of its connections is always the worst. A slow host now reports nobody.
+
+Peers do not remember whom they have suspected. The host's own condition and the placer's 40 ms limit for stragglers kept all 21 new VMs away, and a memory of suspicions
+would let a slow observer shun healthy hosts.
+
+## Signs of life
+
+The effective silence is the time since the latest sign of life, but at least the silence less 15 s. One function thus serves evictions, suspensions of addresses, lost disks and any failover timeout.
+
+| Candidate | Verdict |
+|---|---|
+| Any traffic within the last 4 s | Rejected. Traffic just before a crash would delay its detection. Only what arrives while the host is suspect counts. |
+| Any new heartbeat | Rejected. A host that sends but receives nothing cannot serve, and would keep its VMs down for 19 s instead of 5. The echo must advance, or the sender must report a late timer. |
+| The answer to a call | Used. The health check already calls suspect hosts every second. A host that sends no heartbeats refuses that call, or a start that keeps failing would postpone its failover. |
+| TCP acknowledgements alone | Not built. A stopped agent forwards no packet, so each freeze would cost 19 s of outage instead of 5. |
+
+A sign also resumes a suspended address. Otherwise the VM would keep its memory but lose its route from 4.7 s on. In the simulation, 12 s without heartbeats leave no gap above 1 s.
+An owner that leads its VM's groups is not evicted for missing heartbeats at all, which 1 of 16 seeds showed. Its Raft messages arrive, so it keeps its route.
+
+## Replicas that are always last
+
+A writer could remove such a replica, but the leader prefers a former host for the replacement, and other disks would each have to find out again. The writer therefore sets a flag in
+its heartbeats to that host, which becomes `host_slow` and drains. The price is about 90 s of slow writes.
+
+The 32 s stall came from a peak that counted for up to a minute, whatever had caused it. It now halves every 2 s, and each write keeps the value from its own first confirmation.
+
+## Hold times
+
+A tracker held only "avoided", so one returned probe ended an evacuation. It now holds the severity that it has reached, unless most hosts become degraded. Slow hosts drain in batches by
+their rank among the gossiped ones. The existing limit for lost gateways was unsuitable: it stops all evacuations once more than 1% of the hosts have the condition.
