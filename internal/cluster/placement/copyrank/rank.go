@@ -1,0 +1,73 @@
+// Package copyrank decides which copy of a disk gets space and link time first.
+//
+// One Rank orders both resources: the first copy of any disk precedes the second copy of every disk, and so on. Copies of
+// one rank go by deadline. The package knows no replication protocol. Its callers say which copies count.
+//
+//   - Space: a copy may displace those of a later rank; see Demand.
+//   - Slots: a Limiter admits copies to a sender or a receiver.
+//   - Link time: SelectPriority gives a stream one priority, which applies on the links of both ends.
+package copyrank
+
+import "time"
+
+// Rank is the number of copies of the same disk that precede a copy and outlive the current notices.
+type Rank int
+
+// The values are part of the wire format.
+const (
+	First Rank = iota
+	Second
+	Third
+	// Surplus is a copy that replaces one of three others, or only spares a replica the object store.
+	Surplus
+	// Standby is a cache, such as a copy of guest memory.
+	Standby
+)
+
+// ComputeRank returns the rank of a copy that follows precedingCopyCount others.
+func ComputeRank(precedingCopyCount int) Rank { return min(Rank(precedingCopyCount), Surplus) }
+
+// IsUrgent reports whether the disk does not survive a crash without the copy.
+func (r Rank) IsUrgent() bool { return r <= Second }
+
+// minDisplacementLeadTime is the least time before its deadline from which a first copy displaces a second one.
+const minDisplacementLeadTime = 3 * time.Minute
+
+// Demand is a copy that needs space on a full host.
+type Demand struct {
+	Rank Rank `cbor:"1,keyasint,omitempty"`
+	// TimeToDeadline is the remaining lifetime of the disk's longest-lived replica host, as in package hoststate.
+	TimeToDeadline time.Duration `cbor:"2,keyasint,omitempty"`
+	// NeededTime is the link time of the copy, or zero if that is unknown.
+	NeededTime time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// MayDisplace reports whether a copy of another disk, which has victim as its rank, must yield its space.
+//
+// A disk that loses its second copy accepts no writes until it has another. Only the loss of a whole disk justifies that, so a first
+// copy waits for other capacity during a drain, and while its deadline is far.
+func (d Demand) MayDisplace(victim Rank) bool {
+	switch victim {
+	case First:
+		return false
+	case Second:
+		return d.Rank == First && d.TimeToDeadline <= minDisplacementLeadTime+4*d.NeededTime
+	case Standby:
+		return d.Rank <= Third
+	}
+	return d.Rank.IsUrgent()
+}
+
+// Occupancy has the bytes of a host's copies by rank.
+type Occupancy [Standby + 1]int64
+
+// FindVictimRank returns the earliest rank that must yield so that missingBytes become free, if the latest ranks go first.
+// It returns false if d may not displace that much.
+func (d Demand) FindVictimRank(occupancy Occupancy, missingBytes int64) (victim Rank, ok bool) {
+	for victim = Standby; d.MayDisplace(victim); victim-- {
+		if missingBytes -= occupancy[victim]; missingBytes <= 0 {
+			return victim, true
+		}
+	}
+	return First, false
+}
