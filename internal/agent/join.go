@@ -81,7 +81,8 @@ func JoinAsGateway(ctx context.Context, config JoinConfig) (*pki.Authority, erro
 }
 
 // obtainAuthority returns the authority in the data directory, as replaced by selectStored if that is not
-// nil. A node that has none obtains it from a seed, and keeps trying while none answers. It writes nothing.
+// nil. A node that has none obtains it from a seed, and keeps trying while none answers. It writes nothing,
+// and refuses a cluster of another release.
 func obtainAuthority(ctx context.Context, config JoinConfig, selectStored func(*pki.Authority) (*pki.Authority, error)) (authority *pki.Authority, isStored bool, err error) {
 	err = config.retryJoin(ctx, func() (isFinal bool, err error) {
 		// A node that has joined needs no token, but is refused if it has one of another cluster.
@@ -105,6 +106,7 @@ func obtainAuthority(ctx context.Context, config JoinConfig, selectStored func(*
 	})
 	if err == nil {
 		authority.SetSigners(nil, config.IsStable)
+		err = config.validateClusterRelease(ctx, authority)
 	}
 	return authority, isStored, err
 }

@@ -177,6 +177,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	local := supervisor.SelectOwner(config.Keeper, vmrecord.Owner{Host: member.ID, Incarnation: incarnation, Name: member.Name})
 
 	versions := clusterversion.Follower{Tracker: t.GetVersions(), Members: config.Members, FS: config.FS, DataDirectory: config.DataDirectory, Logger: logger}
+	directoryState, err := clusterversion.LoadDirectoryState(config.FS, config.DataDirectory, t.GetVersions().GetSupportedRange())
+	if err != nil {
+		return err
+	}
 	if err := versions.RestoreVersion(); err != nil {
 		return err
 	}
@@ -184,6 +188,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(startTask(context.Background(), func(ctx context.Context) { n.VersionRefusal <- versions.FollowVersion(ctx) }))
 
 	monitor := liveness.NewStopped(t, incarnation)
+	if directoryState.ConvertedFrom != 0 {
+		logger.Info("converting the data directory", "former_version", directoryState.ConvertedFrom)
+		monitor.SetFirstContactTimeout(clusterversion.ConversionFailoverTimeout)
+	}
 	n.Liveness = monitor
 	n.cleanup.pushCloser(monitor.Close)
 	quorumcheck.Serve(t, monitor)

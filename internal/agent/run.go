@@ -12,19 +12,15 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 	"evac/internal/base/runtimetune"
-	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/notice"
 	"evac/internal/control/supervisor"
-	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -87,9 +83,6 @@ type Config struct {
 
 // Run runs an agent until ctx ends, which kills its guests, or until it has been drained.
 func Run(ctx context.Context, config Config) error {
-	if _, err := clusterversion.LoadVersion(vfs.Default, config.DataDirectory, version.Supported); errors.Is(err, version.ErrUnsupported) {
-		return err
-	}
 	joinCtx, cancelJoin := newJoinContext(ctx, config)
 	defer cancelJoin()
 	authority, _, err := obtainAuthority(joinCtx, config.getJoinConfig(), nil)

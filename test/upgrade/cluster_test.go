@@ -35,9 +35,15 @@ type cluster struct {
 
 // extractCluster must run in a sandbox.
 func extractCluster(t *testing.T, archiveName string) *cluster {
+	c := newCluster(t)
+	c.runProgram(openFixture(t, archiveName), "tar", "--extract")
+	return c
+}
+
+// newCluster must run in a sandbox.
+func newCluster(t *testing.T) *cluster {
 	c := &cluster{T: t, directory: sandboxtest.GetTestPath("data")}
 	requireNoError(t, os.MkdirAll(c.directory, 0o700))
-	c.runProgram(openFixture(t, archiveName), "tar", "--extract")
 	c.runProgram(nil, "ip", "link", "set", "lo", "up")
 	c.runProgram(nil, "ip", "address", "add", "10.99.0.250/24", "dev", "lo")
 	t.Setenv("PATH", sandboxtest.GetBinaryPath("")+":"+os.Getenv("PATH"))
@@ -85,21 +91,34 @@ func (c *cluster) readExpectedFile(name string) []byte {
 	return data
 }
 
-func (c *cluster) startNode(role, name, address string, flags ...string) {
-	log, err := os.OpenFile(sandboxtest.GetTestPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func buildNodeArguments(role, name, address string, flags ...string) []string {
+	return append([]string{role, "--name", name, "--data-dir", name, "--listen", address + ":7400", "--metrics-listen", "off"}, flags...)
+}
+
+func buildGatewayArguments(flags ...string) []string {
+	return buildNodeArguments("gateway", "gateway", "10.99.0.100", flags...)
+}
+
+func buildAgentArguments(index int, flags ...string) []string {
+	return buildNodeArguments("agent", fmt.Sprint("host-", index), fmt.Sprint("10.99.0.", index), append(flags,
+		"--zone", fmt.Sprint("zone-", index%3), "--allow-overcommit", "--memory", "1GiB", "--disk", "100GiB", "--link", "10Gbit")...)
+}
+
+// getNodeName returns the name, which is also the data directory, in a result of buildNodeArguments.
+func getNodeName(arguments []string) string { return arguments[2] }
+
+func (c *cluster) startNode(arguments []string) {
+	log, err := os.OpenFile(sandboxtest.GetTestPath(getNodeName(arguments)+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	requireNoError(c.T, err)
 	defer log.Close()
-	command := exec.Command("evac", append([]string{
-		role, "--name", name, "--data-dir", name, "--listen", address + ":7400", "--metrics-listen", "off",
-	}, flags...)...)
+	command := exec.Command("evac", arguments...)
 	command.Dir, command.Stderr = c.directory, log
 	requireNoError(c.T, command.Start())
 	c.nodes = append(c.nodes, command)
 }
 
 func (c *cluster) startAgent(index int, flags ...string) {
-	c.startNode("agent", fmt.Sprint("host-", index), fmt.Sprint("10.99.0.", index), append(flags,
-		"--zone", fmt.Sprint("zone-", index%3), "--allow-overcommit", "--memory", "1GiB", "--disk", "100GiB", "--link", "10Gbit")...)
+	c.startNode(buildAgentArguments(index, flags...))
 }
 
 // startNodes passes no --join, so the nodes depend on their member caches.
@@ -107,7 +126,7 @@ func (c *cluster) startNodes(agentCount int) {
 	for index := range agentCount {
 		c.startAgent(index + 1)
 	}
-	c.startNode("gateway", "gateway", "10.99.0.100")
+	c.startNode(buildGatewayArguments())
 }
 
 // listDescendants returns the IDs of the processes under the one with pid.

@@ -19,14 +19,19 @@ const storeURL = "http://10.99.0.250:9000/evac"
 // extractClusterWithStore starts only the store.
 func extractClusterWithStore(t *testing.T, directory string) *cluster {
 	c := extractCluster(t, directory+"/store.tar.zst")
-	for name, value := range map[string]string{"EVAC_SERVER": "10.99.0.1", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": ""} {
-		t.Setenv(name, value)
+	t.Setenv("EVAC_SERVER", "10.99.0.1")
+	c.startStore()
+	return c
+}
+
+func (c *cluster) startStore() {
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": ""} {
+		c.Setenv(name, value)
 	}
 	store := exec.Command("evac", "drill", "object-store", "--listen", "10.99.0.250:9000", "--data-dir", "store")
 	store.Dir = c.directory
-	requireNoError(t, store.Start())
+	requireNoError(c.T, store.Start())
 	c.nodes = append(c.nodes, store)
-	return c
 }
 
 func (c *cluster) waitUntilEvacSucceeds(arguments ...string) {

@@ -8,7 +8,7 @@ import (
 )
 
 // reservedRootNames are the files that an agent or a gateway replaces in the root.
-var reservedRootNames = []string{AddressFile, "cluster-version", "host-state.json", "members", "recent-starts.json"}
+var reservedRootNames = []string{AddressFile, "cluster-version", "converted-from", "host-state.json", "members", "recent-starts.json"}
 
 // validateFor returns an error that wraps ErrRefused unless the parts form one host of cluster.
 func (v *inventory) validateFor(cluster string) error {

@@ -28,6 +28,8 @@ var (
 	AcceptFiles = Disposable{regexp.MustCompile(`^accept-volume$`)}
 	// DeletionMarkers are empty, and stand for the deletion of a disk replica until a manifest omits it.
 	DeletionMarkers = Disposable{regexp.MustCompile(`^deleted-[0-9a-f]{16}$`)}
+	// ConversionMarkers say that the cluster has yet to commit the version of a data directory.
+	ConversionMarkers = Disposable{regexp.MustCompile(`^converted-from$`)}
 	// FormerImages hold values that later writes have replaced in a disk replica.
 	FormerImages = Disposable{regexp.MustCompile(`^former-[0-9a-f]{16}$`)}
 )

@@ -94,8 +94,8 @@ func (c Coordinator) planUpgrade(s State, members []membership.Member, now time.
 		common.Min, common.Max = max(common.Min, member.Versions.Min), min(common.Max, member.Versions.Max)
 	}
 	switch {
-	case s.Current == 0 && common.Min <= common.Max:
-		return State{Current: common.Min} // The cluster was created with version 1, which committed none.
+	case s.Current < common.Min && common.Min <= common.Max:
+		return State{Current: common.Min} // The members have been converted.
 	case s.Current == 0 || common.Max <= s.Current:
 		return State{Current: s.Current}
 	case s.Next == 0 || s.Next > common.Max:

@@ -19,6 +19,7 @@ func TestPlanRaisesOnlyWhatEveryMemberHasSupportedForTheWindow(t *testing.T) {
 		expected    State
 	}{
 		"data of version 1":          {State{}, []version.Number{3, 3}, true, State{Current: 2}},
+		"converted members":          {State{Current: 1}, []version.Number{3, 3}, false, State{Current: 2}},
 		"one old member":             {State{Current: 2}, []version.Number{3, 2, 3}, true, State{Current: 2}},
 		"last member upgraded":       {State{Current: 2}, []version.Number{3, 4}, true, State{2, 3, windowEnd}},
 		"within the window":          {pending, []version.Number{3, 3}, true, pending},

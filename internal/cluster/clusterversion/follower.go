@@ -3,55 +3,35 @@
 // The leader of the catalog's settings raises the version once every living node has supported a later
 // one for the downgrade window. Nodes learn the version from each other's gossip, store it, and only then use
 // it. A node that does not support it must stop. Package version says what the version permits.
+//
+// A release that supports none of the cluster's versions converts the data directories in a restart of the whole
+// cluster. Gossip of the new version would end every earlier node that hears it, so a converted node gossips none
+// until the settings have committed it, for which a majority of their voters must have been converted.
 package clusterversion
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"evac/internal/base/durable"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/format/version"
 )
 
 const (
-	// fileName holds the version as one line of decimal text, which every release must be able to read.
-	fileName     = "cluster-version"
 	pollInterval = time.Second
 	// joinPollInterval applies until a new node knows a version. It gets VMs and replicas as soon as it has joined.
 	joinPollInterval = 20 * time.Millisecond
+	// outnumberedTimeout exceeds the time for which gossip can report ended nodes as alive.
+	outnumberedTimeout = 30 * time.Second
+	// ConversionFailoverTimeout is how long a converted agent waits for the others to start. Their keepers hold the
+	// guests for as long.
+	ConversionFailoverTimeout = time.Minute
 )
-
-// SaveVersion stores the cluster version in a data directory.
-func SaveVersion(files vfs.FS, directory string, number version.Number) error {
-	return durable.ReplaceFile(files, files.PathJoin(directory, fileName), fmt.Appendln(nil, number))
-}
-
-// LoadVersion returns the version in a data directory, or version.ErrUnsupported if that is later than
-// supported. It returns zero if the file is absent or malformed, because gossip supplies it again.
-func LoadVersion(files vfs.FS, directory string, supported version.Range) (version.Number, error) {
-	data, err := durable.ReadFile(files, files.PathJoin(directory, fileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	number, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 32)
-	if err != nil {
-		return 0, nil
-	}
-	if err := supported.ValidateClusterVersion(max(version.Number(number), supported.Min)); err != nil {
-		return 0, fmt.Errorf("data directory %s: %w", directory, err)
-	}
-	return version.Number(number), nil
-}
 
 // Follower keeps the Tracker of one agent or gateway current.
 type Follower struct {
@@ -66,24 +46,33 @@ type Follower struct {
 	Logger             *slog.Logger
 }
 
-// RestoreVersion adopts the stored version. It must precede the opening of the node's stores.
+// RestoreVersion adopts the stored version, or else excludes earlier releases from the data directory. It must precede
+// the opening of the node's stores.
 func (f Follower) RestoreVersion() (err error) {
-	var stored version.Number
-	if f.DataDirectory != "" {
-		stored, err = LoadVersion(f.FS, f.DataDirectory, f.Tracker.GetSupportedRange())
+	var state DirectoryState
+	if supported := f.Tracker.GetSupportedRange(); f.DataDirectory != "" {
+		state, err = LoadDirectoryState(f.FS, f.DataDirectory, supported)
+		if err == nil && state.Committed == 0 && !f.AdoptsBeforeSaving {
+			err = markConverted(f.FS, f.DataDirectory, state.ConvertedFrom, supported.Min)
+		}
 	}
-	if oldest := f.Tracker.GetSupportedRange().Min; stored != 0 && stored < oldest {
-		stored, err = oldest, f.saveVersion(oldest)
-	}
-	f.adoptVersion(stored)
+	f.adoptVersion(state.Committed)
 	return err
 }
 
 // FollowVersion returns nil when ctx ends, or version.ErrUnsupported when the node must stop.
 func (f Follower) FollowVersion(ctx context.Context) error {
 	var unsavedVersion version.Number
+	lastMajorityTime := time.Now()
 	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = getPollDelay(max(f.Tracker.GetClusterVersion(), unsavedVersion)) {
-		latest := findLatestVersion(f.Members.ListMembers())
+		members := f.Members.ListMembers()
+		latest := findLatestVersion(members)
+		// The probe at the start of the node misses an earlier cluster that is partitioned from it.
+		if refused := f.Members.ListRefusedMembers(); latest != 0 || len(refused) < max(len(members), 1) {
+			lastMajorityTime = time.Now()
+		} else if time.Since(lastMajorityTime) >= outnumberedTimeout {
+			return f.Tracker.GetSupportedRange().DescribeEarlierNode(refused[0].Address.String())
+		}
 		if latest <= f.Tracker.GetClusterVersion() && (latest == 0 || latest != unsavedVersion) {
 			continue
 		}

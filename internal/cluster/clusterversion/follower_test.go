@@ -24,6 +24,8 @@ type joiningDirectory struct {
 
 func (joiningDirectory) UpdateLocal(func(*membership.Member)) {}
 
+func (joiningDirectory) ListRefusedMembers() []membership.Member { return nil }
+
 func (d joiningDirectory) ListMembers() []membership.Member {
 	if time.Now().Before(d.joinTime) {
 		return nil
@@ -57,8 +59,8 @@ func TestVersionThatCannotBeStoredIsAdoptedOnlyWithAdoptsBeforeSaving(t *testing
 			}
 			_ = files.MkdirAll(follower.DataDirectory, 0o700)
 			time.Sleep(2 * pollInterval)
-			if stored, err := LoadVersion(files, follower.DataDirectory, testRange); stored != nextVersion {
-				t.Errorf("the stored version is %d with error %v, expected %d", stored, err, nextVersion)
+			if stored, err := LoadDirectoryState(files, follower.DataDirectory, testRange); stored.Committed != nextVersion {
+				t.Errorf("the stored version is %+v with error %v, expected %d", stored, err, nextVersion)
 			}
 		})
 	}

@@ -120,6 +120,8 @@ type Monitor struct {
 	closed      bool
 	isSuspended bool
 	isMigrating bool
+	// firstContactDeadline is the time until which a host that was never heard has no witnessed silence.
+	firstContactDeadline time.Time
 }
 
 // New is NewStopped followed by Start.

@@ -139,7 +139,8 @@ func (t *table) applyEventLocked(reported metadata, reachable bool) (changed []i
 		current = &entry{deathTime: time.Now()}
 		t.entries[id] = current
 	}
-	isVersionRaised := reported.Member.ClusterVersion > local.Member.ClusterVersion
+	// A version before the local range would make the local node refuse those of its own release.
+	isVersionRaised := reported.Member.ClusterVersion > local.Member.ClusterVersion && reported.Member.ClusterVersion >= local.Member.Versions.Min
 	if isVersionRaised {
 		local.Member.ClusterVersion = reported.Member.ClusterVersion
 		changed = append(changed, local.Member.ID)

@@ -13,14 +13,21 @@ var (
 	ErrNotEnabled = errors.New("not enabled until every node is upgraded; see evac status")
 )
 
+const upgradeStep = "end all agents and gateways before any starts with this release, as docs/upgrades.md describes, or install the earlier release again"
+
+// DescribeEarlierNode returns the ErrUnsupported of a node with range r that has found an earlier release at address.
+func (r Range) DescribeEarlierNode(address string) error {
+	return fmt.Errorf("%w: the node at %s runs a release before version %d, which this release cannot join; %s", ErrUnsupported, address, r.Min, upgradeStep)
+}
+
 // ValidateClusterVersion returns ErrUnsupported unless clusterVersion is in r or unknown.
 func (r Range) ValidateClusterVersion(clusterVersion Number) error {
 	if clusterVersion == 0 || r.Contains(clusterVersion) {
 		return nil
 	}
-	remedy := "install a later release"
+	remedy := "install a later release, because a downgrade is not possible"
 	if clusterVersion < r.Min {
-		remedy = "upgrade through an earlier release first"
+		remedy = upgradeStep
 	}
 	return fmt.Errorf("%w: the cluster has version %d, but this release supports only %s; %s", ErrUnsupported, clusterVersion, r, remedy)
 }

@@ -11,9 +11,10 @@ import (
 )
 
 // IdentifyNode connects from source to the HOST:PORT in address. It returns the ID and the resolved
-// address of the node of this cluster that listens there.
-func (a *Authority) IdentifyNode(ctx context.Context, source netip.Addr, address string) (host ids.HostID, _ netip.AddrPort, _ error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) (err error) {
+// address of the node of this cluster that listens there. Unless protocols is empty, the node must accept one of these
+// ALPN protocols. The connection has no effect on the node.
+func (a *Authority) IdentifyNode(ctx context.Context, source netip.Addr, address string, protocols ...string) (host ids.HostID, _ netip.AddrPort, _ error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS13, NextProtos: protocols, InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) (err error) {
 		host, err = a.VerifyPeer(state)
 		return err
 	}}

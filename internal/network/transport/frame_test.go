@@ -34,7 +34,7 @@ func TestListenerRequiresClientCertificate(t *testing.T) {
 	defer server.Close()
 	for _, hasCertificate := range []bool{true, false} {
 		config := authority.GetDialerTLSConfig(2, 1)
-		config.NextProtos = listProtocols(version.Supported)
+		config.NextProtos = ListProtocols(version.Supported)
 		if !hasCertificate {
 			config.GetClientCertificate = nil
 		}

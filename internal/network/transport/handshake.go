@@ -33,7 +33,7 @@ func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind,
 		return nil, describeError(ErrUnreachable, to, err)
 	}
 	config := t.config.Authority.GetDialerTLSConfig(t.config.Host, to)
-	config.NextProtos = listProtocols(t.config.Versions.GetSupportedRange())
+	config.NextProtos = ListProtocols(t.config.Versions.GetSupportedRange())
 	conn, handshake := newSecureConn(socket, config, record.Client)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

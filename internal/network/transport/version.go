@@ -14,7 +14,8 @@ const peerProtocolPrefix = "evac-peer/"
 // GetVersions returns the local node's view of the cluster version. It is never nil.
 func (t *Transport) GetVersions() *version.Tracker { return t.config.Versions }
 
-func listProtocols(versions version.Range) (protocols []string) {
+// ListProtocols returns the ALPN protocols of versions.
+func ListProtocols(versions version.Range) (protocols []string) {
 	for number := versions.Min; number <= versions.Max; number++ {
 		protocols = append(protocols, fmt.Sprint(peerProtocolPrefix, number))
 	}
@@ -28,7 +29,7 @@ func (t *Transport) listAcceptedProtocols() []string {
 	if current := t.config.Versions.GetClusterVersion(); current != 0 {
 		accepted = version.Range{Min: current, Max: current}
 	}
-	return append(listProtocols(accepted), pki.JoinProtocol)
+	return append(ListProtocols(accepted), pki.JoinProtocol)
 }
 
 // explainHandshakeError names the cause of the TLS alert no_application_protocol, for which crypto/tls
