@@ -117,10 +117,16 @@ func (c *liveCluster) checkEarlyStarts() {
 	}
 }
 
-// restartNodes starts lateHost only after lateStartDelay.
-func (c *liveCluster) restartNodes(lateHost string, lateStartDelay time.Duration) {
-	for _, arguments := range c.nodeArguments {
-		c.killNode(arguments)
+// restartTiming holds the deviations from a simultaneous restart.
+type restartTiming struct{ killInterval, lateStartDelay time.Duration }
+
+// restartNodes starts lateHost last. With a killInterval, it also tries each node at once, as a service manager does.
+func (c *liveCluster) restartNodes(lateHost string, timing restartTiming) {
+	for index, arguments := range c.nodeArguments {
+		if c.killNode(arguments); timing.killInterval > 0 && index < len(c.nodeArguments)-1 {
+			c.requireRefusal(upgradeStepText, "evac", arguments)
+			time.Sleep(timing.killInterval)
+		}
 	}
 	lateIndex := slices.IndexFunc(c.nodeArguments, func(arguments []string) bool { return getNodeName(arguments) == lateHost })
 	for index, arguments := range c.nodeArguments {
@@ -128,7 +134,7 @@ func (c *liveCluster) restartNodes(lateHost string, lateStartDelay time.Duration
 			c.startNode(arguments)
 		}
 	}
-	time.Sleep(lateStartDelay)
+	time.Sleep(timing.lateStartDelay)
 	c.startNode(c.nodeArguments[lateIndex])
 }
 
@@ -158,14 +164,18 @@ func TestPreviousReleaseUpgradesUnderLoad(t *testing.T) {
 	if directory == "" {
 		t.Skip("set " + previousReleaseVariable + " to the directory with the binaries of the previous release")
 	}
-	for name, lateStartDelay := range map[string]time.Duration{"all nodes together": 0, "one host 20 s late": 20 * time.Second} {
+	for name, timing := range map[string]restartTiming{
+		"all nodes together": {},
+		"kills within 2 s":   {killInterval: 300 * time.Millisecond},
+		"one host 20 s late": {lateStartDelay: 20 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
-			sandboxtest.RunTest(t, func() { checkLiveUpgrade(t, directory, lateStartDelay) })
+			sandboxtest.RunTest(t, func() { checkLiveUpgrade(t, directory, timing) })
 		})
 	}
 }
 
-func checkLiveUpgrade(t *testing.T, previousDirectory string, lateStartDelay time.Duration) {
+func checkLiveUpgrade(t *testing.T, previousDirectory string, timing restartTiming) {
 	c := startPreviousRelease(t, previousDirectory)
 	before := &contents{blocks: map[string]map[int]string{}}
 	for index := range liveVMCount {
@@ -194,7 +204,7 @@ func checkLiveUpgrade(t *testing.T, previousDirectory string, lateStartDelay tim
 	c.installRelease(sandboxtest.GetBinaryPath(""))
 	lateHost := c.readVM("vm-0").Host
 	killTime := time.Now()
-	c.restartNodes(lateHost, lateStartDelay)
+	c.restartNodes(lateHost, timing)
 	c.waitForWrites(ctx)
 	resumeTime := time.Now()
 	c.waitUntilHealthy()
