@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/route/gateway/poolclaim"
 )
 
 // transitAllowance covers the packets that agents sent just before they learned of the stop.
@@ -13,15 +14,16 @@ const transitAllowance = 200 * time.Millisecond
 
 var errDrained = errors.New("the gateway has drained")
 
-// drainOnRequest waits for config.Drain, moves the guests' output to other gateways, and returns
-// errDrained when an exit would lose none of it.
-func (f *forwarder) drainOnRequest(ctx context.Context, config Config) error {
+// drainOnRequest waits for config.Drain, moves the address pools and the guests' output to other gateways, and
+// returns errDrained when an exit would lose none of it.
+func (f *forwarder) drainOnRequest(ctx context.Context, config Config, claimer *poolclaim.Claimer) error {
 	select {
 	case <-config.Drain:
 	case <-ctx.Done():
 		return nil
 	}
 	exitTime := time.Now().Add(config.ShutdownDelay)
+	claimer.HandOver(ctx)
 	f.leases.AnnounceStop(ctx)
 	_ = workqueue.Sleep(ctx, max(time.Until(exitTime), transitAllowance))
 	// Clients whose route has not moved may keep the queues filled.

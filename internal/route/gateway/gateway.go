@@ -42,6 +42,7 @@ import (
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 	"evac/internal/route/directory"
+	"evac/internal/route/gateway/poolclaim"
 	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
@@ -67,6 +68,8 @@ type Config struct {
 	GuestAllowed []netip.Prefix
 	// DNSUpstream is directory.Server.Upstream.
 	DNSUpstream netip.AddrPort
+	// PoolHook is the command that routes an address pool to the gateway, or empty. See package poolclaim.
+	PoolHook string
 	// Drain is closed to make the gateway hand its traffic to the others and return. It forwards for at
 	// least ShutdownDelay more.
 	Drain         <-chan struct{}
@@ -105,7 +108,8 @@ type Stats struct {
 	// ForwardingFailure says why no packets pass between clients and VMs. It is empty while they do.
 	ForwardingFailure string
 	// ExpiryFilterFailure says why the kernel does not check the expiry of packets to clients. It is empty if it does.
-	ExpiryFilterFailure string `cbor:",omitempty"`
+	ExpiryFilterFailure string           `cbor:",omitempty"`
+	Pools               poolclaim.Status `cbor:",omitzero"`
 	// SupersededRouteCount is the current number of VMs without a route because a recovery has superseded all their running voters.
 	SupersededRouteCount int `cbor:",omitempty"`
 }
@@ -188,9 +192,11 @@ func Run(ctx context.Context, config Config) error {
 
 	f := newForwarder(device, socket, fenceSocket, leases, probes, path)
 	f.guestFilter = guestfilter.New(members, config.GuestAllowed)
+	names := &directory.Server{Directory: &directory.Directory{}, Upstream: config.DNSUpstream, Network: vmNetwork}
+	claimer := f.newPoolClaimer(config, peers, members, names.Directory, logger)
 	getStats := func() Stats {
 		stats := f.getStats()
-		stats.ExpiryFilterFailure = filterFailure
+		stats.ExpiryFilterFailure, stats.Pools = filterFailure, claimer.GetStatus()
 		stats.SupersededRouteCount = f.table.CountSupersededRoutes()
 		for _, member := range members.ListMembers() {
 			if member.Role == membership.RoleAgent {
@@ -206,7 +212,10 @@ func Run(ctx context.Context, config Config) error {
 	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
 	workers, workerCtx := errgroup.WithContext(ctx)
 	startAccessServices(workerCtx, workers, config, peers, members, f.guestFilter)
-	names := &directory.Server{Directory: &directory.Directory{}, Upstream: config.DNSUpstream, Network: vmNetwork}
+	workers.Go(func() error {
+		claimer.Run(workerCtx)
+		return nil
+	})
 	workers.Go(func() error {
 		names.Directory.FollowCatalog(workerCtx, peers, members)
 		return nil
@@ -236,7 +245,7 @@ func Run(ctx context.Context, config Config) error {
 		path.runChecks(workerCtx, leases, logger)
 		return nil
 	})
-	workers.Go(func() error { return f.drainOnRequest(workerCtx, config) })
+	workers.Go(func() error { return f.drainOnRequest(workerCtx, config, claimer) })
 	f.fences.runIdleReads(workerCtx)
 	if err := workers.Wait(); ctx.Err() == nil && !errors.Is(err, errDrained) {
 		return err

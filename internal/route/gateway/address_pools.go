@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"log/slog"
+	"time"
+
+	"evac/internal/cluster/membership"
+	"evac/internal/network/transport"
+	"evac/internal/route/directory"
+	"evac/internal/route/gateway/poolclaim"
+)
+
+func (f *forwarder) newPoolClaimer(config Config, peers *transport.Transport, members membership.Directory, names *directory.Directory, logger *slog.Logger) *poolclaim.Claimer {
+	claims := poolclaim.Config{
+		Transport: peers, Members: members, OnRound: f.leases.SetPools, Logger: logger,
+		IsForwarding: func() bool { return f.path.getFailure() == "" },
+		// The leases do not depend on the catalog, and the catalog covers a cluster without VMs.
+		HasReachedMajority: func(maxAge time.Duration) bool {
+			return names.HaveMostShardsLeaders(maxAge) || f.table.AreMostLeasesRenewed(maxAge)
+		},
+	}
+	if config.PoolHook != "" {
+		claims.RunHook = poolclaim.Hook{Command: config.PoolHook, GatewayAddress: config.Address.Addr()}.RunCommand
+	}
+	return poolclaim.New(claims)
+}
