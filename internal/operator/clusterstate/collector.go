@@ -56,7 +56,7 @@ func (c *Collector) Close() { c.unsubscribe() }
 func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 	s := &Snapshot{Members: c.Members, Observer: membership.GetName(c.Members, c.Transport.GetHost()), Time: time.Now()}
 	s.GroupSize, _ = c.GetGroupSize()
-	s.Tokens = c.Transport.GetAuthority().ListTokens()
+	s.Tokens, s.AddressPools = c.Transport.GetAuthority().ListTokens(), c.Catalog.GetAddressPools()
 	s.MissingVMs = c.Catalog.GetCachedMissingVMs().ListUndismissed()
 	var reads sync.WaitGroup
 	reads.Go(func() {

@@ -7,6 +7,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/network/pki"
@@ -14,14 +15,15 @@ import (
 
 // Snapshot is the cluster as the agent named Observer saw it from Time on.
 type Snapshot struct {
-	Observer  string
-	Time      time.Time
-	Members   membership.Directory
-	GroupSize int
-	Hosts     []Host
-	Shards    [catalog.ShardCount]Shard
-	Outages   map[ids.VMID]Outage
-	Tokens    []pki.Token
+	Observer     string
+	Time         time.Time
+	Members      membership.Directory
+	GroupSize    int
+	Hosts        []Host
+	Shards       [catalog.ShardCount]Shard
+	Outages      map[ids.VMID]Outage
+	Tokens       []pki.Token
+	AddressPools addresspool.Set
 	// MissingVMs are those that a recovery has reported, and no operator has dismissed. Some may be listed again.
 	MissingVMs catalog.MissingVMs
 	// HasSilentAgent is set if an agent that gossip lists, and that other hosts may thus reach, missed a call.

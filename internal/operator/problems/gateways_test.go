@@ -1,14 +1,17 @@
 package problems_test
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/operator/clusterstate"
 	"evac/internal/operator/problems"
 	"evac/internal/route/gateway"
+	"evac/internal/route/gateway/poolclaim"
 )
 
 // findGatewayProblem returns a problem without a subject if a snapshot with one gateway has none of kind.
@@ -24,6 +27,24 @@ func TestGatewayWithoutExpiryFilterIsAProblem(t *testing.T) {
 		problem := findGatewayProblem(clusterstate.Snapshot{}, gateway.Stats{ExpiryFilterFailure: failure}, problems.KindExpiryFilterMissing)
 		if problem.Subject != expectedSubject || !strings.Contains(problem.Cause, failure) {
 			t.Errorf("the failure %q gives %+v, expected the subject %q", failure, problem, expectedSubject)
+		}
+	}
+}
+
+func TestPoolsWithoutAGatewayAndFailingHooksAreProblems(t *testing.T) {
+	pools, _ := addresspool.SplitPrefix(netip.MustParsePrefix("10.200.0.0/24"), "a")
+	for _, test := range []struct {
+		status          poolclaim.Status
+		kind            problems.Kind
+		expectedSubject string
+	}{
+		{poolclaim.Status{Served: pools.MergeRanges()}, problems.KindPoolWithoutGateway, ""},
+		{poolclaim.Status{Served: pools[:2].MergeRanges()}, problems.KindPoolWithoutGateway, "10.200.0.128/26"},
+		{poolclaim.Status{}, problems.KindPoolHookFailing, ""},
+		{poolclaim.Status{HookFailure: "access denied"}, problems.KindPoolHookFailing, "gateway-0"},
+	} {
+		if problem := findGatewayProblem(clusterstate.Snapshot{AddressPools: pools}, gateway.Stats{Pools: test.status}, test.kind); problem.Subject != test.expectedSubject {
+			t.Errorf("the status %+v gives %+v, expected the subject %q", test.status, problem, test.expectedSubject)
 		}
 	}
 }

@@ -31,6 +31,8 @@ const (
 	KindReplicasHalted       Kind = "replicas_halted"
 	KindFencePortBlocked     Kind = "fence_port_blocked"
 	KindExpiryFilterMissing  Kind = "expiry_filter_missing"
+	KindPoolHookFailing      Kind = "pool_hook_failing"
+	KindPoolWithoutGateway   Kind = "pool_without_gateway"
 	KindCatalogUnreachable   Kind = "catalog_unreachable"
 	KindCatalogRebuilding    Kind = "catalog_rebuilding"
 	KindVMConflict           Kind = "vm_conflict"
@@ -118,6 +120,8 @@ var Definitions = []Definition{
 	{KindReplicasHalted, SeverityWarning, "see the host's log, and upgrade or drain it"},
 	{KindFencePortBlocked, SeverityWarning, "open the gateway's fence port; its log names the first such agent"},
 	{KindExpiryFilterMissing, SeverityWarning, "grant the gateway CAP_BPF, run it outside a time namespace, and restart it"},
+	{KindPoolHookFailing, SeverityWarning, "repair the gateway's pool hook, or its access to the router; other gateways serve its pools meanwhile"},
+	{KindPoolWithoutGateway, SeverityWarning, "start a gateway with that --zone, or give the gateways a --pool-hook"},
 	{KindCatalogUnreachable, SeverityWarning, "check the link between the two hosts, and the leader's load; the shard itself needs nothing"},
 	{KindCatalogRebuilding, SeverityWarning, "repair or stop the agents that do not answer"},
 	{KindVMConflict, SeverityWarning, "start or delete the VM; its disk is kept until then"},

@@ -41,6 +41,7 @@ func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
 	f.checkFleet()
 	f.checkAdmissions()
 	f.checkAccess()
+	f.checkAddressPools()
 	for index := range f.Hosts {
 		f.checkHost(&f.Hosts[index])
 	}
