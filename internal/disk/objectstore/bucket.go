@@ -20,6 +20,8 @@ var (
 	// ErrInterrupted accompanies ErrUnavailable if the store has ended a response early. SeaweedFS does that for an
 	// object with a wrong checksum, but also while a volume server is down.
 	ErrInterrupted = wire.NewError("objectstore.interrupted", "the response has ended inside the object")
+	// ErrConflict rejects a conditional put. An earlier attempt of the same call may have caused it.
+	ErrConflict = wire.NewError("objectstore.conflict", "the object has changed since it was read")
 )
 
 // MayObjectBeLost includes IsObjectLost. It justifies another source or a repair, but no step that cannot be undone.
@@ -36,12 +38,28 @@ type ObjectInfo struct {
 	ModifiedTime time.Time
 }
 
+// Condition is the state of an object in which a put may replace it. The zero value accepts every state.
+type Condition struct {
+	// EntityTag requires the object that had this tag, and IsAbsent that no object has the name.
+	EntityTag string
+	IsAbsent  bool
+}
+
+// Body is the content of a reply to a read.
+type Body struct {
+	io.ReadCloser
+	SizeBytes int64
+	// EntityTag identifies the content of the whole object. It is empty if the store has sent none.
+	EntityTag string
+}
+
 // Bucket makes one request per call, without retries. Its errors wrap an error class of this package.
 type Bucket interface {
-	// Put stores sizeBytes of body, whose MD5 digest is digest, atomically.
-	Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte) error
+	// Put stores sizeBytes of body, whose MD5 digest is digest, atomically. It returns ErrConflict if the store
+	// enforces conditions, and the object does not satisfy condition.
+	Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte, condition Condition) error
 	// GetRange returns the bytes from offset on, at most length. It returns ErrDamaged if there are none.
-	GetRange(ctx context.Context, name string, offset, length int64) (body io.ReadCloser, bodyBytes int64, err error)
+	GetRange(ctx context.Context, name string, offset, length int64) (Body, error)
 	GetSize(ctx context.Context, name string) (int64, error)
 	// Delete succeeds if the object does not exist.
 	Delete(ctx context.Context, name string) error

@@ -2,7 +2,8 @@
 //
 // A Bucket moves bytes and is not trusted. A Store encrypts what it puts, and returns either the
 // bytes that were put under the requested name or an error. It cannot tell an older version of an
-// overwritten object from the latest, so data that must be current gets a name that is never reused.
+// overwritten object from the latest, so data that must be current gets a name that is never reused,
+// or is written with PutVerifiedIf.
 //
 // Each cluster writes below a directory of the bucket that its data key determines. The key and the
 // bucket's credentials are a cluster setting, encrypted under a key that Raft stores do not hold.

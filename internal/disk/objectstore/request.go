@@ -53,6 +53,8 @@ type request struct {
 	path       string
 	priority   Priority
 	stallTimer *time.Timer
+	// entityTag is that of the object which download has read.
+	entityTag string
 }
 
 func (p Priority) isBackground() bool {
@@ -76,7 +78,7 @@ func (s *Store) runRequest(ctx context.Context, operation Operation, name string
 		}
 		if err = s.runAttempt(ctx, operation, name, priority, send); err == nil {
 			return nil
-		} else if errors.Is(err, ErrNotFound) || ctx.Value(retryKey{}) != nil || errors.Is(err, errStalled) && ctx.Value(stallRetryKey{}) != nil {
+		} else if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) || ctx.Value(retryKey{}) != nil || errors.Is(err, errStalled) && ctx.Value(stallRetryKey{}) != nil {
 			break
 		}
 	}

@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/network/linksched"
@@ -38,6 +40,8 @@ func (c Credentials) Validate() error {
 type s3Bucket struct {
 	client *minio.Core
 	Location
+	// lacksConditions reports a store that does not implement If-Match and If-None-Match for puts.
+	lacksConditions *atomic.Bool
 }
 
 // OpenS3Bucket makes no request. scheduler sizes the socket buffers.
@@ -69,7 +73,9 @@ func OpenS3Bucket(location Location, source Credentials, scheduler *linksched.Sc
 		return nil, fmt.Errorf("open the object store at %s: %w", location.Endpoint, err)
 	}
 	client.SetS3EnableDualstack(false) // Traffic is free through a gateway endpoint, which is IPv4 by default.
-	return s3Bucket{client, location}, nil
+	bucket := s3Bucket{client, location, new(atomic.Bool)}
+	bucket.lacksConditions.Store(s3utils.IsGoogleEndpoint(*client.EndpointURL())) // GCS defines the two headers only for reads.
+	return bucket, nil
 }
 
 func classifyError(err error) error {
@@ -88,8 +94,22 @@ func classifyError(err error) error {
 	return fmt.Errorf("%w: %w", class, err)
 }
 
-func (b s3Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte) error {
-	_, err := b.client.PutObject(ctx, b.Bucket, b.Prefix+name, body, sizeBytes, base64.StdEncoding.EncodeToString(digest), "", minio.PutObjectOptions{DisableContentSha256: true})
+func (b s3Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte, condition Condition) error {
+	options, isConditional := minio.PutObjectOptions{DisableContentSha256: true}, condition != Condition{} && !b.lacksConditions.Load()
+	if isConditional && condition.IsAbsent {
+		options.SetMatchETagExcept("*")
+	} else if isConditional {
+		options.SetMatchETag(condition.EntityTag)
+	}
+	_, err := b.client.PutObject(ctx, b.Bucket, b.Prefix+name, body, sizeBytes, base64.StdEncoding.EncodeToString(digest), "", options)
+	switch response := minio.ToErrorResponse(err); {
+	case !isConditional:
+	case response.StatusCode == http.StatusNotImplemented:
+		b.lacksConditions.Store(true) // The next attempt is unconditional.
+	case response.StatusCode == http.StatusPreconditionFailed, response.StatusCode == http.StatusConflict, response.Code == minio.NoSuchKey:
+		// S3 answers 409 to one of two concurrent writes, and 404 to If-Match after a deletion.
+		return fmt.Errorf("%w: %w", ErrConflict, err)
+	}
 	return classifyOutage(err)
 }
 
@@ -101,19 +121,19 @@ func classifyOutage(err error) error {
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
 
-func (b s3Bucket) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
+func (b s3Bucket) GetRange(ctx context.Context, name string, offset, length int64) (Body, error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, 0, err
+		return Body{}, err
 	}
 	body, info, _, err := b.client.GetObject(ctx, b.Bucket, b.Prefix+name, options)
-	return body, info.Size, classifyError(err)
+	return Body{body, info.Size, info.ETag}, classifyError(err)
 }
 
 func (b s3Bucket) GetSize(ctx context.Context, name string) (int64, error) {
 	info, err := b.client.StatObject(ctx, b.Bucket, b.Prefix+name, minio.StatObjectOptions{})
 	if errors.Is(classifyError(err), ErrNotFound) { // Only the reply to a GET has a body that tells who sent it.
-		body, _, getErr := b.GetRange(ctx, name, 0, 1)
+		body, getErr := b.GetRange(ctx, name, 0, 1)
 		if getErr != nil {
 			return 0, getErr
 		}

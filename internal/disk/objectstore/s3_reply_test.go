@@ -32,8 +32,8 @@ func openFixedReplyBucket(t *testing.T, status int, contentRange, body string) o
 
 func TestStatus404OfAProxyIsAnOutage(t *testing.T) {
 	bucket := openFixedReplyBucket(t, http.StatusNotFound, "", "404 page not found")
-	errs := map[string]error{"put": bucket.Put(t.Context(), "a", http.NoBody, 0, nil), "delete": bucket.Delete(t.Context(), "a")}
-	_, _, errs["get"] = bucket.GetRange(t.Context(), "a", 0, 1)
+	errs := map[string]error{"put": bucket.Put(t.Context(), "a", http.NoBody, 0, nil, objectstore.Condition{}), "delete": bucket.Delete(t.Context(), "a")}
+	_, errs["get"] = bucket.GetRange(t.Context(), "a", 0, 1)
 	_, errs["head"] = bucket.GetSize(t.Context(), "a")
 	_, _, errs["list"] = bucket.List(t.Context(), "", "")
 	for operation, err := range errs {
@@ -52,12 +52,12 @@ func TestErrorWithStatus200IsNoEmptyListing(t *testing.T) {
 }
 
 func TestRangedReplyNeedsItsOffsetButNoContentLength(t *testing.T) {
-	body, length, err := openFixedReplyBucket(t, http.StatusPartialContent, "bytes 2-4/9", "cde").GetRange(t.Context(), "a", 2, 3)
-	if err != nil || length != 3 {
-		t.Fatalf("the read returned length %d and error %v, expected 3 bytes", length, err)
+	body, err := openFixedReplyBucket(t, http.StatusPartialContent, "bytes 2-4/9", "cde").GetRange(t.Context(), "a", 2, 3)
+	if err != nil || body.SizeBytes != 3 {
+		t.Fatalf("the read returned length %d and error %v, expected 3 bytes", body.SizeBytes, err)
 	}
 	_ = body.Close()
-	if _, _, err := openFixedReplyBucket(t, http.StatusOK, "", "abc").GetRange(t.Context(), "a", 2, 3); !errors.Is(err, objectstore.ErrUnavailable) {
+	if _, err := openFixedReplyBucket(t, http.StatusOK, "", "abc").GetRange(t.Context(), "a", 2, 3); !errors.Is(err, objectstore.ErrUnavailable) {
 		t.Errorf("error for an ignored range is %v, expected ErrUnavailable", err)
 	}
 }

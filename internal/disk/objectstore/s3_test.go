@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -45,5 +46,20 @@ func TestS3FailuresHaveTheirErrorClass(t *testing.T) {
 	server.Close()
 	if _, err := store.Get(t.Context(), "a", urgent); !errors.Is(err, objectstore.ErrUnavailable) {
 		t.Errorf("error without a server is %v, expected ErrUnavailable", err)
+	}
+}
+
+func TestConditionalPutSucceedsOnAStoreThatDoesNotImplementConditions(t *testing.T) {
+	store, server := openEmbeddedStore(t, 0)
+	handler := server.Config.Handler
+	server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("If-None-Match") != "" {
+			http.Error(writer, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	if err := store.PutVerifiedIf(t.Context(), "a", []byte{1}, objectstore.Condition{IsAbsent: true}, urgent); err != nil {
+		t.Error(err)
 	}
 }

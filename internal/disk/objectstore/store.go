@@ -59,6 +59,10 @@ func NewFixed(scheduler *linksched.Scheduler, bucket Bucket, key Key) *Store {
 
 // Put stores data atomically. It does not retain data.
 func (s *Store) Put(ctx context.Context, name string, data []byte, priority Priority) error {
+	return s.putIf(ctx, name, data, Condition{}, priority)
+}
+
+func (s *Store) putIf(ctx context.Context, name string, data []byte, condition Condition, priority Priority) error {
 	if len(data) > MaxObjectBytes {
 		return fmt.Errorf("put object %s: %d bytes exceed the limit of %d", name, len(data), MaxObjectBytes)
 	}
@@ -69,7 +73,7 @@ func (s *Store) Put(ctx context.Context, name string, data []byte, priority Prio
 			stored = r.Key.encryptObject(name, data)
 			digest = md5.Sum(stored) // The store then refuses a damaged upload instead of acknowledging it.
 		}
-		return r.Bucket.Put(r.ctx, r.path, r.paceReader(linksched.Egress, bytes.NewReader(stored), len(stored)), int64(len(stored)), digest[:])
+		return r.Bucket.Put(r.ctx, r.path, r.paceReader(linksched.Egress, bytes.NewReader(stored), len(stored)), int64(len(stored)), digest[:], condition)
 	})
 }
 
@@ -86,16 +90,36 @@ func (s *Store) PutVerified(ctx context.Context, name string, data []byte, prior
 	return err
 }
 
+// PutVerifiedIf is PutVerified for an object that is overwritten, with a condition of GetForUpdate. It returns
+// ErrConflict if another put has preceded or followed this one. Some stores ignore the condition.
+func (s *Store) PutVerifiedIf(ctx context.Context, name string, data []byte, condition Condition, priority Priority) error {
+	if err := s.putIf(ctx, name, data, condition, priority); err != nil {
+		return err
+	}
+	stored, err := s.Get(ctx, name, priority)
+	if err == nil && !bytes.Equal(stored, data) {
+		err = fmt.Errorf("object %s differs from its upload: %w", name, ErrConflict)
+	}
+	return err
+}
+
 // Get returns a whole object.
-func (s *Store) Get(ctx context.Context, name string, priority Priority) (data []byte, err error) {
+func (s *Store) Get(ctx context.Context, name string, priority Priority) ([]byte, error) {
+	data, _, err := s.GetForUpdate(ctx, name, priority)
+	return data, err
+}
+
+// GetForUpdate is Get with the condition that holds until the object changes. That is also valid with an error that
+// satisfies MayObjectBeLost, so that the object can be created or repaired.
+func (s *Store) GetForUpdate(ctx context.Context, name string, priority Priority) (data []byte, condition Condition, err error) {
 	err = s.runRequest(ctx, OperationGet, name, priority, func(r *request) error {
 		stored, err := r.download(0, maxStoredBytes)
-		if err == nil {
+		if condition = (Condition{EntityTag: r.entityTag, IsAbsent: errors.Is(err, ErrNotFound)}); err == nil {
 			data, err = r.Key.decryptObject(name, stored)
 		}
 		return err
 	})
-	return data, err
+	return data, condition, err
 }
 
 // GetRange returns exactly length bytes from offset on, with one request.
@@ -198,12 +222,13 @@ func (s *Store) ListDirectories(ctx context.Context, prefix string) (directories
 }
 
 func (r *request) download(offset, maxLength int64) ([]byte, error) {
-	body, length, err := r.Bucket.GetRange(r.ctx, r.path, offset, maxLength)
+	body, err := r.Bucket.GetRange(r.ctx, r.path, offset, maxLength)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = body.Close() }()
-	if length < 0 || length > maxLength {
+	length := body.SizeBytes
+	if r.entityTag = body.EntityTag; length < 0 || length > maxLength {
 		return nil, fmt.Errorf("%w: the response declares %d bytes, expected 0 to %d", ErrUnavailable, length, maxLength)
 	}
 	stored := make([]byte, length)

@@ -6,6 +6,7 @@
 package s3server
 
 import (
+	"crypto/md5"
 	"errors"
 	"io"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/johannesboyne/gofakes3"
@@ -50,6 +52,31 @@ type backend struct {
 	gofakes3.Backend
 	directory string
 	quota     *rate.Limiter
+	// mu makes the check of a put's conditions and its effect one step.
+	mu sync.Mutex
+}
+
+// hashedPrefixBytes is the part of an object that its entity tag covers. It has the random salt of an encrypted object.
+const hashedPrefixBytes = 4096
+
+func computeEntityTag(file *os.File) ([]byte, error) {
+	hash := md5.New()
+	_, err := io.Copy(hash, io.NewSectionReader(file, 0, hashedPrefixBytes))
+	return hash.Sum(nil), err
+}
+
+func (b *backend) checkConditionsLocked(key string, conditions *gofakes3.PutConditions) error {
+	if conditions == nil {
+		return nil
+	}
+	var info gofakes3.ConditionalObjectInfo
+	if object, _, err := b.openObject(key, nil); err == nil {
+		info = gofakes3.ConditionalObjectInfo{Exists: true, Hash: object.Hash}
+		_ = object.Contents.Close()
+	} else if !gofakes3.HasErrorCode(err, gofakes3.ErrNoSuchKey) {
+		return err
+	}
+	return gofakes3.CheckPutConditions(conditions, &info)
 }
 
 func (b *backend) getPath(key string) string { return filepath.Join(b.directory, url.QueryEscape(key)) }
@@ -60,14 +87,21 @@ func (b *backend) chargeQuota(byteCount int64) {
 	}
 }
 
-func (b *backend) PutObject(_, key string, _ map[string]string, input io.Reader, _ int64, _ *gofakes3.PutConditions) (result gofakes3.PutObjectResult, err error) {
+func (b *backend) PutObject(_, key string, _ map[string]string, input io.Reader, _ int64, conditions *gofakes3.PutConditions) (result gofakes3.PutObjectResult, err error) {
 	file, err := os.CreateTemp(filepath.Dir(b.directory), "upload-")
 	if err != nil {
 		return result, err
 	}
 	_, err = io.Copy(file, input)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return result, errors.Join(err, os.Remove(file.Name()))
+	err = errors.Join(err, file.Close())
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err == nil {
+		err = b.checkConditionsLocked(key, conditions)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return result, err
 	}
 	return result, os.Rename(file.Name(), b.getPath(key))
 }
@@ -84,6 +118,10 @@ func (b *backend) openObject(key string, rangeRequest *gofakes3.ObjectRangeReque
 	if err == nil {
 		selected, err = rangeRequest.Range(info.Size())
 	}
+	var entityTag []byte
+	if err == nil {
+		entityTag, err = computeEntityTag(file)
+	}
 	if err != nil {
 		_ = file.Close()
 		return nil, 0, err
@@ -93,7 +131,7 @@ func (b *backend) openObject(key string, rangeRequest *gofakes3.ObjectRangeReque
 		section = io.NewSectionReader(file, selected.Start, selected.Length)
 	}
 	return &gofakes3.Object{
-		Name: key, Size: info.Size(), Range: selected, Metadata: map[string]string{"Last-Modified": info.ModTime().UTC().Format(http.TimeFormat)},
+		Name: key, Hash: entityTag, Size: info.Size(), Range: selected, Metadata: map[string]string{"Last-Modified": info.ModTime().UTC().Format(http.TimeFormat)},
 		Contents: struct {
 			io.Reader
 			io.Closer
@@ -113,6 +151,8 @@ func (b *backend) HeadObject(_, key string) (*gofakes3.Object, error) {
 }
 
 func (b *backend) DeleteObject(_, key string) (gofakes3.ObjectDeleteResult, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return gofakes3.ObjectDeleteResult{}, os.RemoveAll(b.getPath(key))
 }
 

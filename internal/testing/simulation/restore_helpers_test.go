@@ -44,16 +44,16 @@ type hookedBucket struct {
 	hook *atomic.Pointer[requestHook]
 }
 
-func (b hookedBucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte) error {
+func (b hookedBucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte, condition objectstore.Condition) error {
 	if err := (*b.hook.Load())(objectstore.OperationPut, name); err != nil {
 		return err
 	}
-	return b.Bucket.Put(ctx, name, body, sizeBytes, digest)
+	return b.Bucket.Put(ctx, name, body, sizeBytes, digest, condition)
 }
 
-func (b hookedBucket) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
+func (b hookedBucket) GetRange(ctx context.Context, name string, offset, length int64) (objectstore.Body, error) {
 	if err := (*b.hook.Load())(objectstore.OperationGet, name); err != nil {
-		return nil, 0, err
+		return objectstore.Body{}, err
 	}
 	return b.Bucket.GetRange(ctx, name, offset, length)
 }

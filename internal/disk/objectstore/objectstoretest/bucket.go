@@ -4,6 +4,8 @@ package objectstoretest
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -34,10 +36,13 @@ type Faults struct {
 	LostReplyFraction float64
 	// LateEffectDelay makes puts and deletions fail at once, and take effect that much later.
 	LateEffectDelay time.Duration
+	// IgnoresConditions makes every put unconditional.
+	IgnoresConditions bool
 }
 
 type object struct {
 	data          []byte
+	entityTag     string
 	modifiedTime  time.Time
 	isInterrupted bool
 }
@@ -90,8 +95,24 @@ func (b *Bucket) ListObjects() (objects []objectstore.ObjectInfo) {
 func (b *Bucket) EditObject(name string, edit func(data []byte) []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if data := edit(bytes.Clone(b.objects[name].data)); data != nil {
-		b.objects[name] = object{data: data, modifiedTime: time.Now()}
+	b.storeObjectLocked(name, edit(bytes.Clone(b.objects[name].data)))
+}
+
+// storeObjectIf removes the object if data is nil.
+func (b *Bucket) storeObjectIf(name string, data []byte, condition objectstore.Condition) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	stored, isPresent := b.objects[name]
+	if condition.IsAbsent && isPresent || condition.EntityTag != "" && condition.EntityTag != stored.entityTag {
+		return objectstore.ErrConflict
+	}
+	b.storeObjectLocked(name, data)
+	return nil
+}
+
+func (b *Bucket) storeObjectLocked(name string, data []byte) {
+	if data != nil {
+		b.objects[name] = object{data: data, entityTag: fmt.Sprintf("%d-%x", len(data), crc32.ChecksumIEEE(data)), modifiedTime: time.Now()}
 	} else {
 		delete(b.objects, name)
 	}
@@ -105,12 +126,6 @@ func (b *Bucket) SetInterrupted(name string, isInterrupted bool) {
 		stored.isInterrupted = isInterrupted
 		b.objects[name] = stored
 	}
-}
-
-func (b *Bucket) isInterrupted(name string) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.objects[name].isInterrupted
 }
 
 func (b *Bucket) drawFraction() float64 {
@@ -131,7 +146,7 @@ func (b *Bucket) admitRequest(ctx context.Context) (Faults, error) {
 	return faults, nil
 }
 
-func (b *Bucket) writeObject(ctx context.Context, name string, data []byte) error {
+func (b *Bucket) writeObject(ctx context.Context, name string, data []byte, condition objectstore.Condition) error {
 	faults, err := b.admitRequest(ctx)
 	if err != nil {
 		return err
@@ -139,64 +154,69 @@ func (b *Bucket) writeObject(ctx context.Context, name string, data []byte) erro
 	if faults.DamagesPuts && data != nil {
 		data[len(data)/3] ^= 1
 	}
-	applyWrite := func() { b.EditObject(name, func([]byte) []byte { return data }) }
+	if faults.IgnoresConditions {
+		condition = objectstore.Condition{}
+	}
 	if faults.LateEffectDelay > 0 {
-		time.AfterFunc(faults.LateEffectDelay, applyWrite)
+		time.AfterFunc(faults.LateEffectDelay, func() { _ = b.storeObjectIf(name, data, condition) })
 		return objectstore.ErrUnavailable
 	}
-	if applyWrite(); b.drawFraction() < faults.LostReplyFraction {
+	if err = b.storeObjectIf(name, data, condition); b.drawFraction() < faults.LostReplyFraction {
 		return objectstore.ErrUnavailable
 	}
-	return nil
+	return err
 }
 
-func (b *Bucket) readObject(ctx context.Context, name string) ([]byte, Faults, error) {
+func (b *Bucket) readObject(ctx context.Context, name string) (object, Faults, error) {
 	faults, err := b.admitRequest(ctx)
 	if err != nil {
-		return nil, faults, err
+		return object{}, faults, err
 	}
 	b.mu.Lock()
 	stored, isPresent := b.objects[name]
 	b.mu.Unlock()
 	if !isPresent || b.drawFraction() < faults.MissingFraction {
-		return nil, faults, objectstore.ErrNotFound
+		return object{}, faults, objectstore.ErrNotFound
 	}
-	return stored.data, faults, nil
+	return stored, faults, nil
 }
 
 // Put implements objectstore.Bucket.
-func (b *Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, _ []byte) error {
+func (b *Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, _ []byte, condition objectstore.Condition) error {
 	data := make([]byte, sizeBytes)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return objectstore.ErrUnavailable
 	}
-	return b.writeObject(ctx, name, data)
+	return b.writeObject(ctx, name, data, condition)
 }
 
 // Delete implements objectstore.Bucket.
-func (b *Bucket) Delete(ctx context.Context, name string) error { return b.writeObject(ctx, name, nil) }
+func (b *Bucket) Delete(ctx context.Context, name string) error {
+	return b.writeObject(ctx, name, nil, objectstore.Condition{})
+}
 
 // GetRange implements objectstore.Bucket.
-func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
-	data, faults, err := b.readObject(ctx, name)
+func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64) (objectstore.Body, error) {
+	stored, faults, err := b.readObject(ctx, name)
+	data := stored.data
 	if err != nil {
-		return nil, 0, err
+		return objectstore.Body{}, err
 	} else if offset >= int64(len(data)) {
-		return nil, 0, objectstore.ErrDamaged
-	} else if offset == 0 && b.isInterrupted(name) {
-		return io.NopCloser(bytes.NewReader(nil)), min(length, int64(len(data))), nil
+		return objectstore.Body{}, objectstore.ErrDamaged
+	} else if offset == 0 && stored.isInterrupted {
+		return objectstore.Body{ReadCloser: io.NopCloser(bytes.NewReader(nil)), SizeBytes: min(length, int64(len(data))), EntityTag: stored.entityTag}, nil
 	}
 	if data = data[offset:min(offset+length, int64(len(data)))]; b.drawFraction() < faults.DamageFraction {
 		data = bytes.Clone(data)
 		data[int(b.drawFraction()*float64(len(data)))] ^= 1
 	}
-	return io.NopCloser(bytes.NewReader(data)), int64(len(data)), nil
+	return objectstore.Body{ReadCloser: io.NopCloser(bytes.NewReader(data)), SizeBytes: int64(len(data)), EntityTag: stored.entityTag}, nil
 }
 
 // GetSize implements objectstore.Bucket.
 func (b *Bucket) GetSize(ctx context.Context, name string) (int64, error) {
-	data, _, err := b.readObject(ctx, name)
-	return int64(len(data)), err
+	stored, _, err := b.readObject(ctx, name)
+	return int64(len(stored.data)), err
 }
 
 // List implements objectstore.Bucket. Its pages are short, so that tests have several.

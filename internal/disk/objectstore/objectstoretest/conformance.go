@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,7 @@ func CheckConformance(t *testing.T, store *objectstore.Store) {
 	requireClass("a read after the deletion", err, objectstore.ErrNotFound)
 	_, err = store.GetSize(ctx, "disk/a")
 	requireClass("a size after the deletion", err, objectstore.ErrNotFound)
+	checkConditionalPuts(t, store)
 
 	var expected, names []string
 	var puts errgroup.Group
@@ -60,5 +62,39 @@ func CheckConformance(t *testing.T, store *objectstore.Store) {
 	requireClass("the last puts", errors.Join(store.Put(ctx, "disk2/a", nil, priority), store.Put(ctx, "disk3", nil, priority)), nil)
 	if directories, err := store.ListDirectories(ctx, "disk"); err != nil || !slices.Equal(directories, []string{"disk", "disk2"}) {
 		t.Fatalf("the directories are %q with error %v, expected disk and disk2", directories, err)
+	}
+}
+
+// checkConditionalPuts lets several writers use each condition at once, of which exactly one must succeed.
+func checkConditionalPuts(t *testing.T, store *objectstore.Store) {
+	const name, writerCount = "conditional", 8
+	ctx, priority := t.Context(), objectstore.FixedPriority(linksched.ClassControl)
+	for round := range 3 {
+		_, condition, _ := store.GetForUpdate(ctx, name, priority)
+		var successCount atomic.Int32
+		var puts errgroup.Group
+		for writer := range writerCount {
+			puts.Go(func() error {
+				err := store.PutVerifiedIf(ctx, name, fmt.Append(nil, round, writer), condition, priority)
+				if err == nil {
+					successCount.Add(1)
+				} else if errors.Is(err, objectstore.ErrConflict) {
+					return nil
+				}
+				return err
+			})
+		}
+		if err := puts.Wait(); err != nil || successCount.Load() != 1 {
+			t.Fatalf("%d puts with the condition %+v succeeded, with error %v; expected one", successCount.Load(), condition, err)
+		}
+		if err := store.PutVerifiedIf(ctx, name, nil, condition, priority); !errors.Is(err, objectstore.ErrConflict) {
+			t.Fatalf("error of a late put with the condition %+v is %v, expected ErrConflict", condition, err)
+		}
+	}
+	_, condition, err := store.GetForUpdate(ctx, name, priority)
+	if err := errors.Join(err, store.Delete(ctx, name)); err != nil {
+		t.Fatal(err)
+	} else if err := store.PutVerifiedIf(ctx, name, nil, condition, priority); !errors.Is(err, objectstore.ErrConflict) {
+		t.Fatalf("error of a conditional put after a deletion is %v, expected ErrConflict", err)
 	}
 }
