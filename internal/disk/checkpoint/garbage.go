@@ -32,7 +32,7 @@ func (c *Collector) AddManifest(name string, manifest Manifest) {
 }
 
 // CollectGarbage deletes those of candidates that record, which must be committed, proves to be unneeded for
-// good. It deletes nothing unless it can read every manifest that record keeps.
+// good. It deletes nothing unless it can read every manifest that may list a candidate.
 func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store, record diskrecord.Record, candidates []string) error {
 	checkpoints := record.Checkpoints
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
@@ -46,6 +46,9 @@ func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store
 	}
 	isKept, listedNames := map[string]bool{}, map[string][]string{}
 	for _, pin := range kept {
+		if pin.Checkpoint.Version < checkpoints.FirstVersion {
+			continue // It lists no candidate, and the lost history may have deleted it.
+		}
 		name := pin.Checkpoint.Manifest
 		if _, isCached := c.listedNames[name]; !isCached {
 			manifest, err := LoadManifest(ctx, store, name, objectstore.FixedPriority(linksched.ClassRepair))
