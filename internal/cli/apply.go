@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +24,7 @@ const maxConcurrentChanges = 8
 type applyOptions struct {
 	path                                string
 	isDryRun, allowsStop, allowsReplace bool
+	acceptsDataLoss                     bool
 	pruneLabels                         map[string]string
 }
 
@@ -64,6 +67,7 @@ changed if the cluster would refuse a spec. The command fails, and prunes nothin
 A change of memory, disk, options, ssh_keys, user_data or dns_servers keeps the disk and the address, and takes
 effect at the next evac vm restart. A disk cannot shrink. A change of image, driver or address replaces the
 VM. The old VM is deleted only after the new one has been allocated, so the hosts need room for both disks.
+The new VM keeps the snapshots. Unless it passes its probe, the command fails and replaces no further VM.
 
 --prune keeps VMs named NAME-conflict-N, which evac has renamed after a recovery.`,
 		Example: "  evac apply -f lobby.yaml --prune app=lobby --dry-run",
@@ -72,7 +76,8 @@ VM. The old VM is deleted only after the new one has been allocated, so the host
 	flags.StringVarP(&options.path, "file", "f", "", "manifest `file`, or - for standard input")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
 	flags.BoolVar(&options.allowsStop, "allow-stop", false, "stop running VMs, which lose their memory")
-	flags.BoolVar(&options.allowsReplace, "allow-replace", false, "delete VMs with their disks, and create them again")
+	flags.BoolVar(&options.allowsReplace, "allow-replace", false, "delete VMs with their disks, and create them again with their snapshots")
+	flags.BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "also replace or prune VMs whose disks are lost")
 	flags.Var(newSelectorFlag(&options.pruneLabels), "prune", "delete the VMs that have this `key=value` label and are not in the manifest")
 	_ = command.MarkFlagRequired("file")
 	return command
@@ -93,6 +98,10 @@ func (s *session) readManifest(path string) ([]manifest.VM, error) {
 	return manifest.Parse(path, data)
 }
 
+func destroysVM(change manifest.Change) bool {
+	return change.Action == manifest.ActionReplace || change.Action == manifest.ActionDelete
+}
+
 // getMissingFlag returns the flag that change needs and that is not set.
 func (o applyOptions) getMissingFlag(change manifest.Change) string {
 	switch {
@@ -100,6 +109,8 @@ func (o applyOptions) getMissingFlag(change manifest.Change) string {
 		return "--allow-replace"
 	case change.Action == manifest.ActionStop && !o.allowsStop:
 		return "--allow-stop"
+	case destroysVM(change) && change.Existing.GetState() == evacv1.VMState_VM_STATE_DISK_LOST && !o.acceptsDataLoss:
+		return "--accept-data-loss"
 	}
 	return ""
 }
@@ -126,7 +137,8 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 	}
 	reports, outcome := s.validateChanges(ctx, changes, existing.Vms, options)
 	if outcome == nil && !options.isDryRun {
-		outcome = s.applyChanges(ctx, changes, reports, listStartedVMs(desired, existing.Vms, changes))
+		outcome = (&applier{session: s, acceptsDataLoss: options.acceptsDataLoss, hasDeletion: countKeptChanges(changes) < len(changes)}).
+			applyChanges(ctx, changes, reports, listStartedVMs(desired, existing.Vms, changes))
 	}
 	if err := s.printResult(map[string]any{"changes": reports, "unchanged_count": unchangedCount}, func(table io.Writer) {
 		if len(reports) > 0 {
@@ -178,9 +190,21 @@ func (s *session) validateSpec(ctx context.Context, change manifest.Change) erro
 	return err
 }
 
-// applyChanges prunes only after every other change has succeeded and startedVMs run, so that a failed rename keeps
+// applier makes the changes of one manifest.
+type applier struct {
+	*session
+	acceptsDataLoss bool
+	// hasDeletion makes every VM that should run pass its probe first, because the deleted one may be its predecessor.
+	hasDeletion bool
+	// hasReplacementFailed reports a new VM that is not ready, as the remaining replacements may not be either.
+	hasReplacementFailed atomic.Bool
+	// messageMu guards session.messages.
+	messageMu sync.Mutex
+}
+
+// applyChanges prunes only after every other change has succeeded and startedVMs are ready, so that a failed rename keeps
 // the old VM, also when it is repeated. It relies on the order of ListChanges.
-func (s *session) applyChanges(ctx context.Context, changes []manifest.Change, reports []changeReport, startedVMs []*evacv1.VM) error {
+func (s *applier) applyChanges(ctx context.Context, changes []manifest.Change, reports []changeReport, startedVMs []*evacv1.VM) error {
 	start := 0
 	for _, end := range []int{countKeptChanges(changes), len(changes)} {
 		var firstErr error
@@ -198,7 +222,9 @@ func (s *session) applyChanges(ctx context.Context, changes []manifest.Change, r
 			return fmt.Errorf("%d of %d changes failed, and repeating the command retries them; %w", failureCount, len(changes), firstErr)
 		}
 		deadline := time.Now().Add(bootTimeout)
-		if err := cmp.Or(mapConcurrently(startedVMs, maxConcurrentChanges, func(vm *evacv1.VM) error { return s.waitUntilRunning(ctx, vm, deadline) })...); err != nil {
+		if err := cmp.Or(mapConcurrently(startedVMs, maxConcurrentChanges, func(vm *evacv1.VM) error {
+			return s.requireProbe(ctx, vm, s.hasDeletion, s.waitUntilRunning(ctx, vm, deadline))
+		})...); err != nil {
 			return err
 		}
 		start, startedVMs = end, nil
@@ -230,27 +256,23 @@ func countKeptChanges(changes []manifest.Change) int {
 }
 
 // applyChange destroys a VM only at the revision with which the manifest was compared.
-func (s *session) applyChange(ctx context.Context, change manifest.Change) (err error) {
+func (s *applier) applyChange(ctx context.Context, change manifest.Change) (err error) {
 	name, vmID, revision := change.Spec.Name, change.Existing.GetId(), change.Existing.GetRevision()
 	switch change.Action {
 	case manifest.ActionDelete:
-		if _, err = s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name, VmId: vmID, Revision: revision}); connect.CodeOf(err) == connect.CodeNotFound {
+		response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name, VmId: vmID, Revision: revision, AcceptDataLoss: s.acceptsDataLoss})
+		if s.printDeletion(change.Existing, response.GetDeletion()); connect.CodeOf(err) == connect.CodeNotFound {
 			return nil
 		}
 		return err
 	case manifest.ActionReplace:
-		// A VM that was deleted meanwhile is not created again: that deletion is the later request.
-		response, err := s.ReplaceVM(ctx, &evacv1.ReplaceVMRequest{Spec: change.Spec, Stopped: change.IsStopped, VmId: vmID, Revision: revision})
-		if err != nil || change.IsStopped {
-			return err
-		}
-		return s.requireBoot(ctx, response.Vm)
+		return s.replaceVM(ctx, change)
 	case manifest.ActionCreate:
 		response, err := s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: change.Spec, Stopped: change.IsStopped})
 		if err != nil || change.IsStopped {
 			return err
 		}
-		return s.requireBoot(ctx, response.Vm)
+		return s.requireProbe(ctx, response.Vm, s.hasDeletion, s.requireBoot(ctx, response.Vm))
 	}
 	_, err = s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: change.Spec, VmId: vmID})
 	switch {
@@ -258,7 +280,42 @@ func (s *session) applyChange(ctx context.Context, change manifest.Change) (err 
 	case change.Action == manifest.ActionStop:
 		_, err = s.stopAndWarn(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
 	case change.Action == manifest.ActionStart:
-		err = s.startVM(ctx, change.Existing)
+		err = s.requireProbe(ctx, change.Existing, s.hasDeletion, s.startVM(ctx, change.Existing))
+	}
+	return err
+}
+
+// replaceVM does not create a VM again that was deleted meanwhile: that deletion is the later request.
+func (s *applier) replaceVM(ctx context.Context, change manifest.Change) error {
+	if s.hasReplacementFailed.Load() {
+		return newExitError(exitFailed, "it is unchanged, because another replacement is not ready")
+	}
+	response, err := s.ReplaceVM(ctx, &evacv1.ReplaceVMRequest{
+		Spec: change.Spec, Stopped: change.IsStopped, VmId: change.Existing.Id, Revision: change.Existing.Revision, AcceptDataLoss: s.acceptsDataLoss,
+	})
+	if s.printDeletion(change.Existing, response.GetDeletion()); err != nil || change.IsStopped {
+		return err
+	} else if err = s.requireProbe(ctx, response.Vm, true, s.requireBoot(ctx, response.Vm)); err != nil {
+		s.hasReplacementFailed.Store(true)
+		return fmt.Errorf("it was replaced, and evac vm snapshot list %s has its former snapshots: %w", change.Spec.Name, err)
+	}
+	return nil
+}
+
+func (s *applier) printDeletion(vm *evacv1.VM, outcome *evacv1.DeletionOutcome) {
+	if note := describeDeletion(vm, outcome); note != "" {
+		s.messageMu.Lock()
+		defer s.messageMu.Unlock()
+		printLine(s.messages, "%s", note)
+	}
+}
+
+// requireProbe returns startErr, the result of the start of vm. After a success it waits for the VM's probe if isRequired.
+func (s *session) requireProbe(ctx context.Context, vm *evacv1.VM, isRequired bool, startErr error) (err error) {
+	if startErr != nil || !isRequired {
+		return startErr
+	} else if vm, err = s.refreshVM(ctx, vm); err == nil && vm.Spec.Probe != nil {
+		_, err = s.waitUntilReady(ctx, vm)
 	}
 	return err
 }

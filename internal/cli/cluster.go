@@ -16,7 +16,7 @@ const acceptDiskRiskUsage = "admit disks that have no on-demand copy and cannot 
 
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Show and change the settings of the whole cluster, and restore a lost one"}
-	command.AddCommand(newClusterShowCommand(), newClusterSetCommand(), newClusterRestoreCommand())
+	command.AddCommand(newClusterShowCommand(), newClusterSetCommand(), newClusterRestoreCommand(), newRetainedCommand())
 	return command
 }
 

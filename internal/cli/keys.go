@@ -91,14 +91,17 @@ evac cluster set --object-store with its key file.`,
 }
 
 func newHostRemoveCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	var acceptsDataLoss bool
+	command := newClientCommand(&cobra.Command{
 		Use: "remove NAME|ID", Short: "Revoke the identity of a host that is released or down, for good",
 		Args: cobra.MatchAll(cobra.ExactArgs(1), rejectEmptyArguments), ValidArgsFunction: completeHosts,
 	}, func(ctx context.Context, s *session, arguments []string) error {
-		response, err := s.RemoveHost(ctx, &evacv1.RemoveHostRequest{Host: arguments[0]})
+		response, err := s.RemoveHost(ctx, &evacv1.RemoveHostRequest{Host: arguments[0], AcceptDataLoss: acceptsDataLoss})
 		if err != nil {
 			return err
 		}
 		return s.printResult(response, func(table io.Writer) { printLine(table, "Removed host %s.", response.HostId) })
 	})
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "remove the host also if it has a copy of a lost disk")
+	return command
 }

@@ -100,7 +100,12 @@ func (s *session) restartVM(ctx context.Context, vm *evacv1.VM, options restartO
 	if lacksCapacity(vm) && lacksCapacity(response.Vm) {
 		return nil, checkRunning(response.Vm)
 	}
-	vm = response.Vm
+	return s.waitUntilReady(ctx, response.Vm)
+}
+
+// waitUntilReady returns when vm runs and passes its probe, or when its guest has ended before that.
+func (s *session) waitUntilReady(ctx context.Context, vm *evacv1.VM) (_ *evacv1.VM, err error) {
+	name := vm.Spec.Name
 	var bootID string
 	for deadline := time.Now().Add(getReadinessTimeout(vm)); ; {
 		if isRunning(vm) {

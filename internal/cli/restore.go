@@ -53,7 +53,8 @@ func newClusterRestoreCommand() *cobra.Command {
 Each disk is that of its last checkpoint, so later writes are lost.
 VMs get no snapshots, and new addresses unless they request one.
 Those that were running are started, and the command fails unless they run.
-One whose last checkpoint cannot be restored is reported and stays stopped.
+One whose last checkpoint cannot be restored is reported and stays stopped. So do all while the other
+cluster still writes its heartbeat, which the command watches for 20 s before it starts a VM.
 The other cluster's objects are only read. Repeating the command does what is left to do.`,
 	}
 	var store objectStoreFlags
@@ -101,11 +102,19 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 		return nil, err
 	}
 	backups.Vms = append(backups.Vms, backups.EarlierVms...)
-	for _, vm := range backups.CopiedVms {
-		if name := vm.Spec.GetName(); slices.Contains(names, vm.Id) {
-			backups.Vms = append(backups.Vms, vm)
-		} else if len(names) == 0 || slices.Contains(names, name) {
-			reports = append(reports, &restoreReport{Kind: "vm", Name: vm.Id, Result: "skipped", Warning: fmt.Sprintf("its cluster had restored this VM %s; name its ID to restore it again", name)})
+	for _, omitted := range []struct {
+		vms     []*evacv1.VM
+		warning string
+	}{
+		{backups.CopiedVms, "its cluster had restored this VM %s; name its ID to restore it again"},
+		{backups.DeletedVms, "VM %s was deleted or replaced, and the bucket retains a checkpoint; name its ID to restore it"},
+	} {
+		for _, vm := range omitted.vms {
+			if name := vm.Spec.GetName(); slices.Contains(names, vm.Id) {
+				backups.Vms = append(backups.Vms, vm)
+			} else if len(names) == 0 || slices.Contains(names, name) {
+				reports = append(reports, &restoreReport{Kind: "vm", Name: vm.Id, Result: "skipped", Warning: fmt.Sprintf(omitted.warning, name)})
+			}
 		}
 	}
 	for _, name := range names {

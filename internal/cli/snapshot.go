@@ -47,9 +47,9 @@ func addScheduleFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) 
 
 func (s *session) printSnapshots(response any, snapshots ...*evacv1.Snapshot) error {
 	return s.printResult(response, func(table io.Writer) {
-		printRow(table, "SNAPSHOT", "DISK AS OF", "STORED")
+		printRow(table, "SNAPSHOT", "DISK AS OF", "STORED", "STATE")
 		for _, snapshot := range snapshots {
-			printRow(table, snapshot.Name, snapshot.Time.AsTime().Format(time.RFC3339), units.FormatBytes(snapshot.StoredBytes))
+			printRow(table, snapshot.Name, snapshot.Time.AsTime().Format(time.RFC3339), units.FormatBytes(snapshot.StoredBytes), formatEnum(snapshot.State))
 		}
 	})
 }
@@ -58,7 +58,8 @@ func newSnapshotCreateCommand() *cobra.Command {
 	return newClientCommand(&cobra.Command{
 		Use: "create VM [SNAPSHOT]", Short: "Snapshot the disk of a running or stopped VM", Args: cobra.RangeArgs(1, 2), ValidArgsFunction: completeVMs,
 		Long: "Store the disk as of one acknowledged write, as a power loss would leave it. The guest is not paused.\n" +
-			"The default name is the current time. If the VM has a snapshot of that name, nothing changes.",
+			"The default name is the current time. If the VM has a snapshot of that name, nothing changes.\n" +
+			"A new snapshot is unverified until the cluster has read its objects back; see evac vm snapshot list.",
 	}, func(ctx context.Context, s *session, arguments []string) error {
 		arguments = append(arguments, time.Now().UTC().Format(defaultSnapshotLayout))
 		response, err := s.CreateSnapshot(ctx, &evacv1.CreateSnapshotRequest{Name: arguments[0], Snapshot: arguments[1]})
@@ -72,7 +73,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 func newSnapshotListCommand() *cobra.Command {
 	return newSingleVMCommand(&cobra.Command{
 		Use: "list VM", Aliases: []string{"ls"}, Short: "List the snapshots of a VM",
-		Long: "List the snapshots of a VM, oldest first. They share objects, so their stored sizes overlap.",
+		Long: "List the snapshots of a VM, oldest first, with those of the VMs that it has replaced.\nThey share objects, so their stored sizes overlap. The state is unverified, verified or damaged.",
 	}, func(ctx context.Context, s *session, name string) error {
 		response, err := s.ListSnapshots(ctx, &evacv1.ListSnapshotsRequest{Name: name})
 		if err != nil {

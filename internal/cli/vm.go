@@ -354,27 +354,3 @@ func (s *session) startVM(ctx context.Context, vm *evacv1.VM) error {
 	}
 	return checkRunning(response.Vm)
 }
-
-func newVMDeleteCommand() *cobra.Command {
-	var isConfirmed bool
-	command := newSingleVMCommand(&cobra.Command{Use: "delete NAME", Short: "Delete a VM with its disk and snapshots"},
-		func(ctx context.Context, s *session, name string) error {
-			// The confirmation applies to the VM as it is before the prompt.
-			vm, err := s.FindVM(ctx, name)
-			if err != nil {
-				return err
-			}
-			if !isConfirmed && getTerminalSize(s.input) != nil {
-				if err := s.askConfirmation(ctx, fmt.Sprintf("This deletes VM %q, its snapshots and every copy of its disk.", name)); err != nil {
-					return err
-				}
-			}
-			response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name, VmId: vm.Id})
-			if err != nil {
-				return err
-			}
-			return s.printResult(response, func(table io.Writer) { printLine(table, "%s deleted", name) })
-		})
-	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation on a terminal")
-	return command
-}

@@ -18,13 +18,13 @@ A put that is delayed beyond the marker's collection, at least 30 s, lists the V
 
 ## An outage that outlasts the cluster
 
-`deletion-during-store-outage` stays open. The bucket then has the same bytes with and without the deletion, so no restore can tell them apart. Only the acknowledgment can change.
+A restore then brings the deleted VM back. The bucket has the same bytes with and without the deletion, so no restore can tell them apart. Only the acknowledgment can change.
 
 **A failed attempt** kept the name, and so the response, until the marker was stored. One simulation at each version replaced a VM during an outage.
 The call timed out, and the VM stayed `deleting` until the store returned. A restore from the bucket of that time still brought it back.
 At version 2 the name then had no VM at all. A store cannot be removed from a cluster, so lost credentials would do that to every deletion and replacement.
 
 Storing the marker before the deletion commits is worse: after a failed call, or a late put, it hides a VM that exists from a restore.
-The open bug loses no data. It loses a deletion with the cluster, as it does the writes of that time.
+The case loses no data. It loses a deletion with the cluster, as it does the writes of that time. So it is a limit, and the response now says that the bucket lacks the deletion.
 
-**Test.** `TestClusterRestoreOmitsAVMThatWasDeletedDuringAnUnfinishedOutage`.
+**Test.** `TestDeletionReportsWhetherTheBucketHasIt`.

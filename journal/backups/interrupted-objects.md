@@ -20,7 +20,7 @@ The spec of an imported VM reported that import as unfinished, and is now replac
 **Limit.** A new checkpoint or snapshot succeeds beside such an object until something reads it, as beside any other damaged block. Its confirmation lists the objects and reads only the end of the oldest.
 The daily scrub finds it. A first draft of the rewrite's test expected an upload to fail there, which it does not; the test now causes its read with a fetch.
 This breaks no promise: a snapshot is [guaranteed](../../docs/guarantees.md) only while the store keeps its objects, and damage is to be found within a day and never served. Reading every object would make each snapshot
-download the whole disk, and the store could still damage one a second later. `TestSnapshotThatSharesADamagedObjectIsNeverRestored` shows the case.
+download the whole disk, and the store could still damage one a second later. `TestSnapshotThatSharesADamagedObjectIsNeverRestored` shows the case. A snapshot is now [verified in the background](snapshot-verification.md).
 
 **Cost.** A long outage of that kind makes the disks that are read in it upload again.
 

@@ -31,4 +31,4 @@ and is read back every 30 s, so an idle disk notices the other history too. At c
 **Cost.** One more listing per collection, and one more read per restored VM. After old directories of a recovered cluster have run, its VMs are reported although they get the right disks.
 The marker lags like the spec: a cluster that is lost within 30 s of the other history's end, or that cannot reach the store, may leave none. The previous release neither stores nor reads it.
 
-**Tests.** `TestClusterRestoreStartsNoVMOnTheHistoryOfAnAbandonedRecovery`, `TestClusterRestoreAcceptsTheHistoryThatAnOperatorHasChosen`, `TestDivergenceMarkerIsCollected`.
+**Tests.** `TestClusterRestoreStartsNoVMOnTheHistoryOfAnAbandonedRecovery`, `TestClusterRestoreAcceptsTheHistoryThatAnOperatorHasChosen`, `TestReportOfADivergenceEnds`. The marker has since become a field of the [head](head-object.md).

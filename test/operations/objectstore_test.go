@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -25,10 +26,10 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/control/backup"
+	"evac/internal/base/ids"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/wire"
+	"evac/internal/disk/vmhead"
 	"evac/internal/network/linksched"
 	"evac/internal/testing/drill/scenario"
 	"evac/internal/testing/drill/testbed"
@@ -268,15 +269,14 @@ func (c *cluster) loadKey(path string) objectstore.Key {
 func (c *cluster) waitUntilPublished(keyPath string, restore []string) {
 	store := c.openStore(c.loadKey(keyPath))
 	c.waitUntil("the bucket describes the cluster", func() bool {
-		objects, err := store.List(c.Context(), "vms/")
-		for _, object := range objects {
-			data, _ := store.Get(c.Context(), object.Name, objectstore.FixedPriority(linksched.ClassControl))
-			document, err := wire.Decode[backup.Document](data)
-			if err != nil || document.IsImporting || document.Spec.Name == "writer" && (!document.IsRunning || document.Spec.Priority != 1) {
+		heads, err := vmhead.LoadHeads(c.Context(), store)
+		maps.DeleteFunc(heads, func(_ ids.VMID, head vmhead.Head) bool { return head.IsDeleted() })
+		for _, head := range heads {
+			if document := head.Document; !head.HasDocument() || document.IsImporting || document.Spec.Name == "writer" && (!document.IsRunning || document.Spec.Priority != 1) {
 				return false
 			}
 		}
-		return err == nil && len(objects) == 3 && strings.Contains(c.runEvac(0, append(restore, "--dry-run")...), "configured")
+		return err == nil && len(heads) == 3 && strings.Contains(c.runEvac(0, append(restore, "--dry-run")...), "configured")
 	})
 }
 

@@ -281,6 +281,119 @@ func (MigrationPhase) EnumDescriptor() ([]byte, []int) {
 	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
 }
 
+type SnapshotState int32
+
+const (
+	SnapshotState_SNAPSHOT_STATE_UNSPECIFIED SnapshotState = 0
+	// The cluster has yet to read the objects that it shares with earlier checkpoints.
+	SnapshotState_SNAPSHOT_STATE_UNVERIFIED SnapshotState = 1
+	SnapshotState_SNAPSHOT_STATE_VERIFIED   SnapshotState = 2
+	// An object is lost or damaged, so it cannot be restored.
+	SnapshotState_SNAPSHOT_STATE_DAMAGED SnapshotState = 3
+)
+
+// Enum value maps for SnapshotState.
+var (
+	SnapshotState_name = map[int32]string{
+		0: "SNAPSHOT_STATE_UNSPECIFIED",
+		1: "SNAPSHOT_STATE_UNVERIFIED",
+		2: "SNAPSHOT_STATE_VERIFIED",
+		3: "SNAPSHOT_STATE_DAMAGED",
+	}
+	SnapshotState_value = map[string]int32{
+		"SNAPSHOT_STATE_UNSPECIFIED": 0,
+		"SNAPSHOT_STATE_UNVERIFIED":  1,
+		"SNAPSHOT_STATE_VERIFIED":    2,
+		"SNAPSHOT_STATE_DAMAGED":     3,
+	}
+)
+
+func (x SnapshotState) Enum() *SnapshotState {
+	p := new(SnapshotState)
+	*p = x
+	return p
+}
+
+func (x SnapshotState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotState) Descriptor() protoreflect.EnumDescriptor {
+	return file_evac_v1_evac_proto_enumTypes[4].Descriptor()
+}
+
+func (SnapshotState) Type() protoreflect.EnumType {
+	return &file_evac_v1_evac_proto_enumTypes[4]
+}
+
+func (x SnapshotState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotState.Descriptor instead.
+func (SnapshotState) EnumDescriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+}
+
+type RetentionReason int32
+
+const (
+	RetentionReason_RETENTION_REASON_UNSPECIFIED RetentionReason = 0
+	// Checkpoints of an existing VM from before a forced recovery of its disk.
+	RetentionReason_RETENTION_REASON_BEFORE_RECOVERY RetentionReason = 1
+	// The VM was deleted after the loss of its disk.
+	RetentionReason_RETENTION_REASON_LOST_DISK RetentionReason = 2
+	// Snapshots of a replaced VM that no existing VM has inherited.
+	RetentionReason_RETENTION_REASON_SNAPSHOTS RetentionReason = 3
+	// The catalog does not list the VM, and it is not known to be deleted.
+	RetentionReason_RETENTION_REASON_UNLISTED_VM RetentionReason = 4
+)
+
+// Enum value maps for RetentionReason.
+var (
+	RetentionReason_name = map[int32]string{
+		0: "RETENTION_REASON_UNSPECIFIED",
+		1: "RETENTION_REASON_BEFORE_RECOVERY",
+		2: "RETENTION_REASON_LOST_DISK",
+		3: "RETENTION_REASON_SNAPSHOTS",
+		4: "RETENTION_REASON_UNLISTED_VM",
+	}
+	RetentionReason_value = map[string]int32{
+		"RETENTION_REASON_UNSPECIFIED":     0,
+		"RETENTION_REASON_BEFORE_RECOVERY": 1,
+		"RETENTION_REASON_LOST_DISK":       2,
+		"RETENTION_REASON_SNAPSHOTS":       3,
+		"RETENTION_REASON_UNLISTED_VM":     4,
+	}
+)
+
+func (x RetentionReason) Enum() *RetentionReason {
+	p := new(RetentionReason)
+	*p = x
+	return p
+}
+
+func (x RetentionReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetentionReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_evac_v1_evac_proto_enumTypes[5].Descriptor()
+}
+
+func (RetentionReason) Type() protoreflect.EnumType {
+	return &file_evac_v1_evac_proto_enumTypes[5]
+}
+
+func (x RetentionReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetentionReason.Descriptor instead.
+func (RetentionReason) EnumDescriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+}
+
 type VMSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2674,9 +2787,11 @@ func (x *RetireKeysResponse) GetKeys() []*Key {
 type RemoveHostRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A name or an ID. A host that is no longer listed has only its ID.
-	Host          string `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Host string `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// Permits the removal of a host that has a copy of a lost disk.
+	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemoveHostRequest) Reset() {
@@ -2714,6 +2829,13 @@ func (x *RemoveHostRequest) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *RemoveHostRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
 }
 
 type RemoveHostResponse struct {
@@ -3201,13 +3323,15 @@ func (x *UpdateVMResponse) GetVm() *VM {
 }
 
 type ReplaceVMRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *VMSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Stopped       bool                   `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	VmId          string                 `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Revision      uint64                 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Spec    *VMSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Stopped bool                   `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// See DeleteVMRequest.
+	AcceptDataLoss bool   `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	VmId           string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision       uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplaceVMRequest) Reset() {
@@ -3254,6 +3378,13 @@ func (x *ReplaceVMRequest) GetStopped() bool {
 	return false
 }
 
+func (x *ReplaceVMRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
 func (x *ReplaceVMRequest) GetVmId() string {
 	if x != nil {
 		return x.VmId
@@ -3271,6 +3402,7 @@ func (x *ReplaceVMRequest) GetRevision() uint64 {
 type ReplaceVMResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Deletion      *DeletionOutcome       `protobuf:"bytes,2,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3308,6 +3440,13 @@ func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
 func (x *ReplaceVMResponse) GetVm() *VM {
 	if x != nil {
 		return x.Vm
+	}
+	return nil
+}
+
+func (x *ReplaceVMResponse) GetDeletion() *DeletionOutcome {
+	if x != nil {
+		return x.Deletion
 	}
 	return nil
 }
@@ -3402,12 +3541,14 @@ func (*ValidateVMSpecResponse) Descriptor() ([]byte, []int) {
 }
 
 type DeleteVMRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	VmId          string                 `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Revision      uint64                 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Permits the deletion of a VM whose disk is lost. The object store then keeps its objects for 7 days.
+	AcceptDataLoss bool   `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	VmId           string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision       uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteVMRequest) Reset() {
@@ -3447,6 +3588,13 @@ func (x *DeleteVMRequest) GetName() string {
 	return ""
 }
 
+func (x *DeleteVMRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
 func (x *DeleteVMRequest) GetVmId() string {
 	if x != nil {
 		return x.VmId
@@ -3463,6 +3611,7 @@ func (x *DeleteVMRequest) GetRevision() uint64 {
 
 type DeleteVMResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deletion      *DeletionOutcome       `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3497,6 +3646,68 @@ func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
 	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
+func (x *DeleteVMResponse) GetDeletion() *DeletionOutcome {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
+// What the object store still has of a deleted VM. It is unset if the deletion is final there too.
+type DeletionOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the store may lack the deletion. The cluster repeats it, and until then a restore brings the VM back.
+	ObjectStoreError string `protobuf:"bytes,1,opt,name=object_store_error,json=objectStoreError,proto3" json:"object_store_error,omitempty"`
+	// The time until which the objects of a lost disk are kept.
+	RetentionEndTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeletionOutcome) Reset() {
+	*x = DeletionOutcome{}
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionOutcome) ProtoMessage() {}
+
+func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionOutcome.ProtoReflect.Descriptor instead.
+func (*DeletionOutcome) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *DeletionOutcome) GetObjectStoreError() string {
+	if x != nil {
+		return x.ObjectStoreError
+	}
+	return ""
+}
+
+func (x *DeletionOutcome) GetRetentionEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RetentionEndTime
+	}
+	return nil
+}
+
 type StartVMRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3508,7 +3719,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3731,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3744,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -3566,7 +3777,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3789,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3802,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -3616,7 +3827,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3839,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3852,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -3692,7 +3903,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3915,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3928,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -3755,7 +3966,7 @@ type RestartVMRequest struct {
 
 func (x *RestartVMRequest) Reset() {
 	*x = RestartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3978,7 @@ func (x *RestartVMRequest) String() string {
 func (*RestartVMRequest) ProtoMessage() {}
 
 func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3991,7 @@ func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMRequest.ProtoReflect.Descriptor instead.
 func (*RestartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RestartVMRequest) GetName() string {
@@ -3830,7 +4041,7 @@ type RestartVMResponse struct {
 
 func (x *RestartVMResponse) Reset() {
 	*x = RestartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4053,7 @@ func (x *RestartVMResponse) String() string {
 func (*RestartVMResponse) ProtoMessage() {}
 
 func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4066,7 @@ func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMResponse.ProtoReflect.Descriptor instead.
 func (*RestartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RestartVMResponse) GetVm() *VM {
@@ -3892,7 +4103,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4115,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4128,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -3961,7 +4172,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4184,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4197,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -4028,7 +4239,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4251,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4264,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -4085,7 +4296,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4308,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4321,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 type RecoverGroupsRequest struct {
@@ -4128,7 +4339,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4351,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4364,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -4198,7 +4409,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4421,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4434,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -4271,7 +4482,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4494,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4507,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -4349,7 +4560,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4572,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,7 +4585,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 type ExportDiskRequest struct {
@@ -4389,7 +4600,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4401,7 +4612,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4414,7 +4625,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -4449,7 +4660,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4672,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4685,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -4503,7 +4714,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4726,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4739,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -4564,7 +4775,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4787,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4800,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -4625,7 +4836,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4637,7 +4848,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +4861,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -4682,7 +4893,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4905,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4918,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 type ListHostsRequest struct {
@@ -4718,7 +4929,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4730,7 +4941,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4743,7 +4954,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 type ListHostsResponse struct {
@@ -4755,7 +4966,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4978,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4991,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -4800,7 +5011,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +5023,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +5036,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -4845,7 +5056,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +5068,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +5081,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -4900,7 +5111,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +5123,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4925,7 +5136,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -4965,7 +5176,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4977,7 +5188,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5201,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -5010,7 +5221,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5233,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5246,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -5061,7 +5272,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5073,7 +5284,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5086,7 +5297,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -5107,7 +5318,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5330,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5343,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -5165,7 +5376,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5177,7 +5388,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5401,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -5212,7 +5423,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5224,7 +5435,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5237,7 +5448,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -5277,7 +5488,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5289,7 +5500,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5513,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -5355,7 +5566,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5367,7 +5578,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5380,7 +5591,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -5444,7 +5655,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5456,7 +5667,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5680,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -5524,7 +5735,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5536,7 +5747,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5549,7 +5760,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -5595,7 +5806,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5607,7 +5818,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5620,7 +5831,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 type GetSettingsResponse struct {
@@ -5632,7 +5843,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5644,7 +5855,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5657,7 +5868,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -5684,7 +5895,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5696,7 +5907,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5709,7 +5920,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -5756,7 +5967,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5768,7 +5979,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5781,7 +5992,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -5799,7 +6010,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5811,7 +6022,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5824,7 +6035,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 type GetStatusResponse struct {
@@ -5871,7 +6082,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5883,7 +6094,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5896,7 +6107,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -6072,7 +6283,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6084,7 +6295,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6097,7 +6308,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Problem) GetKind() string {
@@ -6161,7 +6372,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6173,7 +6384,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6186,7 +6397,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -6244,7 +6455,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6256,7 +6467,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6269,7 +6480,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -6308,7 +6519,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6320,7 +6531,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6333,7 +6544,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -6382,7 +6593,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6394,7 +6605,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6407,7 +6618,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -6453,7 +6664,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6465,7 +6676,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6478,7 +6689,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -6494,7 +6705,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6506,7 +6717,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6519,7 +6730,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -6544,14 +6755,18 @@ type Snapshot struct {
 	// When the disk had this content. For an idle disk it precedes the creation.
 	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// The size of its objects, which it shares with other snapshots of the VM.
-	StoredBytes   int64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes int64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// CreateSnapshot always returns UNVERIFIED, and so does ListSnapshots while the store does not answer.
+	State SnapshotState `protobuf:"varint,5,opt,name=state,proto3,enum=evac.v1.SnapshotState" json:"state,omitempty"`
+	// It was taken of a VM that this one has replaced.
+	Inherited     bool `protobuf:"varint,6,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6563,7 +6778,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6576,7 +6791,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Snapshot) GetName() string {
@@ -6607,6 +6822,20 @@ func (x *Snapshot) GetStoredBytes() int64 {
 	return 0
 }
 
+func (x *Snapshot) GetState() SnapshotState {
+	if x != nil {
+		return x.State
+	}
+	return SnapshotState_SNAPSHOT_STATE_UNSPECIFIED
+}
+
+func (x *Snapshot) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The VM.
@@ -6619,7 +6848,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6631,7 +6860,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6644,7 +6873,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -6677,7 +6906,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +6918,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +6931,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -6721,7 +6950,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6733,7 +6962,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6746,7 +6975,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -6767,7 +6996,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +7008,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +7021,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -6823,7 +7052,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6835,7 +7064,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6848,7 +7077,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -6895,7 +7124,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6907,7 +7136,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6920,7 +7149,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -6943,7 +7172,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6955,7 +7184,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6968,7 +7197,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -7007,7 +7236,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7019,7 +7248,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7032,7 +7261,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 type Image struct {
@@ -7049,7 +7278,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7061,7 +7290,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7074,7 +7303,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Image) GetId() string {
@@ -7128,7 +7357,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7140,7 +7369,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7153,7 +7382,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -7207,7 +7436,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7219,7 +7448,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7232,7 +7461,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -7250,7 +7479,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7262,7 +7491,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7275,7 +7504,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 type ListImagesResponse struct {
@@ -7287,7 +7516,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7299,7 +7528,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7312,7 +7541,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -7333,7 +7562,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7345,7 +7574,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7358,7 +7587,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -7383,7 +7612,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7395,7 +7624,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7408,7 +7637,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 type ListBackupsRequest struct {
@@ -7420,7 +7649,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7432,7 +7661,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7445,7 +7674,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -7467,14 +7696,16 @@ type ListBackupsResponse struct {
 	// The lost VMs that the cluster had restored itself. Their copies may have been deleted since.
 	CopiedVms []*VM `protobuf:"bytes,5,rep,name=copied_vms,json=copiedVms,proto3" json:"copied_vms,omitempty"`
 	// The lost VMs whose name belongs to a later one in vms.
-	EarlierVms    []*VM `protobuf:"bytes,6,rep,name=earlier_vms,json=earlierVms,proto3" json:"earlier_vms,omitempty"`
+	EarlierVms []*VM `protobuf:"bytes,6,rep,name=earlier_vms,json=earlierVms,proto3" json:"earlier_vms,omitempty"`
+	// The deleted and replaced VMs of which the bucket retains a checkpoint.
+	DeletedVms    []*VM `protobuf:"bytes,7,rep,name=deleted_vms,json=deletedVms,proto3" json:"deleted_vms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7486,7 +7717,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7499,7 +7730,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -7544,6 +7775,260 @@ func (x *ListBackupsResponse) GetEarlierVms() []*VM {
 	return nil
 }
 
+func (x *ListBackupsResponse) GetDeletedVms() []*VM {
+	if x != nil {
+		return x.DeletedVms
+	}
+	return nil
+}
+
+type RetainedObjects struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// Empty if the VM's spec is lost.
+	Name        string          `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Reason      RetentionReason `protobuf:"varint,3,opt,name=reason,proto3,enum=evac.v1.RetentionReason" json:"reason,omitempty"`
+	StoredBytes int64           `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// When they are deleted. Unset if only DeleteRetainedObjects deletes them.
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedObjects) Reset() {
+	*x = RetainedObjects{}
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedObjects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedObjects) ProtoMessage() {}
+
+func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedObjects.ProtoReflect.Descriptor instead.
+func (*RetainedObjects) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+}
+
+func (x *RetainedObjects) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *RetainedObjects) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RetainedObjects) GetReason() RetentionReason {
+	if x != nil {
+		return x.Reason
+	}
+	return RetentionReason_RETENTION_REASON_UNSPECIFIED
+}
+
+func (x *RetainedObjects) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *RetainedObjects) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
+type ListRetainedObjectsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRetainedObjectsRequest) Reset() {
+	*x = ListRetainedObjectsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRetainedObjectsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRetainedObjectsRequest) ProtoMessage() {}
+
+func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRetainedObjectsRequest.ProtoReflect.Descriptor instead.
+func (*ListRetainedObjectsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+}
+
+type ListRetainedObjectsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retained      []*RetainedObjects     `protobuf:"bytes,1,rep,name=retained,proto3" json:"retained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRetainedObjectsResponse) Reset() {
+	*x = ListRetainedObjectsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRetainedObjectsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRetainedObjectsResponse) ProtoMessage() {}
+
+func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRetainedObjectsResponse.ProtoReflect.Descriptor instead.
+func (*ListRetainedObjectsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
+}
+
+func (x *ListRetainedObjectsResponse) GetRetained() []*RetainedObjects {
+	if x != nil {
+		return x.Retained
+	}
+	return nil
+}
+
+type DeleteRetainedObjectsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	VmId  string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// Required.
+	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeleteRetainedObjectsRequest) Reset() {
+	*x = DeleteRetainedObjectsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRetainedObjectsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRetainedObjectsRequest) ProtoMessage() {}
+
+func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRetainedObjectsRequest.ProtoReflect.Descriptor instead.
+func (*DeleteRetainedObjectsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
+}
+
+func (x *DeleteRetainedObjectsRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *DeleteRetainedObjectsRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+type DeleteRetainedObjectsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRetainedObjectsResponse) Reset() {
+	*x = DeleteRetainedObjectsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRetainedObjectsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRetainedObjectsResponse) ProtoMessage() {}
+
+func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRetainedObjectsResponse.ProtoReflect.Descriptor instead.
+func (*DeleteRetainedObjectsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
+}
+
 type RestoreBackupRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *ObjectStoreAccess     `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -7560,7 +8045,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7572,7 +8057,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7585,7 +8070,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -7639,7 +8124,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7651,7 +8136,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7664,7 +8149,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -7703,7 +8188,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7715,7 +8200,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7728,7 +8213,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
 }
 
 type GetUsageResponse struct {
@@ -7749,7 +8234,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7761,7 +8246,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7774,7 +8259,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -7840,7 +8325,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7852,7 +8337,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7865,7 +8350,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -8126,9 +8611,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\f.evac.v1.KeyR\x04keys\"\x13\n" +
 	"\x11RetireKeysRequest\"6\n" +
 	"\x12RetireKeysResponse\x12 \n" +
-	"\x04keys\x18\x01 \x03(\v2\f.evac.v1.KeyR\x04keys\"'\n" +
+	"\x04keys\x18\x01 \x03(\v2\f.evac.v1.KeyR\x04keys\"Q\n" +
 	"\x11RemoveHostRequest\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\"-\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12(\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"-\n" +
 	"\x12RemoveHostResponse\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\"u\n" +
 	"\x0fCreateVMRequest\x12#\n" +
@@ -8159,23 +8645,30 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"/\n" +
 	"\x10UpdateVMResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\x82\x01\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xac\x01\n" +
 	"\x10ReplaceVMRequest\x12#\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
-	"\astopped\x18\x02 \x01(\bR\astopped\x12\x13\n" +
+	"\astopped\x18\x02 \x01(\bR\astopped\x12(\n" +
+	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
-	"\brevision\x18\x0e \x01(\x04R\brevision\"0\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"f\n" +
 	"\x11ReplaceVMResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"T\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x124\n" +
+	"\bdeletion\x18\x02 \x01(\v2\x18.evac.v1.DeletionOutcomeR\bdeletion\"T\n" +
 	"\x15ValidateVMSpecRequest\x12#\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x16\n" +
 	"\x06update\x18\x02 \x01(\bR\x06update\"\x18\n" +
-	"\x16ValidateVMSpecResponse\"V\n" +
+	"\x16ValidateVMSpecResponse\"\x80\x01\n" +
 	"\x0fDeleteVMRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
-	"\brevision\x18\x0e \x01(\x04R\brevision\"\x12\n" +
-	"\x10DeleteVMResponse\"U\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"H\n" +
+	"\x10DeleteVMResponse\x124\n" +
+	"\bdeletion\x18\x01 \x01(\v2\x18.evac.v1.DeletionOutcomeR\bdeletion\"\x89\x01\n" +
+	"\x0fDeletionOutcome\x12,\n" +
+	"\x12object_store_error\x18\x01 \x01(\tR\x10objectStoreError\x12H\n" +
+	"\x12retention_end_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x10retentionEndTime\"U\n" +
 	"\x0eStartVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
@@ -8408,12 +8901,14 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x10SnapshotSchedule\x125\n" +
 	"\binterval\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1d\n" +
 	"\n" +
-	"keep_count\x18\x02 \x01(\x05R\tkeepCount\"\x8b\x01\n" +
+	"keep_count\x18\x02 \x01(\x05R\tkeepCount\"\xd7\x01\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12!\n" +
-	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\"\\\n" +
+	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12,\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x16.evac.v1.SnapshotStateR\x05state\x12\x1c\n" +
+	"\tinherited\x18\x06 \x01(\bR\tinherited\"\\\n" +
 	"\x15CreateSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x13\n" +
@@ -8466,7 +8961,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\bimage_id\x18\r \x01(\tR\aimageId\"\x15\n" +
 	"\x13DeleteImageResponse\"H\n" +
 	"\x12ListBackupsRequest\x122\n" +
-	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\xdf\x02\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\x8d\x03\n" +
 	"\x13ListBackupsResponse\x12\x1d\n" +
 	"\x03vms\x18\x01 \x03(\v2\v.evac.v1.VMR\x03vms\x12&\n" +
 	"\x06images\x18\x02 \x03(\v2\x0e.evac.v1.ImageR\x06images\x12G\n" +
@@ -8475,10 +8970,25 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"copied_vms\x18\x05 \x03(\v2\v.evac.v1.VMR\tcopiedVms\x12,\n" +
 	"\vearlier_vms\x18\x06 \x03(\v2\v.evac.v1.VMR\n" +
-	"earlierVms\x1a;\n" +
+	"earlierVms\x12,\n" +
+	"\vdeleted_vms\x18\a \x03(\v2\v.evac.v1.VMR\n" +
+	"deletedVms\x1a;\n" +
 	"\rVmErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x0fRetainedObjects\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x18.evac.v1.RetentionReasonR\x06reason\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x125\n" +
+	"\bend_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\x1c\n" +
+	"\x1aListRetainedObjectsRequest\"S\n" +
+	"\x1bListRetainedObjectsResponse\x124\n" +
+	"\bretained\x18\x01 \x03(\v2\x18.evac.v1.RetainedObjectsR\bretained\"]\n" +
+	"\x1cDeleteRetainedObjectsRequest\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\x12(\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\x1f\n" +
+	"\x1dDeleteRetainedObjectsResponse\"\xc9\x01\n" +
 	"\x14RestoreBackupRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\x12 \n" +
 	"\fsource_vm_id\x18\x02 \x01(\tR\n" +
@@ -8540,7 +9050,18 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\x84\x1a\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x05*\x87\x01\n" +
+	"\rSnapshotState\x12\x1e\n" +
+	"\x1aSNAPSHOT_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19SNAPSHOT_STATE_UNVERIFIED\x10\x01\x12\x1b\n" +
+	"\x17SNAPSHOT_STATE_VERIFIED\x10\x02\x12\x1a\n" +
+	"\x16SNAPSHOT_STATE_DAMAGED\x10\x03*\xbb\x01\n" +
+	"\x0fRetentionReason\x12 \n" +
+	"\x1cRETENTION_REASON_UNSPECIFIED\x10\x00\x12$\n" +
+	" RETENTION_REASON_BEFORE_RECOVERY\x10\x01\x12\x1e\n" +
+	"\x1aRETENTION_REASON_LOST_DISK\x10\x02\x12\x1e\n" +
+	"\x1aRETENTION_REASON_SNAPSHOTS\x10\x03\x12 \n" +
+	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xd3\x1b\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -8570,7 +9091,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"ListImages\x12\x1a.evac.v1.ListImagesRequest\x1a\x1b.evac.v1.ListImagesResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\vDeleteImage\x12\x1b.evac.v1.DeleteImageRequest\x1a\x1c.evac.v1.DeleteImageResponse\x12H\n" +
 	"\vListBackups\x12\x1b.evac.v1.ListBackupsRequest\x1a\x1c.evac.v1.ListBackupsResponse\x12N\n" +
-	"\rRestoreBackup\x12\x1d.evac.v1.RestoreBackupRequest\x1a\x1e.evac.v1.RestoreBackupResponse\x12G\n" +
+	"\rRestoreBackup\x12\x1d.evac.v1.RestoreBackupRequest\x1a\x1e.evac.v1.RestoreBackupResponse\x12e\n" +
+	"\x13ListRetainedObjects\x12#.evac.v1.ListRetainedObjectsRequest\x1a$.evac.v1.ListRetainedObjectsResponse\"\x03\x90\x02\x01\x12f\n" +
+	"\x15DeleteRetainedObjects\x12%.evac.v1.DeleteRetainedObjectsRequest\x1a&.evac.v1.DeleteRetainedObjectsResponse\x12G\n" +
 	"\tListHosts\x12\x19.evac.v1.ListHostsRequest\x1a\x1a.evac.v1.ListHostsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\aGetHost\x12\x17.evac.v1.GetHostRequest\x1a\x18.evac.v1.GetHostResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
@@ -8610,339 +9133,359 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 	return file_evac_v1_evac_proto_rawDescData
 }
 
-var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 124)
+var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 130)
 var file_evac_v1_evac_proto_goTypes = []any{
-	(VMState)(0),                    // 0: evac.v1.VMState
-	(ImportState)(0),                // 1: evac.v1.ImportState
-	(HostState)(0),                  // 2: evac.v1.HostState
-	(MigrationPhase)(0),             // 3: evac.v1.MigrationPhase
-	(*VMSpec)(nil),                  // 4: evac.v1.VMSpec
-	(*Probe)(nil),                   // 5: evac.v1.Probe
-	(*VM)(nil),                      // 6: evac.v1.VM
-	(*DiskReplica)(nil),             // 7: evac.v1.DiskReplica
-	(*Group)(nil),                   // 8: evac.v1.Group
-	(*HostCondition)(nil),           // 9: evac.v1.HostCondition
-	(*Host)(nil),                    // 10: evac.v1.Host
-	(*Platform)(nil),                // 11: evac.v1.Platform
-	(*Migration)(nil),               // 12: evac.v1.Migration
-	(*HostDetail)(nil),              // 13: evac.v1.HostDetail
-	(*Instance)(nil),                // 14: evac.v1.Instance
-	(*Event)(nil),                   // 15: evac.v1.Event
-	(*Token)(nil),                   // 16: evac.v1.Token
-	(*CreateTokenRequest)(nil),      // 17: evac.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 18: evac.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),       // 19: evac.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 20: evac.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),      // 21: evac.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),     // 22: evac.v1.RevokeTokenResponse
-	(*Key)(nil),                     // 23: evac.v1.Key
-	(*ListKeysRequest)(nil),         // 24: evac.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 25: evac.v1.ListKeysResponse
-	(*RotateKeysRequest)(nil),       // 26: evac.v1.RotateKeysRequest
-	(*RotateKeysResponse)(nil),      // 27: evac.v1.RotateKeysResponse
-	(*RetireKeysRequest)(nil),       // 28: evac.v1.RetireKeysRequest
-	(*RetireKeysResponse)(nil),      // 29: evac.v1.RetireKeysResponse
-	(*RemoveHostRequest)(nil),       // 30: evac.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),      // 31: evac.v1.RemoveHostResponse
-	(*CreateVMRequest)(nil),         // 32: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),        // 33: evac.v1.CreateVMResponse
-	(*GetVMRequest)(nil),            // 34: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),           // 35: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),          // 36: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),         // 37: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),         // 38: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),        // 39: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),        // 40: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),       // 41: evac.v1.ReplaceVMResponse
-	(*ValidateVMSpecRequest)(nil),   // 42: evac.v1.ValidateVMSpecRequest
-	(*ValidateVMSpecResponse)(nil),  // 43: evac.v1.ValidateVMSpecResponse
-	(*DeleteVMRequest)(nil),         // 44: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),        // 45: evac.v1.DeleteVMResponse
-	(*StartVMRequest)(nil),          // 46: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),         // 47: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),           // 48: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),          // 49: evac.v1.StopVMResponse
-	(*RestartVMRequest)(nil),        // 50: evac.v1.RestartVMRequest
-	(*RestartVMResponse)(nil),       // 51: evac.v1.RestartVMResponse
-	(*MigrateVMRequest)(nil),        // 52: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),       // 53: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),  // 54: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil), // 55: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),    // 56: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),   // 57: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),       // 58: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),      // 59: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),       // 60: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),      // 61: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),      // 62: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),     // 63: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),     // 64: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),    // 65: evac.v1.WriteConsoleResponse
-	(*ListHostsRequest)(nil),        // 66: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 67: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),          // 68: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 69: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),       // 70: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),      // 71: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),        // 72: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),       // 73: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),       // 74: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),      // 75: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),   // 76: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),  // 77: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                // 78: evac.v1.HostPlan
-	(*Settings)(nil),                // 79: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),       // 80: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),      // 81: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),     // 82: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),   // 83: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),  // 84: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),        // 85: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 86: evac.v1.GetStatusResponse
-	(*Problem)(nil),                 // 87: evac.v1.Problem
-	(*VersionStatus)(nil),           // 88: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 89: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 90: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 91: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 92: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),        // 93: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                // 94: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),   // 95: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),  // 96: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),    // 97: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),   // 98: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),  // 99: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil), // 100: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),   // 101: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),  // 102: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                   // 103: evac.v1.Image
-	(*ImportImageRequest)(nil),      // 104: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),     // 105: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),       // 106: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 107: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),      // 108: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),     // 109: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),      // 110: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),     // 111: evac.v1.ListBackupsResponse
-	(*RestoreBackupRequest)(nil),    // 112: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),   // 113: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),         // 114: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),        // 115: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                 // 116: evac.v1.Traffic
-	nil,                             // 117: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 118: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 119: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                             // 120: evac.v1.Event.LabelsEntry
-	nil,                             // 121: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 122: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 123: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 124: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 125: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                             // 126: evac.v1.ListBackupsResponse.VmErrorsEntry
-	nil,                             // 127: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),     // 128: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 129: google.protobuf.Timestamp
+	(VMState)(0),                          // 0: evac.v1.VMState
+	(ImportState)(0),                      // 1: evac.v1.ImportState
+	(HostState)(0),                        // 2: evac.v1.HostState
+	(MigrationPhase)(0),                   // 3: evac.v1.MigrationPhase
+	(SnapshotState)(0),                    // 4: evac.v1.SnapshotState
+	(RetentionReason)(0),                  // 5: evac.v1.RetentionReason
+	(*VMSpec)(nil),                        // 6: evac.v1.VMSpec
+	(*Probe)(nil),                         // 7: evac.v1.Probe
+	(*VM)(nil),                            // 8: evac.v1.VM
+	(*DiskReplica)(nil),                   // 9: evac.v1.DiskReplica
+	(*Group)(nil),                         // 10: evac.v1.Group
+	(*HostCondition)(nil),                 // 11: evac.v1.HostCondition
+	(*Host)(nil),                          // 12: evac.v1.Host
+	(*Platform)(nil),                      // 13: evac.v1.Platform
+	(*Migration)(nil),                     // 14: evac.v1.Migration
+	(*HostDetail)(nil),                    // 15: evac.v1.HostDetail
+	(*Instance)(nil),                      // 16: evac.v1.Instance
+	(*Event)(nil),                         // 17: evac.v1.Event
+	(*Token)(nil),                         // 18: evac.v1.Token
+	(*CreateTokenRequest)(nil),            // 19: evac.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),           // 20: evac.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),             // 21: evac.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),            // 22: evac.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),            // 23: evac.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),           // 24: evac.v1.RevokeTokenResponse
+	(*Key)(nil),                           // 25: evac.v1.Key
+	(*ListKeysRequest)(nil),               // 26: evac.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),              // 27: evac.v1.ListKeysResponse
+	(*RotateKeysRequest)(nil),             // 28: evac.v1.RotateKeysRequest
+	(*RotateKeysResponse)(nil),            // 29: evac.v1.RotateKeysResponse
+	(*RetireKeysRequest)(nil),             // 30: evac.v1.RetireKeysRequest
+	(*RetireKeysResponse)(nil),            // 31: evac.v1.RetireKeysResponse
+	(*RemoveHostRequest)(nil),             // 32: evac.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),            // 33: evac.v1.RemoveHostResponse
+	(*CreateVMRequest)(nil),               // 34: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),              // 35: evac.v1.CreateVMResponse
+	(*GetVMRequest)(nil),                  // 36: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),                 // 37: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),                // 38: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),               // 39: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),               // 40: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),              // 41: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),              // 42: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),             // 43: evac.v1.ReplaceVMResponse
+	(*ValidateVMSpecRequest)(nil),         // 44: evac.v1.ValidateVMSpecRequest
+	(*ValidateVMSpecResponse)(nil),        // 45: evac.v1.ValidateVMSpecResponse
+	(*DeleteVMRequest)(nil),               // 46: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),              // 47: evac.v1.DeleteVMResponse
+	(*DeletionOutcome)(nil),               // 48: evac.v1.DeletionOutcome
+	(*StartVMRequest)(nil),                // 49: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),               // 50: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),                 // 51: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),                // 52: evac.v1.StopVMResponse
+	(*RestartVMRequest)(nil),              // 53: evac.v1.RestartVMRequest
+	(*RestartVMResponse)(nil),             // 54: evac.v1.RestartVMResponse
+	(*MigrateVMRequest)(nil),              // 55: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),             // 56: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),        // 57: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil),       // 58: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),          // 59: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),         // 60: evac.v1.RecoverGroupsResponse
+	(*ImportDiskRequest)(nil),             // 61: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),            // 62: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),             // 63: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),            // 64: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),            // 65: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),           // 66: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),           // 67: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),          // 68: evac.v1.WriteConsoleResponse
+	(*ListHostsRequest)(nil),              // 69: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 70: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),                // 71: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),               // 72: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),             // 73: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),            // 74: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),              // 75: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),             // 76: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),             // 77: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),            // 78: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),         // 79: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),        // 80: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                      // 81: evac.v1.HostPlan
+	(*Settings)(nil),                      // 82: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),             // 83: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),            // 84: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),           // 85: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),         // 86: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),        // 87: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),              // 88: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),             // 89: evac.v1.GetStatusResponse
+	(*Problem)(nil),                       // 90: evac.v1.Problem
+	(*VersionStatus)(nil),                 // 91: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),             // 92: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 93: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),           // 94: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),          // 95: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),              // 96: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                      // 97: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 98: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),        // 99: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),          // 100: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 101: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),        // 102: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil),       // 103: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),         // 104: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 105: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                         // 106: evac.v1.Image
+	(*ImportImageRequest)(nil),            // 107: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),           // 108: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),             // 109: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),            // 110: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),            // 111: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),           // 112: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),            // 113: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),           // 114: evac.v1.ListBackupsResponse
+	(*RetainedObjects)(nil),               // 115: evac.v1.RetainedObjects
+	(*ListRetainedObjectsRequest)(nil),    // 116: evac.v1.ListRetainedObjectsRequest
+	(*ListRetainedObjectsResponse)(nil),   // 117: evac.v1.ListRetainedObjectsResponse
+	(*DeleteRetainedObjectsRequest)(nil),  // 118: evac.v1.DeleteRetainedObjectsRequest
+	(*DeleteRetainedObjectsResponse)(nil), // 119: evac.v1.DeleteRetainedObjectsResponse
+	(*RestoreBackupRequest)(nil),          // 120: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),         // 121: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),               // 122: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),              // 123: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                       // 124: evac.v1.Traffic
+	nil,                                   // 125: evac.v1.VMSpec.LabelsEntry
+	nil,                                   // 126: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                                   // 127: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                                   // 128: evac.v1.Event.LabelsEntry
+	nil,                                   // 129: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                                   // 130: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                                   // 131: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                                   // 132: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                                   // 133: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                                   // 134: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                                   // 135: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),           // 136: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 137: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	117, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	118, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
-	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	128, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	93,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	128, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	128, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
-	4,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	125, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	126, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	7,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
+	136, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	96,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	136, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	136, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	6,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
-	7,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	8,   // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	129, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	9,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	10,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
+	137, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	4,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
+	6,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
 	2,   // 14: evac.v1.Host.state:type_name -> evac.v1.HostState
-	128, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	128, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	128, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	12,  // 18: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	129, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	9,   // 20: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	11,  // 21: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	136, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	136, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	136, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	14,  // 18: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	137, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	11,  // 20: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	13,  // 21: evac.v1.Host.platform:type_name -> evac.v1.Platform
 	3,   // 22: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	14,  // 23: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	128, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	119, // 25: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	129, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	120, // 27: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	129, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	129, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	129, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	129, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	128, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	16,  // 33: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	16,  // 34: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	129, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	23,  // 36: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	23,  // 37: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	23,  // 38: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	4,   // 39: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 40: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 41: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	121, // 42: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	16,  // 23: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	136, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	127, // 25: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	137, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	128, // 27: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	137, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	137, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	137, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	137, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	136, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	18,  // 33: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	18,  // 34: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	137, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	25,  // 36: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	25,  // 37: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	25,  // 38: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	6,   // 39: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 40: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 41: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	129, // 42: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,   // 43: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,   // 44: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,   // 45: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 46: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,   // 47: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 48: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	4,   // 49: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 50: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	128, // 51: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 52: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	128, // 53: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 54: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 55: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	128, // 56: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	128, // 57: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10,  // 58: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10,  // 59: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	13,  // 60: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	128, // 61: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10,  // 62: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10,  // 63: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10,  // 64: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	128, // 65: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	78,  // 66: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	128, // 67: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	128, // 68: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	79,  // 69: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	80,  // 70: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	79,  // 71: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	122, // 72: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	123, // 73: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	124, // 74: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	88,  // 75: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	87,  // 76: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	125, // 77: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,   // 78: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	129, // 79: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	15,  // 80: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	128, // 81: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	128, // 82: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	129, // 83: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	94,  // 84: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	94,  // 85: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	6,   // 86: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	129, // 87: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	103, // 88: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	103, // 89: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	80,  // 90: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 91: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	103, // 92: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	126, // 93: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	6,   // 94: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	6,   // 95: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	80,  // 96: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 97: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	129, // 98: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	129, // 99: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	128, // 100: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	116, // 101: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	127, // 102: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	32,  // 103: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	34,  // 104: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	36,  // 105: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	38,  // 106: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	40,  // 107: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	42,  // 108: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	44,  // 109: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	46,  // 110: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	48,  // 111: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	50,  // 112: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	52,  // 113: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	54,  // 114: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	56,  // 115: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	58,  // 116: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	60,  // 117: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	62,  // 118: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	64,  // 119: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	95,  // 120: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	97,  // 121: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	99,  // 122: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	101, // 123: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	104, // 124: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	106, // 125: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	108, // 126: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	110, // 127: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	112, // 128: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	66,  // 129: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	68,  // 130: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	70,  // 131: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	72,  // 132: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	74,  // 133: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	76,  // 134: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	85,  // 135: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	114, // 136: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	81,  // 137: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	83,  // 138: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	89,  // 139: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	17,  // 140: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	19,  // 141: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	21,  // 142: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	24,  // 143: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	26,  // 144: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	28,  // 145: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	30,  // 146: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	91,  // 147: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	33,  // 148: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	35,  // 149: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	37,  // 150: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	39,  // 151: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	41,  // 152: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	43,  // 153: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	45,  // 154: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	47,  // 155: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	49,  // 156: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	51,  // 157: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	53,  // 158: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	55,  // 159: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	57,  // 160: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	59,  // 161: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	61,  // 162: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	63,  // 163: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	65,  // 164: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	96,  // 165: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	98,  // 166: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	100, // 167: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	102, // 168: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	105, // 169: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	107, // 170: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	109, // 171: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	111, // 172: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	113, // 173: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	67,  // 174: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	69,  // 175: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	71,  // 176: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	73,  // 177: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	75,  // 178: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	77,  // 179: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	86,  // 180: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	115, // 181: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	82,  // 182: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	84,  // 183: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	90,  // 184: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	18,  // 185: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	20,  // 186: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	22,  // 187: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	25,  // 188: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	27,  // 189: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	29,  // 190: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	31,  // 191: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	92,  // 192: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	148, // [148:193] is the sub-list for method output_type
-	103, // [103:148] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	8,   // 44: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	6,   // 45: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 46: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 47: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 48: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	48,  // 49: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	6,   // 50: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	48,  // 51: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	137, // 52: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	8,   // 53: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	136, // 54: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	8,   // 55: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	136, // 56: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	8,   // 57: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 58: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	136, // 59: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	136, // 60: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	12,  // 61: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	12,  // 62: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	15,  // 63: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	136, // 64: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	12,  // 65: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	12,  // 66: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	12,  // 67: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	136, // 68: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	81,  // 69: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	136, // 70: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	136, // 71: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	82,  // 72: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	83,  // 73: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	82,  // 74: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	130, // 75: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	131, // 76: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	132, // 77: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	91,  // 78: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	90,  // 79: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	133, // 80: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	11,  // 81: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	137, // 82: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	17,  // 83: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	136, // 84: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	136, // 85: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	137, // 86: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	4,   // 87: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	97,  // 88: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	97,  // 89: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	8,   // 90: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	137, // 91: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	106, // 92: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	106, // 93: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	83,  // 94: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 95: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	106, // 96: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	134, // 97: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	8,   // 98: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	8,   // 99: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	8,   // 100: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	5,   // 101: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	137, // 102: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	115, // 103: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	83,  // 104: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 105: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	137, // 106: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	137, // 107: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	136, // 108: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	124, // 109: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	135, // 110: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	34,  // 111: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	36,  // 112: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	38,  // 113: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	40,  // 114: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	42,  // 115: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	44,  // 116: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	46,  // 117: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	49,  // 118: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	51,  // 119: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	53,  // 120: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	55,  // 121: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	57,  // 122: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	59,  // 123: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	61,  // 124: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	63,  // 125: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	65,  // 126: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	67,  // 127: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	98,  // 128: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	100, // 129: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	102, // 130: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	104, // 131: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	107, // 132: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	109, // 133: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	111, // 134: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	113, // 135: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	120, // 136: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	116, // 137: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	118, // 138: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	69,  // 139: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	71,  // 140: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	73,  // 141: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	75,  // 142: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	77,  // 143: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	79,  // 144: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	88,  // 145: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	122, // 146: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	84,  // 147: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	86,  // 148: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	92,  // 149: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	19,  // 150: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	21,  // 151: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	23,  // 152: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	26,  // 153: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	28,  // 154: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	30,  // 155: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	32,  // 156: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	94,  // 157: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	35,  // 158: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	37,  // 159: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	39,  // 160: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	41,  // 161: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	43,  // 162: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	45,  // 163: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	47,  // 164: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	50,  // 165: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	52,  // 166: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	54,  // 167: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	56,  // 168: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	58,  // 169: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	60,  // 170: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	62,  // 171: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	64,  // 172: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	66,  // 173: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	68,  // 174: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	99,  // 175: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	101, // 176: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	103, // 177: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	105, // 178: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	108, // 179: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	110, // 180: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	112, // 181: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	114, // 182: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	121, // 183: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	117, // 184: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	119, // 185: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	70,  // 186: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	72,  // 187: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	74,  // 188: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	76,  // 189: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	78,  // 190: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	80,  // 191: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	89,  // 192: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	123, // 193: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	85,  // 194: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	87,  // 195: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	93,  // 196: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	20,  // 197: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	22,  // 198: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	24,  // 199: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	27,  // 200: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	29,  // 201: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	31,  // 202: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	33,  // 203: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	95,  // 204: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	158, // [158:205] is the sub-list for method output_type
+	111, // [111:158] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -8950,14 +9493,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[79].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   124,
+			NumEnums:      6,
+			NumMessages:   130,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

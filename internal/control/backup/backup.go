@@ -1,18 +1,16 @@
-// Package backup builds snapshots and the recovery of a lost cluster on the checkpoints of disks.
+// Package backup builds snapshots and the restore of a lost cluster on the checkpoints of disks.
 //
-// A snapshot is a pin in its disk's record, so it ends with its VM. A restore copies a checkpoint over
-// a stopped VM's disk as an import: the VM cannot start until it is complete, and afterwards depends
-// on no object of the source.
+// A snapshot is a pin in its disk's record. It ends with its VM, unless a replacement inherits it (inheritance.go). A
+// restore copies a checkpoint over a stopped VM's disk as an import: the VM cannot start until it is complete, and
+// afterwards depends on no object of the source.
 //
-// The leader of each VM group takes the scheduled snapshots and publishes the VM's spec. The leader of
-// the settings publishes the images, and deletes the objects of deleted VMs and images. Every step is
-// idempotent, so two hosts that both believe that they lead do no harm. Both read back what a restore needs, and
-// GetFailure reports what they cannot repair.
+// The leader of each VM group takes the scheduled snapshots, verifies all snapshots, and publishes the VM's head; see
+// package vmhead. The leader of the settings publishes the images, and deletes the objects of deleted VMs and images.
+// Every step is idempotent, so two hosts that both believe that they lead do no harm. Both read back what a restore
+// needs, and GetFailure reports what they cannot repair.
 //
-//	vms/VM-IMAGE      CBOR of a Document, with both IDs in hexadecimal
-//	min-versions/VM   CBOR of Document.MinVersion, only in a bucket of version 2
-//	copied/VM         CBOR of the version that a restore has copied to another VM of this bucket
-//	images/index      CBOR of an imageIndex
+//	images/index   CBOR of an imageIndex
+//	heartbeat      random bytes; see heartbeat.go
 package backup
 
 import (
@@ -68,6 +66,8 @@ type Service struct {
 	// scrubSlot is held by the scrub of one checkpoint.
 	scrubSlot chan struct{}
 	latestVMs atomic.Pointer[latestVMSet]
+	// sourceWatches has a *sourceWatch for each URL and directory that this agent has read as a Source.
+	sourceWatches sync.Map
 
 	// mu guards leaderStates, which has the VMs whose groups this host leads.
 	mu           sync.Mutex
@@ -78,12 +78,16 @@ type Service struct {
 	// These belong to collectGarbage. collectionTime is the start of the collectionInterval of its last call.
 	collectionTime time.Time
 	deletionResult taskResult
+	unlistedVMs    map[ids.VMID]unlistedVM
 }
 
 // leaderState holds what is known to be done. Each field is accessed only by the handler of one queue.
 type leaderState struct {
-	document       publication
+	head           publication
+	divergence     divergenceObservation
+	inherited      inheritedSnapshots
 	scrub          scrubState
+	verification   verificationState
 	scheduleResult taskResult
 	snapshotTime   time.Time
 	schedule       vmrecord.SnapshotSchedule
@@ -92,8 +96,8 @@ type leaderState struct {
 // Start returns a running service.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{Config: config, cancel: cancel, scrubSlot: make(chan struct{}, 1), collectionTime: time.Now().Truncate(collectionInterval)}
-	s.publishQueue, s.scheduleQueue = s.newQueue("documents", s.publishChangedDocument), s.newQueue("snapshots", s.applySchedule)
+	s := &Service{Config: config, cancel: cancel, scrubSlot: make(chan struct{}, 1), imageScrub: newScrubState(), collectionTime: time.Now().Truncate(collectionInterval)}
+	s.publishQueue, s.scheduleQueue = s.newQueue("documents", s.publishChangedHead), s.newQueue("snapshots", s.applySchedule)
 	s.scrubQueue = s.newQueue("scrubs", s.maintainSnapshots)
 	copyMethod.Handle(s.Transport, s.handleCopy)
 	verifyMethod.Handle(s.Transport, s.handleVerify)
@@ -103,6 +107,7 @@ func Start(config Config) *Service {
 		}
 	})
 	s.startLoop(ctx, pollInterval, func() { s.publishMetadata(ctx) })
+	s.startLoop(ctx, heartbeatInterval, func() { s.writeHeartbeat(ctx) })
 	s.startLoop(ctx, collectionInterval, func() { s.scrubImages(ctx) })
 	s.startLoop(ctx, pollInterval, func() {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
@@ -139,7 +144,9 @@ func (s *Service) newQueue(name string, handle func(context.Context, vmrecord.Re
 		s.mu.Lock()
 		state := s.leaderStates[vm]
 		s.mu.Unlock()
-		if state == nil || !info.IsLeader || record.ID == 0 || record.Intent == vmrecord.IntentDeleted {
+		// A blocked recovery has yet to choose among the sources of the VM, of which the bucket is one.
+		isActive := record.ID != 0 && record.Intent != vmrecord.IntentDeleted && record.RecoveryBlock == nil
+		if state == nil || !info.IsLeader || !isActive {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
@@ -155,7 +162,7 @@ func (s *Service) enqueueLedVMs() {
 	for _, info := range groups {
 		if vm := ids.VMID(info.Group.Key); info.Group.Kind == ids.KindVM && info.IsLeader {
 			if states[vm] = s.leaderStates[vm]; states[vm] == nil {
-				states[vm] = &leaderState{}
+				states[vm] = &leaderState{scrub: newScrubState()}
 			}
 			s.scheduleQueue.Add(vm) // A restore can bring a schedule into a cluster without a store.
 			if hasStore {

@@ -8,19 +8,71 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/control/provision"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/vmhead"
 	"evac/internal/memory/standby"
 )
 
-// collectGarbage deletes what no VM needs any more, if this host leads the settings. It first records all deletions
-// in the store. While that fails, a restore would bring those VMs back, so it is reported and repeated at each call.
+// This file deletes the objects of deleted VMs and images. Nothing else deletes an object of a deleted disk.
+
+const (
+	// tombstoneLifetime is how long a head outlives the deletion of its VM.
+	tombstoneLifetime = 30 * 24 * time.Hour
+	// maxCollectionDelay bounds the time between two collections of one deleted VM.
+	maxCollectionDelay      = 24 * time.Hour
+	maxConcurrentCollection = 16
+)
+
+// unlistedVM is what the last collection knows of a head whose VM the catalog does not list.
+type unlistedVM struct {
+	// head was read after the listing that had fingerprint.
+	fingerprint vmhead.Fingerprint
+	head        vmhead.Head
+	// dueTime is that of the next collection, unless the head changes.
+	dueTime time.Time
+	// recordErr is the failure to read the head or to store a deletion, and collectErr any other.
+	recordErr, collectErr error
+}
+
+// mayUseImage reports whether an object that the head keeps can refer to the image id.
+func (v unlistedVM) mayUseImage(id vmrecord.ImageID) bool {
+	return v.recordErr != nil || v.head.Damage != nil || v.head.Document.ImageID == id
+}
+
+// expireRetention removes from the head of a deleted VM what has expired at now.
+func expireRetention(head *vmhead.Head, now time.Time) {
+	if !now.Before(head.Retention.EndTime) {
+		head.Retention.EndTime = time.Time{}
+	}
+	head.Retention.Pins = slices.DeleteFunc(slices.Clone(head.Retention.Pins), func(pin diskrecord.Pin) bool { return pin.IsHold() && now.After(pin.ExpiryTime) })
+}
+
+// computeCollectionTime returns when the objects of a deleted VM are listed again. The delay grows with the age of the
+// deletion, because only an upload that was in flight at that time can add one.
+func computeCollectionTime(head vmhead.Head, now time.Time) time.Time {
+	dueTime := now.Add(min(max(now.Sub(head.DeletionTime), 0), maxCollectionDelay))
+	expiryTimes := []time.Time{head.Retention.EndTime}
+	for _, pin := range head.Retention.Pins {
+		expiryTimes = append(expiryTimes, pin.ExpiryTime)
+	}
+	for _, expiryTime := range expiryTimes {
+		if !expiryTime.IsZero() && expiryTime.Before(dueTime) {
+			dueTime = expiryTime
+		}
+	}
+	return dueTime
+}
+
+// collectGarbage deletes what no VM needs any more, if this host leads the settings. It also records the deletions that
+// the store lacks. While that fails, a restore would bring those VMs back, so it is reported and repeated at each call.
 func (s *Service) collectGarbage(ctx context.Context) error {
 	store, catalogClient := s.Objects.GetStore(), s.Provisioner.Catalog
 	intervalStart := time.Now().Truncate(collectionInterval)
@@ -34,50 +86,97 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 		return err
 	}
 	entries, shardErrors := catalogClient.ListEntriesInAnyState(ctx)
-	documents, err := listDocuments(ctx, store, documentPrefix)
+	listing, err := vmhead.ListHeads(ctx, store)
 	if err != nil {
 		return s.deletionResult.recordResult(fmt.Errorf("list the specs of deleted VMs: %w", err))
 	} else if err := shardErrors.ToError(); err != nil {
 		return err
 	}
-	listedVMs, usedImages := map[ids.VMID]bool{}, map[vmrecord.ImageID]bool{}
+	usedImages := map[vmrecord.ImageID]bool{}
 	for _, entry := range entries {
-		listedVMs[entry.Record.ID], usedImages[entry.Record.ImageID] = true, true
+		usedImages[entry.Record.ImageID] = true
+		delete(listing, entry.Record.ID)
 	}
-	var deleted []Document
-	for _, document := range documents {
-		// Only a tombstone proves a deletion. A recovered catalog can lack a VM whose hosts are down.
-		if listedVMs[document.ID] || !catalog.LocateVM(ctx, s.Transport, catalogClient.Members, document.ID).IsRemoved {
-			usedImages[document.ImageID] = true
-		} else if err := checkpoint.RecordDeletion(ctx, store, document.ID); err != nil {
-			return s.deletionResult.recordResult(fmt.Errorf("store the deletion of VM %v: %w", document.ID, err))
-		} else {
-			deleted = append(deleted, document)
+	unlisted := s.collectUnlistedVMs(ctx, listing)
+	var recordErr error
+	for _, vm := range unlisted {
+		if err = errors.Join(err, vm.collectErr); recordErr == nil {
+			recordErr = vm.recordErr
 		}
 	}
-	markers, err := checkpoint.ListMarkers(ctx, store, checkpoint.DeletionPrefix)
-	minVersions, listErr := checkpoint.ListMarkers(ctx, store, minVersionPrefix)
-	copied, copiedErr := checkpoint.ListMarkers(ctx, store, copiedPrefix)
-	err = errors.Join(s.deletionResult.recordResult(err), listErr, copiedErr)
-	for _, entry := range entries {
-		for _, name := range []string{markers[entry.Record.ID].Name, copied[entry.Record.ID].Name} {
-			if name != "" {
-				readCtx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
-				err = errors.Join(err, s.removeOutdatedMarker(readCtx, entry.Record.ID, name))
-				cancel()
-			}
-		}
-	}
-	for _, document := range deleted {
-		err = errors.Join(err, collectVM(ctx, store, document))
-	}
-	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, markers, documents), collectMarkers(ctx, store, minVersions, documents),
-		s.collectDivergenceMarkers(ctx, listedVMs, documents))
+	err = errors.Join(err, s.deletionResult.recordResult(recordErr), collectPacks(ctx, store))
 	for _, candidate := range images {
-		if candidate.IsDeleted() && !usedImages[candidate.ID] {
+		if candidate.IsDeleted() && !usedImages[candidate.ID] && !slices.ContainsFunc(unlisted, func(vm unlistedVM) bool { return vm.mayUseImage(candidate.ID) }) {
 			err = errors.Join(err, s.collectImage(ctx, store, candidate))
 		}
 	}
+	return err
+}
+
+// collectUnlistedVMs returns the state of each VM of listing. It makes no request for one that is unchanged and not due.
+func (s *Service) collectUnlistedVMs(ctx context.Context, listing map[ids.VMID]vmhead.Fingerprint) []unlistedVM {
+	vms := slices.Sorted(maps.Keys(listing))
+	states := make([]unlistedVM, len(vms))
+	var collections errgroup.Group
+	collections.SetLimit(maxConcurrentCollection)
+	for index, vm := range vms {
+		if states[index] = s.unlistedVMs[vm]; states[index].fingerprint != listing[vm] || !time.Now().Before(states[index].dueTime) {
+			collections.Go(func() error {
+				states[index] = s.collectUnlistedVM(ctx, vm)
+				states[index].fingerprint = listing[vm]
+				return nil
+			})
+		}
+	}
+	_ = collections.Wait()
+	s.unlistedVMs = map[ids.VMID]unlistedVM{}
+	for index, vm := range vms {
+		s.unlistedVMs[vm] = states[index]
+	}
+	return states
+}
+
+func (s *Service) collectUnlistedVM(ctx context.Context, vm ids.VMID) (state unlistedVM) {
+	store := s.Objects.GetStore()
+	head, err := vmhead.Load(ctx, store, vm)
+	// Only a tombstone proves a deletion. A recovered catalog can lack a VM whose hosts are down. A head that cannot be
+	// read may have retained objects, so it is left to the operator.
+	if err == nil && head.Damage == nil && (head.IsDeleted() || catalog.LocateVM(ctx, s.Transport, s.Provisioner.Catalog.Members, vm).IsRemoved) {
+		head, err = vmhead.RecordDeletion(ctx, store, vm, func(head *vmhead.Head) { expireRetention(head, time.Now()) })
+	}
+	if err != nil {
+		return unlistedVM{recordErr: fmt.Errorf("store the deletion of VM %v: %w", vm, err)}
+	}
+	if state.head = head; !head.IsDeleted() {
+		return state
+	} else if state.collectErr = collectDeletedVM(ctx, store, vm, head); state.collectErr == nil {
+		state.dueTime = computeCollectionTime(head, time.Now())
+	}
+	return state
+}
+
+// collectDeletedVM deletes the objects that head does not retain. Once none is left, the head loses its spec, which may
+// have secrets, and is removed after tombstoneLifetime.
+func collectDeletedVM(ctx context.Context, store *objectstore.Store, vm ids.VMID, head vmhead.Head) error {
+	if !head.Retention.EndTime.IsZero() {
+		return nil
+	}
+	names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(vm))
+	if err == nil {
+		record := diskrecord.Record{Deleted: true, Checkpoints: diskrecord.Checkpoints{Pins: head.Retention.Pins}}
+		err = (&checkpoint.Collector{Disk: vm}).CollectGarbage(ctx, store, record, names)
+	}
+	if err != nil || !head.Retention.IsZero() {
+		return err
+	} else if time.Since(head.DeletionTime) >= tombstoneLifetime {
+		return vmhead.Remove(ctx, store, vm)
+	}
+	_, err = vmhead.Update(ctx, store, vm, func(head *vmhead.Head) error {
+		if head.IsDeleted() && head.Retention.IsZero() {
+			*head = vmhead.Head{Sequence: head.Sequence, DeletionTime: head.DeletionTime}
+		}
+		return nil
+	})
 	return err
 }
 
@@ -90,63 +189,6 @@ func collectPacks(ctx context.Context, store *objectstore.Store) error {
 		}
 	}
 	return err
-}
-
-// collectVM deletes the document last, because the next pass finds the remaining objects through it.
-func collectVM(ctx context.Context, store *objectstore.Store, document Document) error {
-	if err := checkpoint.DeleteAll(ctx, store, checkpoint.GetDiskPrefix(document.ID)); err != nil {
-		return err
-	}
-	return store.Delete(ctx, document.getName())
-}
-
-// collectMarkers deletes those of VMs without a document.
-func collectMarkers(ctx context.Context, store *objectstore.Store, markers map[ids.VMID]objectstore.ObjectInfo, documents []Document) (err error) {
-	for _, vm := range slices.Sorted(maps.Keys(markers)) {
-		age, hasDocument := time.Since(markers[vm].ModifiedTime), slices.ContainsFunc(documents, func(document Document) bool { return document.ID == vm })
-		if err == nil && !hasDocument && age > collectionInterval {
-			err = store.Delete(ctx, markers[vm].Name)
-		}
-	}
-	return err
-}
-
-// collectDivergenceMarkers deletes those of VMs that are gone, or whose record has the latest stored checkpoint again.
-func (s *Service) collectDivergenceMarkers(ctx context.Context, listedVMs map[ids.VMID]bool, documents []Document) error {
-	store := s.Objects.GetStore()
-	markers, err := checkpoint.ListMarkers(ctx, store, checkpoint.DivergencePrefix)
-	for _, vm := range slices.Sorted(maps.Keys(markers)) {
-		if listedVMs[vm] && s.hasLatestStoredCheckpoint(ctx, vm) {
-			err = errors.Join(err, store.Delete(ctx, markers[vm].Name))
-		}
-	}
-	return errors.Join(err, collectMarkers(ctx, store, markers, documents))
-}
-
-// hasLatestStoredCheckpoint reports whether a restore is known to take the history of the disk's committed record.
-func (s *Service) hasLatestStoredCheckpoint(ctx context.Context, vm ids.VMID) bool {
-	ctx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
-	defer cancel()
-	disk, err := diskrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
-	if err != nil {
-		return false
-	}
-	names, err := checkpoint.ListNames(ctx, s.Objects.GetStore(), checkpoint.GetDiskPrefix(vm))
-	return err == nil && slices.Index(checkpoint.ListManifests(names), disk.Checkpoints.Latest.Manifest) == 0
-}
-
-// removeOutdatedMarker deletes a marker that keeps a restore from a VM, if the VM has returned or its deletion is lost.
-func (s *Service) removeOutdatedMarker(ctx context.Context, vm ids.VMID, name string) error {
-	store := s.Objects.GetStore()
-	if _, err := store.Get(ctx, name, metadataPriority); errors.Is(err, objectstore.ErrNotFound) {
-		return nil
-	}
-	// The record is read after the marker, so a marker of this generation would show as its intent.
-	record, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
-	if err != nil || record.Intent == vmrecord.IntentDeleted {
-		return err
-	}
-	return store.Delete(ctx, name)
 }
 
 // collectImage waits until the published list has dropped the deleted image.

@@ -10,76 +10,77 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
-	"evac/internal/format/wire"
+	"evac/internal/disk/vmhead"
 )
 
 // This file recognizes a VM that its cluster has lost and then restored. No tombstone ever removes it from the bucket.
 
-const copiedPrefix = "copied/"
-
 // markSourceAsCopied follows a finished copy, and does nothing unless the source is in this cluster's bucket. It waits
-// for the document of the copy, so that a restore always reports one of the two. The marker outlasts the copy.
+// for the head of the copy, so that a restore always reports one of the two. The mark outlasts the copy.
 func (r *restoration) markSourceAsCopied(ctx context.Context) error {
-	store, source := r.service.Objects.GetStore(), r.stored.document.ID
-	if store == nil || r.copiedName == "" || !store.HasKey(r.source.Secrets.Key) {
+	store, source, record := r.service.Objects.GetStore(), r.stored.document.ID, r.Entry.Record
+	if r.copiedName == "" || !r.service.isOwnSource(r.source) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readBackInterval)
 	defer cancel()
-	if documents, err := listDocuments(ctx, store, getDocumentPrefix(source)); len(documents) == 0 {
+	if head, err := vmhead.Load(ctx, store, source); !head.HasDocument() {
 		return err
 	}
 	for {
-		record := r.Entry.Record
-		if stored, err := loadObject[Document](ctx, store, Document{ID: record.ID, ImageID: record.ImageID}.getName()); err == nil && stored.ImportID != 0 {
-			return store.PutVerified(ctx, checkpoint.GetMarkerName(copiedPrefix, source), wire.Encode(checkpoint.GetVersion(r.copiedName)), metadataPriority)
+		if head, _ := vmhead.Load(ctx, store, record.ID); head.Document.ImportID != 0 {
+			break
 		} else if err := workqueue.Sleep(ctx, pollInterval/2); err != nil {
 			return fmt.Errorf("VM %s has its disk, but the object store lacks its spec: %w", record.Spec.Name, err)
 		}
 	}
-}
-
-// dropUnusableCopies deletes from markers the source of each copy that has no whole checkpoint. It returns documents
-// without those copies, except one with a checkpoint of cluster version 2, which may be whole and have later writes.
-func (s *Service) dropUnusableCopies(ctx context.Context, source Source, documents []Document, markers map[ids.VMID]objectstore.ObjectInfo) []Document {
-	return slices.DeleteFunc(slices.Clone(documents), func(document Document) bool {
-		if !document.IsImporting {
-			return false
-		}
-		sourceIndex := slices.IndexFunc(documents, func(other Document) bool {
-			return other.ID == document.SourceVM || document.ImportID.IsCopyOf(other.ID) && markers[other.ID].Name != ""
-		})
-		if sourceIndex < 0 {
-			return false
-		}
-		stored, err := s.loadStoredVM(ctx, source, document.ID)
-		if err != nil {
-			return false
-		} else if disk, err := stored.findNextDisk(ctx); err != nil || disk.name != "" || !errors.Is(stored.defect, errImportUnfinished) {
-			return false
-		}
-		delete(markers, documents[sourceIndex].ID)
-		return document.SourceVM != 0 || stored.latestName == ""
+	_, err := vmhead.Update(ctx, store, source, func(head *vmhead.Head) error {
+		head.IsCopied, head.CopiedVersion = true, checkpoint.GetVersion(r.copiedName)
+		return nil
 	})
+	return err
 }
 
-// findCopiedVMs returns the marked VMs that have no later checkpoint than the copied one.
-func findCopiedVMs(ctx context.Context, store *objectstore.Store, documents []Document, markers map[ids.VMID]objectstore.ObjectInfo) (map[ids.VMID]bool, error) {
-	isCopied := map[ids.VMID]bool{}
-	for _, document := range documents {
-		if markers[document.ID].Name == "" {
+// dropUnusableCopies clears IsCopied for the source of each copy that has no whole checkpoint. It deletes those copies
+// from heads, except one with a checkpoint of cluster version 2, which may be whole and have later writes.
+func dropUnusableCopies(ctx context.Context, store *objectstore.Store, heads map[ids.VMID]vmhead.Head) {
+	for vm, head := range heads {
+		source := findCopySource(head.Document, heads)
+		if source == 0 {
 			continue
 		}
-		copiedVersion, err := loadObject[uint64](ctx, store, markers[document.ID].Name)
-		if err != nil && !objectstore.IsObjectLost(err) {
-			return nil, err
-		}
-		names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(document.ID))
+		stored, err := loadStoredVM(ctx, store, vm)
 		if err != nil {
-			return nil, err
-		} else if !slices.ContainsFunc(checkpoint.ListManifests(names), func(name string) bool { return checkpoint.GetVersion(name) > copiedVersion }) {
-			isCopied[document.ID] = true
+			continue
+		} else if disk, err := stored.findNextDisk(ctx); err != nil || disk.name != "" || !errors.Is(stored.defect, errImportUnfinished) {
+			continue
+		}
+		sourceHead := heads[source]
+		sourceHead.IsCopied = false
+		if heads[source] = sourceHead; head.Document.SourceVM != 0 || stored.latestName == "" {
+			delete(heads, vm)
 		}
 	}
-	return isCopied, nil
+}
+
+// findCopySource returns the VM of heads that the unfinished import of document copies, or zero.
+func findCopySource(document vmhead.Document, heads map[ids.VMID]vmhead.Head) ids.VMID {
+	if !document.IsImporting {
+		return 0
+	}
+	for vm, head := range heads {
+		if vm == document.SourceVM || head.IsCopied && document.ImportID.IsCopyOf(vm) {
+			return vm
+		}
+	}
+	return 0
+}
+
+// isSuperseded reports whether the VM of head was copied, and has no later checkpoint than the copied one.
+func isSuperseded(ctx context.Context, store *objectstore.Store, head vmhead.Head) (bool, error) {
+	if !head.IsCopied {
+		return false, nil
+	}
+	names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(head.Document.ID))
+	return !slices.ContainsFunc(checkpoint.ListManifests(names), func(name string) bool { return checkpoint.GetVersion(name) > head.CopiedVersion }), err
 }

@@ -27,8 +27,8 @@ const (
 )
 
 // OpenSnapshot returns a reader whose traffic is background work. Its objects outlast the snapshot until release is called.
-func (s *Service) OpenSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapshot) (_ *checkpoint.Reader, release func(), err error) {
-	if release, err = s.holdSnapshot(ctx, vm, snapshot); err != nil {
+func (s *Service) OpenSnapshot(ctx context.Context, snapshot Snapshot) (_ *checkpoint.Reader, release func(), err error) {
+	if release, err = s.holdSnapshot(ctx, snapshot); err != nil {
 		return nil, nil, err
 	}
 	reader, err := s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
@@ -40,10 +40,10 @@ func (s *Service) OpenSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapsh
 }
 
 // holdSnapshot renews the hold until release is called, also after the end of ctx.
-func (s *Service) holdSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapshot) (release func(), err error) {
+func (s *Service) holdSnapshot(ctx context.Context, snapshot Snapshot) (release func(), err error) {
 	id := holdPrefix + rand.Text()
 	renewHold := func(ctx context.Context) error {
-		return s.changePins(ctx, vm, snapshot, diskrecord.HoldCheckpoint(id, snapshot.Version, time.Now().Add(holdLifetime)))
+		return s.changePins(ctx, snapshot, diskrecord.HoldCheckpoint(id, snapshot.Version, time.Now().Add(holdLifetime)))
 	}
 	if err := renewHold(ctx); err != nil {
 		return nil, err
@@ -62,13 +62,17 @@ func (s *Service) holdSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapsh
 		renewals.Wait()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), holdTimeout)
 		defer cancel()
-		_ = s.Provisioner.Disks.UnpinCheckpoint(ctx, vm, id) // Otherwise it expires.
+		_ = s.changePins(ctx, snapshot, diskrecord.RemovePin(id)) // Otherwise it expires.
 	}, nil
 }
 
 // changePins proposes a command that needs the pin of snapshot.
-func (s *Service) changePins(ctx context.Context, vm ids.VMID, snapshot Snapshot, command diskrecord.Command) error {
-	_, err := diskrecord.Type.Propose(ctx, s.Provisioner.Groups, vm, command)
+func (s *Service) changePins(ctx context.Context, snapshot Snapshot, command diskrecord.Command) (err error) {
+	if snapshot.IsInherited {
+		err = s.changeInheritedPins(ctx, snapshot.Disk, command)
+	} else {
+		_, err = diskrecord.Type.Propose(ctx, s.Provisioner.Groups, snapshot.Disk, command)
+	}
 	if errors.Is(err, diskrecord.ErrNoCheckpoint) {
 		return fmt.Errorf("snapshot %s has been deleted: %w", snapshot.Name, ErrNotFound)
 	}
@@ -86,7 +90,7 @@ func (s *Service) releaseExpiredHolds(ctx context.Context, vm ids.VMID, disk dis
 
 // reserveSnapshot precedes the BeginImport that is conditional on record.
 func (s *Service) reserveSnapshot(ctx context.Context, record vmrecord.Record, snapshot Snapshot) error {
-	return s.changePins(ctx, record.ID, snapshot, diskrecord.ReservePin(pinPrefix+snapshot.Name, snapshot.Version, record.LastEpoch))
+	return s.changePins(ctx, snapshot, diskrecord.ReservePin(snapshot.getPinID(), snapshot.Version, record.LastEpoch))
 }
 
 // DeleteSnapshot leaves a later snapshot of the same name alone. It returns vmrecord.ErrConflict while a restore of
@@ -97,7 +101,7 @@ func (s *Service) DeleteSnapshot(ctx context.Context, vm ids.VMID, snapshot Snap
 		if record.ImportState == vmrecord.ImportIncomplete && record.ImportSource == snapshot.Manifest {
 			return fmt.Errorf("snapshot %s is kept until the restore or import of VM %s has finished; wait for it, or repeat it: %w", snapshot.Name, record.Spec.Name, vmrecord.ErrConflict)
 		}
-		if err = s.changePins(ctx, vm, snapshot, diskrecord.RemovePinOfVersion(pinPrefix+snapshot.Name, snapshot.Version, record.LastEpoch)); !errors.Is(err, diskrecord.ErrPinReserved) {
+		if err = s.changePins(ctx, snapshot, diskrecord.RemovePinOfVersion(snapshot.getPinID(), snapshot.Version, record.LastEpoch)); !errors.Is(err, diskrecord.ErrPinReserved) {
 			return err
 		}
 		// A new epoch rejects the BeginImport of a restore that has not begun, and whose host may have failed.

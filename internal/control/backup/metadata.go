@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +19,31 @@ import (
 // This file publishes the objects that are overwritten. A store can lose one, or execute an earlier put after a later
 // one, so each is read back once per readBackInterval.
 
-const readBackInterval = 30 * time.Second
+const (
+	readBackInterval  = 30 * time.Second
+	imageIndexName    = image.Prefix + "index"
+	imageIndexVersion = 1
+)
+
+type imageIndex struct {
+	Version int           `cbor:"1,keyasint"`
+	Images  []image.Image `cbor:"2,keyasint,omitempty"`
+}
+
+// loadImages accepts a missing index only if no image has objects.
+func loadImages(ctx context.Context, store *objectstore.Store) ([]image.Image, error) {
+	data, err := store.Get(ctx, imageIndexName, metadataPriority)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		if names, listErr := checkpoint.ListNames(ctx, store, image.Prefix); len(names) == 0 {
+			return nil, listErr
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	index, err := wire.Decode[imageIndex](data)
+	return index.Images, err
+}
 
 // publication is what one task knows of its object.
 type publication struct {
@@ -53,7 +78,7 @@ func selectUsableImages(images []image.Image) []image.Image {
 }
 
 func encodeImageIndex(images []image.Image) []byte {
-	return wire.Encode(imageIndex{formatVersion, selectUsableImages(images)})
+	return wire.Encode(imageIndex{imageIndexVersion, selectUsableImages(images)})
 }
 
 // publishMetadata stores the complete images and the cluster's ID, if this host leads the settings.

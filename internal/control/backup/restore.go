@@ -76,7 +76,10 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 		return entry.Record, fmt.Errorf("VM %s is unchanged, and evac image import --snapshot can copy its snapshot: %w", entry.Record.Spec.Name, err)
 	}
 	reader, err := s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
-	if err == nil {
+	if err == nil && snapshot.IsInherited && reader.Manifest.SizeBytes > entry.Record.Spec.DiskBytes {
+		return entry.Record, fmt.Errorf("snapshot %s has %d bytes, and the disk of VM %s has %d; grow it with evac vm update --disk: %w",
+			snapshot.Name, reader.Manifest.SizeBytes, entry.Record.Spec.Name, entry.Record.Spec.DiskBytes, vmrecord.ErrConflict)
+	} else if err == nil {
 		_, err = verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest)
 	}
 	if err != nil {
@@ -98,6 +101,10 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 		return record, err
 	}
 	record, undoErr := s.importDisk(ctx, entry.Record.ID, record.ImportID.NewSuccessor(), former.Manifest, requireImport(record), func(request copyRequest) error {
+		if snapshot.IsInherited { // It is no earlier state of this disk.
+			_, err := s.handleCopy(ctx, 0, request)
+			return err
+		}
 		return s.undoCopy(ctx, request, reader.Manifest)
 	})
 	if undoErr != nil {
@@ -137,13 +144,14 @@ func (s *Service) saveFormerDisk(ctx context.Context, record vmrecord.Record) (f
 
 // holdCurrentDisk uploads the disk of vm, again if a compaction replaces the checkpoint before its hold is committed.
 func (s *Service) holdCurrentDisk(ctx context.Context, vm ids.VMID) (former formerDisk, err error) {
+	former.Disk = vm
 	for err = ErrNotFound; errors.Is(err, ErrNotFound); {
 		if former.Checkpoint, err = s.Provisioner.Disks.UploadCheckpoint(ctx, vm); err != nil {
 			return former, err
 		} else if former.HasCorruptBlocks {
 			return former, diskrecord.ErrCorruptCheckpoint
 		}
-		former.release, err = s.holdSnapshot(ctx, vm, former.Snapshot)
+		former.release, err = s.holdSnapshot(ctx, former.Snapshot)
 	}
 	return former, err
 }

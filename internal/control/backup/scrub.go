@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"evac/internal/cluster/ownership/diskrecord"
@@ -17,8 +16,8 @@ import (
 	"evac/internal/disk/objectstore"
 )
 
-// This file reads back the snapshots and images. No replica has their blocks, so it can repair only a manifest, and
-// reports the rest. Package blockstore scrubs the latest checkpoint of each disk.
+// This file reads back the snapshots and images. It repairs a manifest, and reports other damage, which
+// verification.go repairs if it can. Package blockstore scrubs the latest checkpoint of each disk.
 
 const (
 	// Each step lists all objects, and reads one of scrubStepCount parts of them.
@@ -38,8 +37,17 @@ type scrubState struct {
 	step         int64
 	pendingNames map[string]bool
 	retryTime    time.Time
-	// isIntact has the objects that were read in this step, and the damaged ones of any step.
-	isIntact map[string]bool
+	// stepTime is when step began, and failedNames has the manifests whose last scrub has found damage.
+	stepTime    time.Time
+	failedNames map[string]bool
+	// readTimes has the start of the last successful read of each object within scrubPassTime, and isDamaged the
+	// objects whose last read has failed for a reason other than an outage.
+	readTimes map[string]time.Time
+	isDamaged map[string]bool
+}
+
+func newScrubState() scrubState {
+	return scrubState{failedNames: map[string]bool{}, readTimes: map[string]time.Time{}, isDamaged: map[string]bool{}}
 }
 
 // scrubSubjects derives the step from the clock and phase, so that the next leader continues the pass. The first step
@@ -47,11 +55,12 @@ type scrubState struct {
 func (s *Service) scrubSubjects(ctx context.Context, state *scrubState, phase uint64, subjects []scrubSubject) error {
 	step := time.Now().Add(time.Duration(phase%uint64(scrubStepPeriod))).UnixNano() / int64(scrubStepPeriod)
 	if state.step == 0 {
-		state.step, state.isIntact = step, map[string]bool{}
+		state.step = step
 	}
 	if step != state.step {
 		state.step, state.retryTime, state.pendingNames = step, time.Time{}, map[string]bool{}
-		maps.DeleteFunc(state.isIntact, func(_ string, isIntact bool) bool { return isIntact })
+		state.stepTime = time.Now()
+		maps.DeleteFunc(state.readTimes, func(_ string, readTime time.Time) bool { return time.Since(readTime) > scrubPassTime })
 		for _, subject := range subjects {
 			state.pendingNames[subject.manifestName] = true
 		}
@@ -62,18 +71,17 @@ func (s *Service) scrubSubjects(ctx context.Context, state *scrubState, phase ui
 	}
 	var errs []error
 	for _, subject := range subjects {
-		select {
-		case s.scrubSlot <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		err := s.scrubCheckpoint(ctx, state, subject.manifestName)
-		if <-s.scrubSlot; ctx.Err() != nil {
+		_, err := s.readObjects(ctx, state, subject.manifestName, func(name string) bool {
+			return (int64(crc32.ChecksumIEEE([]byte(name)))-step)%scrubStepCount == 0 && state.readTimes[name].Before(state.stepTime)
+		})
+		if ctx.Err() != nil {
 			return ctx.Err() // The next call continues.
 		} else if err != nil {
+			state.failedNames[subject.manifestName] = objectstore.MayObjectBeLost(err)
 			errs = append(errs, fmt.Errorf("%s cannot be read: %w", subject.description, err))
 		} else {
 			delete(state.pendingNames, subject.manifestName)
+			delete(state.failedNames, subject.manifestName)
 		}
 	}
 	if state.retryTime = time.Now().Add(scrubRetryDelay); len(errs) > 1 {
@@ -83,38 +91,49 @@ func (s *Service) scrubSubjects(ctx context.Context, state *scrubState, phase ui
 	return nil
 }
 
-func (s *Service) scrubCheckpoint(ctx context.Context, state *scrubState, manifestName string) error {
+// readObjects checks that the objects of a checkpoint are listed, and reads the damaged ones and those that isDue
+// selects. damagedName is the object that has failed, if the store has answered.
+func (s *Service) readObjects(ctx context.Context, state *scrubState, manifestName string, isDue func(name string) bool) (damagedName string, _ error) {
+	select {
+	case s.scrubSlot <- struct{}{}:
+		defer func() { <-s.scrubSlot }()
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
 	reader, err := checkpoint.Open(ctx, s.Objects.GetStore(), manifestName, copyPriority)
 	if err == nil {
-		err = errors.Join(reader.RepairManifest(ctx), reader.Verify(ctx))
+		err = reader.RepairManifest(ctx)
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	for _, name := range reader.Manifest.ListObjectNames() {
-		if isIntact, wasRead := state.isIntact[name]; !isIntact && (wasRead || (int64(crc32.ChecksumIEEE([]byte(name)))-state.step)%scrubStepCount == 0) {
-			err := reader.VerifyObject(ctx, name)
-			if err == nil || objectstore.MayObjectBeLost(err) {
-				state.isIntact[name] = err == nil
-			}
-			if err != nil {
-				return err
-			}
+		if !state.isDamaged[name] && !isDue(name) {
+			continue
 		}
+		startTime := time.Now()
+		if err := reader.VerifyObject(ctx, name); objectstore.MayObjectBeLost(err) {
+			state.isDamaged[name] = true
+			return name, err
+		} else if err != nil {
+			return "", err
+		}
+		state.readTimes[name] = startTime
+		delete(state.isDamaged, name)
 	}
-	return nil
+	return "", reader.Verify(ctx)
 }
 
-// maintainSnapshots removes expired holds, and scrubs.
+// maintainSnapshots removes expired holds, verifies new snapshots, and scrubs.
 func (s *Service) maintainSnapshots(ctx context.Context, record vmrecord.Record, state *leaderState) error {
 	disk, _, _ := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
+	err := errors.Join(s.releaseExpiredHolds(ctx, record.ID, disk), s.refreshInheritedSnapshots(ctx, &state.inherited, record.Predecessors))
+	snapshots := slices.Concat(state.inherited.snapshots, selectSnapshots(record.ID, disk.Checkpoints))
 	var subjects []scrubSubject
-	for _, pin := range disk.Checkpoints.Pins {
-		if name, isSnapshot := strings.CutPrefix(pin.ID, pinPrefix); isSnapshot {
-			subjects = append(subjects, scrubSubject{"snapshot " + name + " of VM " + record.Spec.Name, pin.Checkpoint.Manifest})
-		}
+	for _, snapshot := range snapshots {
+		subjects = append(subjects, scrubSubject{"snapshot " + snapshot.Name + " of VM " + record.Spec.Name, snapshot.Manifest})
 	}
-	return errors.Join(s.releaseExpiredHolds(ctx, record.ID, disk), s.scrubSubjects(ctx, &state.scrub, uint64(record.ID), subjects))
+	return errors.Join(err, s.verifySnapshots(ctx, record, state, snapshots), s.scrubSubjects(ctx, &state.scrub, uint64(record.ID), subjects))
 }
 
 // scrubImages does nothing unless this host leads the settings.

@@ -12,11 +12,11 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/disk/objectstore"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/vmhead"
 )
 
 const (
-	pinPrefix = "snapshot/"
 	// ScheduledPrefix begins the names of the snapshots that a schedule takes and deletes.
 	ScheduledPrefix = "auto-"
 	// TimeLayout is the format of a UTC time in the name of a snapshot.
@@ -26,36 +26,62 @@ const (
 // Snapshot is a pinned checkpoint.
 type Snapshot struct {
 	Name string
+	// Disk is the VM that has taken it. If IsInherited, that VM has been replaced.
+	Disk        ids.VMID
+	IsInherited bool
 	diskrecord.Checkpoint
-	// ListSnapshots sets the next fields. CreateTime is zero for a snapshot of cluster version 2.
+	// CreateTime is zero for a snapshot of cluster version 2.
 	CreateTime time.Time
 	// PinRevision differs between two snapshots with the same name and version. It can also change for one snapshot.
 	PinRevision uint64
+	// Verification is vmhead.Unverified until LoadVerifications has found a result.
+	Verification vmhead.Verification
+}
+
+func (s Snapshot) getPinID() string { return checkpoint.SnapshotPinPrefix + s.Name }
+
+// selectSnapshots returns those of disk in the order of their creation.
+func selectSnapshots(disk ids.VMID, checkpoints diskrecord.Checkpoints) (snapshots []Snapshot) {
+	for _, pin := range checkpoints.Pins {
+		if name, isSnapshot := strings.CutPrefix(pin.ID, checkpoint.SnapshotPinPrefix); isSnapshot {
+			snapshot := Snapshot{Name: name, Disk: disk, Checkpoint: pin.Checkpoint, CreateTime: pin.CreateTime}
+			if snapshot.Version == checkpoints.Latest.Version { // No other version can be pinned again.
+				snapshot.PinRevision = checkpoints.Revision
+			}
+			snapshots = append(snapshots, snapshot)
+		}
+	}
+	return snapshots
 }
 
 // CreateSnapshot returns the snapshot that has snapshotName, which it takes unless the VM has one. record is committed.
 func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, snapshotName string) (Snapshot, error) {
 	store, err := s.Objects.RequireStore(ctx)
 	if err == nil {
-		err = record.ValidateImportFinished()
+		err = cmp.Or(record.ValidateImportFinished(), record.ValidateNotBlocked())
 	}
 	if err != nil {
 		return Snapshot{}, err
 	}
-	// The deletion of a disk leaves its pinned objects, which collectGarbage finds through the document.
-	name := Document{ID: record.ID, ImageID: record.ImageID}.getName()
-	if _, err = store.Get(ctx, name, metadataPriority); objectstore.MayObjectBeLost(err) {
-		err = s.publishDocument(ctx, s.buildDocument(ctx, record))
+	inherited, err := s.loadInheritedSnapshots(ctx, record.Predecessors)
+	if index := slices.IndexFunc(inherited, func(snapshot Snapshot) bool { return snapshot.Name == snapshotName }); index >= 0 {
+		return inherited[index], nil
+	} else if err != nil {
+		return Snapshot{}, err
+	}
+	// The collection finds the objects of a deleted VM, and the image that they refer to, through its head.
+	head, err := vmhead.Load(ctx, store, record.ID)
+	if err == nil && !head.HasDocument() {
+		_, err = s.publishHead(ctx, s.buildDocument(ctx, record, false))
 	}
 	if err != nil {
 		return Snapshot{}, err
 	}
-	pinned, err := s.Provisioner.Disks.PinCheckpoint(ctx, record.ID, pinPrefix+snapshotName)
-	snapshot := Snapshot{Name: snapshotName, Checkpoint: pinned}
-	if errors.Is(err, diskrecord.ErrPartialCheckpoint) {
+	snapshot := Snapshot{Name: snapshotName, Disk: record.ID}
+	if snapshot.Checkpoint, err = s.Provisioner.Disks.PinCheckpoint(ctx, record.ID, snapshot.getPinID()); errors.Is(err, diskrecord.ErrPartialCheckpoint) {
 		err = fmt.Errorf("%w: %w", err, vmrecord.ErrConflict)
-	} else if err == nil && pinned.Stamp.Epoch > record.LastEpoch {
-		err = s.discardIfImported(ctx, record, snapshot)
+	} else if err == nil {
+		err = s.confirmSnapshot(ctx, record, snapshot)
 	}
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("snapshot the disk of VM %s: %w", record.Spec.Name, err)
@@ -63,40 +89,39 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, sn
 	return snapshot, nil
 }
 
-// discardIfImported takes a snapshot whose disk has had another writer since record. A checkpoint that is not
-// self-describing can be pinned although it has only a part of an import.
-func (s *Service) discardIfImported(ctx context.Context, record vmrecord.Record, snapshot Snapshot) error {
-	reader, err := s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
-	if err == nil && reader.Manifest.IsSelfDescribing() {
-		return nil
-	}
+// confirmSnapshot takes a snapshot that was pinned after the read of record. It fails if the VM has been deleted since,
+// because a replacement may then have inherited only the earlier snapshots.
+func (s *Service) confirmSnapshot(ctx context.Context, record vmrecord.Record, snapshot Snapshot) error {
 	current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
-	if err = cmp.Or(err, requireImport(record)(current)); err != nil {
+	if err == nil && current.Intent == vmrecord.IntentDeleted {
+		return fmt.Errorf("the VM has meanwhile been deleted or replaced: %w", ErrNotFound)
+	} else if snapshot.Stamp.Epoch <= record.LastEpoch {
+		return err
+	}
+	// The disk has had another writer. A checkpoint that is not self-describing may have only a part of its import.
+	if reader, openErr := s.openCheckpoint(ctx, Source{}, snapshot.Manifest); openErr == nil && reader.Manifest.IsSelfDescribing() {
+		return err
+	} else if err = cmp.Or(err, requireImport(record)(current)); err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), holdTimeout)
 		defer cancel()
-		return errors.Join(err, s.changePins(ctx, record.ID, snapshot, diskrecord.RemovePinOfVersion(pinPrefix+snapshot.Name, snapshot.Version, 0)))
+		return errors.Join(err, s.changePins(ctx, snapshot, diskrecord.RemovePinOfVersion(snapshot.getPinID(), snapshot.Version, 0)))
 	}
 	return nil
 }
 
-// ListSnapshots returns the snapshots of vm in the order of their creation.
-func (s *Service) ListSnapshots(ctx context.Context, vm ids.VMID) (snapshots []Snapshot, err error) {
-	disk, err := diskrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
-	for _, pin := range disk.Checkpoints.Pins {
-		if name, isSnapshot := strings.CutPrefix(pin.ID, pinPrefix); isSnapshot {
-			snapshot := Snapshot{Name: name, Checkpoint: pin.Checkpoint, CreateTime: pin.CreateTime}
-			if snapshot.Version == disk.Checkpoints.Latest.Version { // No other version can be pinned again.
-				snapshot.PinRevision = disk.Checkpoints.Revision
-			}
-			snapshots = append(snapshots, snapshot)
-		}
+// ListSnapshots returns the snapshots of the VM of record, with the inherited ones, in the order of their creation.
+func (s *Service) ListSnapshots(ctx context.Context, record vmrecord.Record) ([]Snapshot, error) {
+	inherited, err := s.loadInheritedSnapshots(ctx, record.Predecessors)
+	if err != nil {
+		return nil, err
 	}
-	return snapshots, err
+	disk, err := diskrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
+	return append(inherited, selectSnapshots(record.ID, disk.Checkpoints)...), err
 }
 
 // FindSnapshot returns the snapshot that has name, and version unless that is zero.
 func (s *Service) FindSnapshot(ctx context.Context, record vmrecord.Record, name string, version uint64) (Snapshot, error) {
-	snapshots, err := s.ListSnapshots(ctx, record.ID)
+	snapshots, err := s.ListSnapshots(ctx, record)
 	index := slices.IndexFunc(snapshots, func(snapshot Snapshot) bool { return snapshot.Name == name })
 	switch {
 	case err != nil:
@@ -151,7 +176,7 @@ func (s *Service) pruneSnapshots(ctx context.Context, record vmrecord.Record, ke
 	if err != nil || current.Intent != vmrecord.IntentRunning || current.Spec.SnapshotSchedule != record.Spec.SnapshotSchedule {
 		return err
 	}
-	snapshots, err := s.ListSnapshots(ctx, record.ID)
+	snapshots, err := s.ListSnapshots(ctx, record)
 	snapshots = slices.DeleteFunc(snapshots, func(snapshot Snapshot) bool { return !strings.HasPrefix(snapshot.Name, ScheduledPrefix) })
 	for ; err == nil && len(snapshots) > keepCount; snapshots = snapshots[1:] {
 		err = s.DeleteSnapshot(ctx, record.ID, snapshots[0])

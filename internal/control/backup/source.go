@@ -6,168 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
-	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/vmhead"
 )
 
-// This file reads the bucket of another cluster. Nothing is ever written there.
-
-const maxConcurrentLoads = 64
-
-// Listing is the content of a Source.
-type Listing struct {
-	// Documents has the latest of several VMs with one name, and EarlierDocuments the others. CopiedDocuments has
-	// those that the cluster had restored itself.
-	Documents, EarlierDocuments, CopiedDocuments []Document
-	// DocumentErrors has the VMs whose documents cannot be read. Documents has only their IDs.
-	DocumentErrors map[ids.VMID]error
-	Images         []image.Image
-	// ImagesError is set if the list of images cannot be read.
-	ImagesError error
-}
-
-// ListBackups returns the VMs and the images of source. An object that cannot be read costs only what it describes.
-func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, error) {
-	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
-	if err != nil {
-		return Listing{}, err
-	}
-	documents, err := listDocuments(ctx, store, documentPrefix)
-	if err == nil {
-		documents, err = addLostDocuments(ctx, store, documents)
-	}
-	if err != nil {
-		return Listing{}, err
-	}
-	listing := Listing{DocumentErrors: map[ids.VMID]error{}}
-	if listing.Images, listing.ImagesError = loadImages(ctx, store); len(documents)+len(listing.Images) == 0 {
-		if _, err = store.GetOwner(ctx); errors.Is(err, objectstore.ErrNotFound) {
-			return listing, fmt.Errorf("the objects of this data key at %s: %w; the URL must have the cluster's prefix", source.URL, ErrNotFound)
-		} else if err != nil {
-			return listing, err
-		}
-	}
-	deletions, err := checkpoint.ListMarkers(ctx, store, checkpoint.DeletionPrefix)
-	if err != nil {
-		return listing, err
-	}
-	documents = slices.DeleteFunc(documents, func(document Document) bool { return deletions[document.ID].Name != "" })
-	errs := make([]error, len(documents))
-	var loads errgroup.Group
-	loads.SetLimit(maxConcurrentLoads)
-	for index, listed := range documents {
-		loads.Go(func() error {
-			var loaded Document
-			if loaded, errs[index] = loadObject[Document](ctx, store, listed.getName()); errs[index] == nil {
-				documents[index] = loaded
-			}
-			return ctx.Err()
-		})
-	}
-	if err := loads.Wait(); err != nil {
-		return listing, err
-	}
-	for index, err := range errs {
-		if err != nil {
-			listing.DocumentErrors[documents[index].ID] = err
-		}
-	}
-	slices.SortFunc(documents, func(a, b Document) int {
-		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
-	})
-	copyMarkers, err := checkpoint.ListMarkers(ctx, store, copiedPrefix)
-	if err != nil {
-		return listing, err
-	}
-	documents = s.dropUnusableCopies(ctx, source, documents, copyMarkers)
-	isCopied, err := findCopiedVMs(ctx, store, documents, copyMarkers)
-	for _, document := range documents {
-		if isCopied[document.ID] {
-			listing.CopiedDocuments = append(listing.CopiedDocuments, document)
-		} else if count := len(listing.Documents); count > 0 && document.Spec.Name != "" && listing.Documents[count-1].Spec.Name == document.Spec.Name {
-			listing.EarlierDocuments = append(listing.EarlierDocuments, document)
-		} else {
-			listing.Documents = append(listing.Documents, document)
-		}
-	}
-	return listing, err
-}
-
-// latestVMSet has the IDs of Listing.Documents as of listTime.
-type latestVMSet struct {
-	isLatest map[ids.VMID]bool
-	listTime time.Time
-}
-
-// isLatestOfItsName reports whether Listing.Documents has vm. The calls for the VMs of one source share a listing.
-func (s *Service) isLatestOfItsName(ctx context.Context, source Source, vm ids.VMID) (bool, error) {
-	if cached := s.latestVMs.Load(); cached != nil && cached.isLatest[vm] && time.Since(cached.listTime) < readBackInterval {
-		return true, nil
-	}
-	listing, err := s.ListBackups(ctx, source)
-	if err != nil {
-		return false, err
-	}
-	isLatest := map[ids.VMID]bool{}
-	for _, document := range listing.Documents {
-		isLatest[document.ID] = true
-	}
-	s.latestVMs.Store(&latestVMSet{isLatest, time.Now()})
-	return isLatest[vm], nil
-}
-
-// addLostDocuments adds to documents one for each other disk that has a checkpoint. Loading it reports the loss.
-func addLostDocuments(ctx context.Context, store *objectstore.Store, documents []Document) ([]Document, error) {
-	hasDocument := map[ids.VMID]bool{}
-	for _, document := range documents {
-		hasDocument[document.ID] = true
-	}
-	disks, err := checkpoint.ListDisks(ctx, store)
-	if err != nil {
-		return nil, err
-	}
-	for _, disk := range slices.DeleteFunc(disks, func(disk ids.VMID) bool { return hasDocument[disk] }) {
-		names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(disk))
-		if err != nil {
-			return nil, err
-		} else if slices.ContainsFunc(names, checkpoint.IsManifestName) && slices.ContainsFunc(names, impliesOwnData) {
-			documents = append(documents, Document{ID: disk})
-		}
-	}
-	return documents, nil
-}
-
-// impliesOwnData is false for the first manifest of a clone, which only refers to its image. A failed creation can leave one.
-func impliesOwnData(name string) bool {
-	return !checkpoint.IsManifestName(name) || checkpoint.GetVersion(name) > 1
-}
-
-// loadImages accepts a missing index only if no image has objects.
-func loadImages(ctx context.Context, store *objectstore.Store) ([]image.Image, error) {
-	index, err := loadObject[imageIndex](ctx, store, imageIndexName)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		if names, listErr := checkpoint.ListNames(ctx, store, image.Prefix); len(names) == 0 {
-			return nil, listErr
-		}
-	}
-	return index.Images, err
-}
+// This file selects the checkpoint from which one VM of a Source is restored. Nothing is written there.
 
 var errImportUnfinished = errors.New("an import was unfinished, so the latest checkpoint is no whole disk")
 
 // storedVM is what a Source has of one VM.
 type storedVM struct {
 	store    *objectstore.Store
-	document Document
+	document vmhead.Document
 	// objects has those of the disk. manifestNames has the checkpoints that findNextDisk has yet to try, latest first.
 	objects       []objectstore.ObjectInfo
 	manifestNames []string
@@ -176,15 +32,13 @@ type storedVM struct {
 	latestName    string
 	// stamps orders the manifests that share a version, of which at most one was committed.
 	stamps map[string]diskrecord.Stamp
-	// documentTime is when the store received document.
-	documentTime time.Time
 	// unprovenNames has the checkpoints of cluster version 2 that findNextDisk has accepted beside an unfinished import,
 	// and lastResort the one of them that it returns after all others.
 	unprovenNames map[string]bool
 	lastResort    storedDisk
 	// isBlank reports that findNextDisk has yet to return a disk that never had data.
 	isBlank bool
-	// hasDiverged reports that the disk has last run on a history that lacks latestName.
+	// hasDiverged reports that the disk has another history, which lacks latestName and may have prevailed.
 	hasDiverged bool
 	// defect is the first reason to pass over a checkpoint.
 	defect error
@@ -208,58 +62,60 @@ type storedDisk struct {
 	isLastResort bool
 }
 
-func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) (*storedVM, error) {
-	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
+func loadStoredVM(ctx context.Context, store *objectstore.Store, vm ids.VMID) (*storedVM, error) {
+	// The listing is then at least as recent as the checkpoint that the head names.
+	head, err := loadRestorableHead(ctx, store, vm)
 	if err != nil {
 		return nil, err
 	}
-	listed, err := listDocuments(ctx, store, getDocumentPrefix(vm))
-	if len(listed) == 0 {
-		return nil, cmp.Or(err, fmt.Errorf("VM %v: %w", vm, ErrNotFound))
-	}
-	v := &storedVM{store: store, documentTime: listed[0].modifiedTime, unprovenNames: map[string]bool{}}
-	if v.document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
-		return nil, err
-	}
-	minVersion, err := loadObject[uint64](ctx, store, getMinVersionName(vm))
-	if err != nil && !objectstore.IsObjectLost(err) {
-		if minVersion = math.MaxUint64; !v.recordDefect(err) {
-			return nil, err
-		}
-	}
+	v := &storedVM{store: store, document: head.Document, unprovenNames: map[string]bool{}}
 	if v.objects, err = store.List(ctx, checkpoint.GetDiskPrefix(vm)); err != nil {
 		return nil, err
 	}
-	// A marker precedes the removal of objects, so it is listed after them.
-	if deletions, err := checkpoint.ListMarkers(ctx, store, checkpoint.GetDeletionName(vm)); err != nil || len(deletions) > 0 {
-		return nil, cmp.Or(err, fmt.Errorf("VM %s was deleted: %w", v.document.Spec.Name, ErrNotFound))
+	// A deletion precedes the removal of objects, so it is read again after them.
+	if _, err := loadRestorableHead(ctx, store, vm); err != nil {
+		return nil, err
 	}
-	v.manifestNames, v.latestVersion = checkpoint.ListManifests(checkpoint.SelectNames(v.objects)), max(v.document.MinVersion, minVersion)
-	v.isBlank = v.document.IsEmpty && len(v.objects) == 0
+	names := checkpoint.SelectNames(v.objects)
+	v.manifestNames, v.latestVersion, v.isBlank = checkpoint.ListManifests(names), computeLatestVersion(head, names), v.document.IsEmpty && len(v.objects) == 0
 	if err := v.sortManifests(ctx); err != nil {
 		return nil, err
 	} else if len(v.manifestNames) > 0 {
 		v.latestName = v.manifestNames[0]
-		v.latestVersion = max(v.latestVersion, checkpoint.GetVersion(v.latestName))
-	}
-	divergedVersion, err := checkpoint.LoadDivergedVersion(ctx, store, vm)
-	if err != nil {
-		return nil, err
-	}
-	v.hasDiverged = v.latestName != "" && checkpoint.GetVersion(v.latestName) <= divergedVersion
-	// An upload begins only after the commit of the preceding version, except the first after a forced recovery.
-	var previousVersion uint64
-	for _, name := range checkpoint.SelectNames(v.objects) {
-		version := checkpoint.GetVersion(name)
-		if version > previousVersion && !checkpoint.FollowsRecovery(version, previousVersion) {
-			v.latestVersion = max(v.latestVersion, version-1)
-		}
-		previousVersion = version
+		v.hasDiverged = head.Divergence.CoversVersion(checkpoint.GetVersion(v.latestName))
 	}
 	if v.document.IsImporting && (v.latestName == "" || checkpoint.GetVersion(v.latestName) < v.latestVersion) {
 		v.defect = errImportUnfinished
 	}
 	return v, nil
+}
+
+func loadRestorableHead(ctx context.Context, store *objectstore.Store, vm ids.VMID) (vmhead.Head, error) {
+	head, err := vmhead.Load(ctx, store, vm)
+	switch err = cmp.Or(err, head.Damage); {
+	case err != nil || isRestorable(head):
+		return head, err
+	case head.IsDeleted():
+		return head, fmt.Errorf("VM %v was deleted: %w", vm, ErrNotFound)
+	}
+	return head, fmt.Errorf("VM %v: %w", vm, ErrNotFound)
+}
+
+// computeLatestVersion returns that of the last checkpoint that is known to have existed. names has the objects of the
+// disk in ascending order.
+func computeLatestVersion(head vmhead.Head, names []string) uint64 {
+	latestVersion, previousVersion := max(head.Document.MinVersion, head.Checkpoint.Version), uint64(0)
+	for _, name := range names {
+		version := checkpoint.GetVersion(name)
+		if checkpoint.IsManifestName(name) {
+			latestVersion = max(latestVersion, version)
+		} else if version > previousVersion && !checkpoint.FollowsRecovery(version, previousVersion) {
+			// An upload begins only after the commit of the preceding version, except the first after a forced recovery.
+			latestVersion = max(latestVersion, version-1)
+		}
+		previousVersion = version
+	}
+	return latestVersion
 }
 
 // sortManifests takes an unreadable manifest for the latest of its version.
@@ -330,8 +186,9 @@ func (v *storedVM) findNextDisk(ctx context.Context) (storedDisk, error) {
 func (v *storedVM) validateCheckpoint(ctx context.Context, reader *checkpoint.Reader) error {
 	// Nothing in a bucket of version 2 says which checkpoints precede an import. Those after its document do not.
 	isUnproven := !reader.Manifest.IsSelfDescribing() && v.document.IsImporting
+	followsImport := !v.document.ImportTime.IsZero() && v.getUploadTime(reader).After(v.document.ImportTime)
 	switch {
-	case reader.Manifest.IsImporting, isUnproven && v.getUploadTime(reader).After(v.documentTime):
+	case reader.Manifest.IsImporting, isUnproven && followsImport:
 		return errImportUnfinished
 	case isUnproven:
 		v.unprovenNames[reader.Name], v.defect = true, cmp.Or(v.defect, errImportUnfinished)
@@ -345,7 +202,7 @@ func (v *storedVM) validateCheckpoint(ctx context.Context, reader *checkpoint.Re
 // isUnreadable reports whether err justifies an earlier checkpoint. An object that may only be unavailable does so,
 // because a repetition can replace that checkpoint.
 func isUnreadable(err error) bool {
-	return objectstore.IsObjectLost(err) || objectstore.MayObjectBeLost(err)
+	return objectstore.MayObjectBeLost(err)
 }
 
 // recordDefect reports whether err is a property of a checkpoint. An outage is no reason to go back to an older state.

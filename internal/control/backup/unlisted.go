@@ -3,12 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
-	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/vmhead"
 )
 
 // FindUnlistedVMs returns the VMs that the object store has, and that are neither in the catalog nor known to be deleted.
@@ -21,7 +22,7 @@ func (s *Service) FindUnlistedVMs(ctx context.Context) (vms []ids.VMID, _ error)
 	}
 	catalogClient := s.Provisioner.Catalog
 	// In this order, no concurrent creation or deletion is taken for a loss.
-	documents, err := listDocuments(ctx, store, documentPrefix)
+	listing, err := vmhead.ListHeads(ctx, store)
 	if err != nil {
 		return nil, err
 	}
@@ -29,14 +30,19 @@ func (s *Service) FindUnlistedVMs(ctx context.Context) (vms []ids.VMID, _ error)
 	if err := shardErrors.ToError(); err != nil {
 		return nil, err
 	}
-	markers, err := checkpoint.ListMarkers(ctx, store, checkpoint.DeletionPrefix)
+	for _, entry := range entries {
+		delete(listing, entry.Record.ID)
+	}
+	if len(listing) == 0 {
+		return nil, nil
+	}
+	heads, err := vmhead.LoadHeads(ctx, store, slices.Collect(maps.Keys(listing))...)
 	if err != nil {
 		return nil, err
 	}
-	for _, document := range documents {
-		isListed := slices.ContainsFunc(entries, func(entry catalog.Entry) bool { return entry.Record.ID == document.ID })
-		if !isListed && markers[document.ID].Name == "" && !catalog.LocateVM(ctx, s.Transport, catalogClient.Members, document.ID).IsRemoved {
-			vms = append(vms, document.ID)
+	for _, vm := range slices.Sorted(maps.Keys(heads)) {
+		if !heads[vm].IsDeleted() && !catalog.LocateVM(ctx, s.Transport, catalogClient.Members, vm).IsRemoved {
+			vms = append(vms, vm)
 		}
 	}
 	return vms, nil

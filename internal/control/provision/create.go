@@ -29,9 +29,13 @@ type Request struct {
 	IsStopped bool
 	// AwaitsImport implies IsStopped. See vmrecord.ImportAwaited.
 	AwaitsImport bool
+	// IsRetained reports that RetainObjects has been called for the VM that ReplaceVM deletes.
+	IsRetained bool
 
 	// replacedVM, unless it is zero, limits the creation to the time in which that VM has a catalog.PendingReplacement.
 	replacedVM ids.VMID
+	// predecessors is the vmrecord.Record.Predecessors.
+	predecessors []ids.VMID
 }
 
 func (r Request) needsOwner() bool { return !r.IsStopped && !r.AwaitsImport }
@@ -191,7 +195,7 @@ func (p *Provisioner) reserveMemory(ctx context.Context, c *creation) (vmrecord.
 // activateCreation creates the VM group and activates the entry. After an error the caller must call cancelCreation.
 func (p *Provisioner) activateCreation(ctx context.Context, c *creation) error {
 	record := vmrecord.NewRecord(c.vm, c.Spec, c.entry.Record.Address, c.owner, time.Now())
-	record.Creator, record.ImageID = p.Placer.Transport.GetHost(), c.imageID
+	record.Creator, record.ImageID, record.Predecessors = p.Placer.Transport.GetHost(), c.imageID, c.predecessors
 	record.AddressGeneration, record.NameGeneration = c.entry.Record.AddressGeneration, c.entry.Record.NameGeneration
 	if !c.needsOwner() {
 		record.Intent = vmrecord.IntentStopped

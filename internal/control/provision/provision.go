@@ -285,12 +285,13 @@ func (p *Provisioner) completeDeletion(ctx context.Context, lastKnown vmrecord.R
 // VM group goes last, because its leader is what repeats this call after a failure.
 func (p *Provisioner) DestroyVM(ctx context.Context, record vmrecord.Record) error {
 	name, vm := record.Spec.Name, record.ID
+	setFinalRetention := p.buildFinalRetention(ctx, record)
 	destroyCtx, cancel := context.WithTimeout(ctx, destroyTimeout)
 	defer cancel()
 	var group errgroup.Group
 	group.Go(func() error { return ignoreMissingGroup(p.Disks.DeleteDisk(destroyCtx, vm)) })
 	group.Go(func() error {
-		_ = p.Disks.RecordDeletion(destroyCtx, vm) // The collection of package backup repeats it, and reports its failure.
+		_, _ = p.recordDeletion(destroyCtx, vm, setFinalRetention) // The collection of package backup repeats it, and reports its failure.
 		return nil
 	})
 	group.Go(func() error {

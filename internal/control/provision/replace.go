@@ -32,9 +32,14 @@ var refusalClasses = []error{
 
 // ReplaceVM deletes replaced, if precondition accepts it, and creates a VM under its name. The new
 // VM holds its address, memory and disk, under a staging name, before the deletion is proposed.
+// It inherits the snapshots.
 // The deletion stores the request, so that ResumeReplacement can repeat a creation that fails after it.
 func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, request Request, precondition Precondition) (catalog.Entry, error) {
 	name, vm := request.Spec.Name, ids.New[ids.VMID]()
+	var err error
+	if request.predecessors, err = p.prepareInheritance(ctx, replaced, request.IsRetained); err != nil {
+		return catalog.Entry{}, fmt.Errorf("VM %s is unchanged, because its snapshots could not be kept for its replacement: %w", name, err)
+	}
 	c := &creation{Request: request, vm: vm, entryName: catalog.GetStagingName(name, vm), replaced: replaced}
 	allocationCtx, cancel := context.WithTimeout(ctx, CreateTimeout)
 	defer cancel()
@@ -46,7 +51,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replacementTimeout)
 	defer cancel()
 	stopRenewals := p.startRenewals(ctx, c.owner.Host, c.getDemand())
-	err := p.deleteReplacedVM(ctx, c, precondition)
+	err = p.deleteReplacedVM(ctx, c, precondition)
 	stopRenewals()
 	if err != nil {
 		p.cancelCreation(ctx, c, false)
@@ -76,7 +81,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 // it would bring back a VM whose deletion was acknowledged.
 func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precondition Precondition) error {
 	var wasProposed bool
-	c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, CreateTime: time.Now()}
+	c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, CreateTime: time.Now(), Predecessors: c.predecessors}
 	change := intentChange{intent: vmrecord.IntentDeleted, successor: c.vm, replacement: c.replaced.Replacement}
 	record, err := p.proposeIntent(ctx, c.replaced, change, precondition.recordVerdict(&wasProposed))
 	isDeleted := err == nil || errors.Is(err, multiraft.ErrGroupNotFound)
@@ -89,7 +94,7 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precond
 // ResumeReplacement creates the VM of a replacement that has been pending for age.
 func (p *Provisioner) ResumeReplacement(ctx context.Context, pending catalog.PendingReplacement, age time.Duration) error {
 	spec := pending.Replacement.Spec
-	_, _, err := p.CreateVM(ctx, Request{Spec: spec, IsStopped: pending.Replacement.IsStopped, replacedVM: pending.ReplacedVM})
+	_, _, err := p.CreateVM(ctx, Request{Spec: spec, IsStopped: pending.Replacement.IsStopped, replacedVM: pending.ReplacedVM, predecessors: pending.Replacement.Predecessors})
 	if age < refusalTimeout || !slices.ContainsFunc(refusalClasses, func(class error) bool { return errors.Is(err, class) }) {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/vmhead"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 )
@@ -21,6 +22,18 @@ import (
 
 // ErrOutdatedRecord reports that the bucket has a checkpoint which the disk's record has never committed.
 var ErrOutdatedRecord = wire.NewError("blockstore.outdated_record", "the disk's record is from an old data directory, or precedes another recovery; start the other hosts, or accept that state with evac vm recover VM")
+
+// DivergenceReportInterval is how often a record that keeps finding another history renews its vmhead.Divergence.
+const DivergenceReportInterval = 30 * time.Second
+
+// reportDivergence stores that a committed record of disk does not descend from its stored checkpoint of version.
+func (s *Store) reportDivergence(ctx context.Context, disk ids.VMID, version uint64) error {
+	_, err := vmhead.Update(ctx, s.getObjectStore(), disk, func(head *vmhead.Head) error {
+		head.Divergence = vmhead.Divergence{Version: version, ReportTime: time.Now().Truncate(DivergenceReportInterval)}
+		return nil
+	})
+	return err
+}
 
 // listObjects returns the objects of disk, and a later read of its record. It returns ErrOutdatedRecord if one of the
 // manifests cannot belong to the history of that record. If that manifest follows a recovery, which may be an abandoned
@@ -38,7 +51,7 @@ func (s *Store) listObjects(ctx context.Context, disk ids.VMID) (names []string,
 		version, nextVersion := checkpoint.GetVersion(name), c.GetNextVersion()
 		if version > nextVersion || version == nextVersion && isLatestCollected {
 			if checkpoint.FollowsRecovery(version, 0) {
-				err = checkpoint.RecordDivergence(ctx, s.getObjectStore(), disk, version)
+				err = s.reportDivergence(ctx, disk, version)
 			}
 			return names, record, errors.Join(fmt.Errorf("the bucket has checkpoint %d of disk %s, and its record has %d: %w", version, disk, c.Latest.Version, ErrOutdatedRecord), err)
 		}

@@ -20,12 +20,8 @@ import (
 	"evac/internal/network/transport"
 )
 
-const (
-	// maxRequestRoundCount bounds how often PinCheckpoint asks each replica.
-	maxRequestRoundCount = 5
-	// objectDeletionTimeout is how long the objects of a deleted disk wait for the store.
-	objectDeletionTimeout = 24 * time.Hour
-)
+// maxRequestRoundCount bounds how often PinCheckpoint asks each replica.
+const maxRequestRoundCount = 5
 
 // ErrNoObjectStore reports that the cluster has no object store, or that this host does not know it yet.
 var ErrNoObjectStore = wire.NewError("blockstore.no_object_store", "the cluster has no object store")
@@ -186,43 +182,4 @@ func (s *Store) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, o
 	first := manifest.Describe(name)
 	first.Time = time.Now()
 	return s.createDisk(ctx, disk, diskrecord.NewClonedRecord(sizeBytes, hosts, first), origin.SizeBytes, voters)
-}
-
-// RecordDeletion precedes the removal of the objects of a deleted disk, so that no restore takes what remains for the disk.
-func (s *Store) RecordDeletion(ctx context.Context, disk ids.VMID) error {
-	if store := s.getObjectStore(); store != nil {
-		return checkpoint.RecordDeletion(ctx, store, disk)
-	}
-	return nil
-}
-
-// collectObjects is checkpoint.Collector.CollectGarbage, after the marker of a deleted disk.
-func (s *Store) collectObjects(ctx context.Context, collector *checkpoint.Collector, record diskrecord.Record, candidates []string) error {
-	store := s.getObjectStore()
-	if record.Deleted {
-		if err := s.RecordDeletion(ctx, collector.Disk); err != nil {
-			return err
-		}
-	}
-	return collector.CollectGarbage(ctx, store, record, candidates)
-}
-
-// deleteObjects deletes, in the background, the objects of a deleted disk that none of its pins keeps.
-func (s *Store) deleteObjects(disk ids.VMID, record diskrecord.Record) {
-	store := s.getObjectStore()
-	if store == nil {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.startGoroutineLocked(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, objectDeletionTimeout)
-		defer cancel()
-		for retry := (backoff{}); workqueue.Sleep(ctx, retry.delay) == nil; retry = retry.extend(minObjectBackoff, maxBackoff) {
-			names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(disk))
-			if err == nil && s.collectObjects(ctx, &checkpoint.Collector{Disk: disk}, record, names) == nil {
-				return
-			}
-		}
-	})
 }

@@ -337,15 +337,10 @@ func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) 
 		c.waitUntil("only the latest checkpoint is stored", func() bool {
 			return len(c.options.bucket.ListObjects()) == 2+len(c.openCheckpoint(c.readRecord().Checkpoints.Latest).Manifest.Objects)
 		})
-		pinned := c.pinCheckpoint("kept")
-		c.fillDisk(device, 7)
-		c.pinCheckpoint("dropped")
-		requireNoError(t, errors.Join(c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "dropped"), c.getObserver().DeleteDisk(t.Context(), testDisk)))
-		time.Sleep(time.Minute)
-		reader := c.openCheckpoint(pinned)
-		markers, err := checkpoint.ListMarkers(t.Context(), c.getObserver().getObjectStore(), checkpoint.GetDeletionName(testDisk))
-		if requireNoError(t, errors.Join(err, reader.Verify(t.Context()))); len(markers) != 1 || len(c.options.bucket.ListObjects()) != 3+len(reader.Manifest.Objects) {
-			t.Fatalf("the deleted disk has left %v, expected only its marker and the objects of its pin", c.options.bucket.ListObjects())
+		expected := c.options.bucket.ListObjects()
+		requireNoError(t, c.getObserver().DeleteDisk(t.Context(), testDisk))
+		if time.Sleep(2 * time.Minute); !slices.Equal(c.options.bucket.ListObjects(), expected) {
+			t.Fatalf("the deleted disk has left %v, expected all of %v, which its VM may retain", c.options.bucket.ListObjects(), expected)
 		}
 	})
 }

@@ -168,10 +168,13 @@ func (w *replicaWorker) sweepObjects(ctx context.Context, record diskrecord.Reco
 	return w.collectGarbage(ctx, record, names)
 }
 
-// collectGarbage requires the uploader's lock.
+// collectGarbage requires the uploader's lock. It leaves a deleted disk to package backup, because its VM may retain objects.
 func (w *replicaWorker) collectGarbage(ctx context.Context, record diskrecord.Record, candidates []string) error {
+	if record.Deleted {
+		return nil
+	}
 	record.Checkpoints.Pins = slices.Concat(record.Checkpoints.Pins, w.uploader.foreignPins)
-	return w.store.collectObjects(ctx, &w.uploader.collector, record, candidates)
+	return w.uploader.collector.CollectGarbage(ctx, w.store.getObjectStore(), record, candidates)
 }
 
 // loadManifest requires the uploader's lock.

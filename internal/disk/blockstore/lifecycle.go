@@ -60,7 +60,6 @@ func (s *Store) DeleteDisk(ctx context.Context, disk ids.VMID) error {
 	if err != nil {
 		return fmt.Errorf("mark disk %s as deleted: %w", disk, err)
 	}
-	s.deleteObjects(disk, record)
 	s.deleteReplicas(ctx, append(record.ListHosts(), record.FormerHosts...), deleteRequest{Disk: disk})
 	return s.config.Groups.DestroyGroup(ctx, disk.GetGroup(ids.KindDisk))
 }

@@ -6,8 +6,6 @@
 //	PREFIX/VERSION-ID.manifest        format version (1) | Snappy of the CBOR of a Manifest
 //	PREFIX/VERSION-ID.copy.manifest   the same
 //	PREFIX/VERSION-ID.blocks          frames | CBOR of the []frameEntry that locate them
-//	deleted/DISK                      empty; see RecordDeletion
-//	diverged/DISK                     CBOR of a version; see RecordDivergence
 //	frame                             Snappy of a replicastore message: a frameHeader and the blocks with data
 //
 // VERSION is that of the checkpoint for which the object was written, and ID is random, so no name is reused.

@@ -16,6 +16,9 @@ import (
 	"evac/internal/network/linksched"
 )
 
+// SnapshotPinPrefix and the name of a snapshot form the ID of its pin.
+const SnapshotPinPrefix = "snapshot/"
+
 // Collector deletes the objects of one disk that its record has dropped. One goroutine uses it.
 type Collector struct {
 	Disk ids.VMID
@@ -31,9 +34,18 @@ func (c *Collector) AddManifest(name string, manifest Manifest) {
 	c.listedNames[name] = manifest.ListObjectNames()
 }
 
-// CollectGarbage deletes those of candidates that record, which must be committed, proves to be unneeded for
-// good. It deletes nothing unless it can read every manifest that may list a candidate.
+// CollectGarbage deletes the result of SelectGarbage.
 func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store, record diskrecord.Record, candidates []string) error {
+	garbage, err := c.SelectGarbage(ctx, store, record, candidates)
+	if err != nil {
+		return err
+	}
+	return DeleteObjects(ctx, store, garbage)
+}
+
+// SelectGarbage returns those of candidates that record, which must be committed, proves to be unneeded for
+// good. It fails unless it can read every manifest that may list a candidate.
+func (c *Collector) SelectGarbage(ctx context.Context, store *objectstore.Store, record diskrecord.Record, candidates []string) ([]string, error) {
 	checkpoints := record.Checkpoints
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
 		version, isValid := parseVersion(name)
@@ -53,7 +65,7 @@ func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store
 		if _, isCached := c.listedNames[name]; !isCached {
 			manifest, err := LoadManifest(ctx, store, name, objectstore.FixedPriority(linksched.ClassRepair))
 			if err != nil {
-				return err
+				return nil, err
 			}
 			c.AddManifest(name, manifest)
 		}
@@ -63,7 +75,7 @@ func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store
 		}
 	}
 	c.listedNames = listedNames
-	return DeleteObjects(ctx, store, slices.DeleteFunc(candidates, func(name string) bool { return isKept[name] }))
+	return slices.DeleteFunc(candidates, func(name string) bool { return isKept[name] }), nil
 }
 
 // ListNames returns the names of the manifests and block objects under prefix, in ascending order of version.

@@ -79,6 +79,11 @@ type Divergence struct {
 	ReportTime time.Time `cbor:"2,keyasint,omitzero"`
 }
 
+// Equal reports whether d and other are the same report.
+func (d Divergence) Equal(other Divergence) bool {
+	return d.Version == other.Version && d.ReportTime.Equal(other.ReportTime)
+}
+
 // CoversVersion reports whether the stored checkpoint of version may belong to the history that has not prevailed.
 // That holds for all later checkpoints of the same history, and ends with another recovery.
 func (d Divergence) CoversVersion(version uint64) bool {

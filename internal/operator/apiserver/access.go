@@ -158,6 +158,11 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 			return nil, err
 		}
 	}
+	if !request.AcceptDataLoss && !host.Status.Released {
+		if err := s.validateNoLastCopy(ctx, id, request.Host); err != nil {
+			return nil, err
+		}
+	}
 	caller := getCaller(ctx).DescribeCaller()
 	if err = s.Keys.RemoveHost(ctx, id, caller); host.Member.Role == membership.RoleGateway {
 		err = s.Keys.RemoveHost(ctx, id.GetGatewayID(), caller) // Its success also stores and spreads the first removal.

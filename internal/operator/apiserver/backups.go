@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/backup"
+	"evac/internal/disk/vmhead"
 )
 
 func parseSource(access *evacv1.ObjectStoreAccess) (backup.Source, error) {
@@ -32,11 +33,11 @@ func (s *Server) ListBackups(ctx context.Context, request *evacv1.ListBackupsReq
 		response.VmErrors[vm.String()] = err.Error()
 	}
 	response.Vms, response.CopiedVms = convertDocuments(listing.Documents), convertDocuments(listing.CopiedDocuments)
-	response.EarlierVms = convertDocuments(listing.EarlierDocuments)
+	response.EarlierVms, response.DeletedVms = convertDocuments(listing.EarlierDocuments), convertDocuments(listing.DeletedDocuments)
 	return response, err
 }
 
-func convertDocuments(documents []backup.Document) (vms []*evacv1.VM) {
+func convertDocuments(documents []vmhead.Document) (vms []*evacv1.VM) {
 	for _, document := range documents {
 		vm := &evacv1.VM{Id: document.ID.String(), Spec: convertSpec(document.Spec), State: evacv1.VMState_VM_STATE_STOPPED}
 		if document.Address.IsValid() {

@@ -22,6 +22,7 @@ var unboundedProcedures = []string{
 	evacv1connect.EvacServiceMigrateVMProcedure, evacv1connect.EvacServiceRecoverGroupsProcedure,
 	evacv1connect.EvacServiceCreateSnapshotProcedure, evacv1connect.EvacServiceRestoreSnapshotProcedure,
 	evacv1connect.EvacServiceListBackupsProcedure, evacv1connect.EvacServiceRestoreBackupProcedure,
+	evacv1connect.EvacServiceListRetainedObjectsProcedure, evacv1connect.EvacServiceDeleteRetainedObjectsProcedure,
 }
 
 // interceptor passes unary and streaming calls through Server.serveCall.

@@ -129,6 +129,7 @@ var errorCodes = []struct {
 	{image.ErrTooMany, connect.CodeResourceExhausted},
 	{backup.ErrNotFound, connect.CodeNotFound},
 	{backup.ErrOutdated, connect.CodeDataLoss},
+	{backup.ErrSourceRunning, connect.CodeFailedPrecondition},
 	{blockstore.ErrOutdatedRecord, connect.CodeFailedPrecondition},
 	{diskrecord.ErrTooManyPins, connect.CodeResourceExhausted},
 	{catalog.ErrNotFound, connect.CodeNotFound},

@@ -15,6 +15,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/backup"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/vmhead"
 )
 
 // ParseSnapshotSchedule returns the schedule that the cluster stores for message, which may be nil.
@@ -38,8 +39,17 @@ func (s *Server) validateSchedulable(ctx context.Context, spec vmrecord.Spec) (e
 	return err
 }
 
+var snapshotStates = map[vmhead.Verification]evacv1.SnapshotState{
+	vmhead.Unverified: evacv1.SnapshotState_SNAPSHOT_STATE_UNVERIFIED,
+	vmhead.Verified:   evacv1.SnapshotState_SNAPSHOT_STATE_VERIFIED,
+	vmhead.Damaged:    evacv1.SnapshotState_SNAPSHOT_STATE_DAMAGED,
+}
+
 func convertSnapshot(snapshot backup.Snapshot) *evacv1.Snapshot {
-	return &evacv1.Snapshot{Name: snapshot.Name, Version: snapshot.Version, Time: timestamppb.New(snapshot.Time), StoredBytes: snapshot.StoredBytes}
+	return &evacv1.Snapshot{
+		Name: snapshot.Name, Version: snapshot.Version, Time: timestamppb.New(snapshot.Time), StoredBytes: snapshot.StoredBytes,
+		State: snapshotStates[snapshot.Verification], Inherited: snapshot.IsInherited,
+	}
 }
 
 // CreateSnapshot implements the API call of the same name.
@@ -63,7 +73,8 @@ func (s *Server) ListSnapshots(ctx context.Context, request *evacv1.ListSnapshot
 	if err != nil {
 		return nil, err
 	}
-	snapshots, err := s.Backups.ListSnapshots(ctx, entry.Record.ID)
+	snapshots, err := s.Backups.ListSnapshots(ctx, entry.Record)
+	s.Backups.LoadVerifications(ctx, snapshots)
 	response := &evacv1.ListSnapshotsResponse{VmId: entry.Record.ID.String()}
 	for _, snapshot := range snapshots {
 		s.observations.observeChange(getSnapshotCreation(entry.Record.ID, snapshot))
@@ -129,7 +140,7 @@ func (s *Server) openSnapshot(ctx context.Context, vmName, vmID, snapshotName st
 	if err != nil {
 		return nil, nil, err
 	}
-	return s.Backups.OpenSnapshot(ctx, entry.Record.ID, snapshot)
+	return s.Backups.OpenSnapshot(ctx, snapshot)
 }
 
 func (s *Server) exportSnapshot(ctx context.Context, request *evacv1.ExportDiskRequest, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {

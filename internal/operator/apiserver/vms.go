@@ -132,29 +132,6 @@ func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) 
 	return &evacv1.CreateVMResponse{Vm: s.convertVM(entry.Summary), Created: created}, nil
 }
 
-// ReplaceVM implements the API call of the same name.
-func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest) (*evacv1.ReplaceVMResponse, error) {
-	spec, err := s.parseSpec(ctx, request.Spec)
-	if err != nil {
-		return nil, err
-	}
-	entry, err := s.findVMToErase(ctx, spec.Name, request.VmId)
-	if err != nil {
-		return nil, err
-	}
-	precondition := s.requireRevision(ctx, request.Revision)
-	// The catalog's copy can only lag, so a later revision there needs no allocation to be refused.
-	if request.Revision != 0 && getRevision(entry.Record) > request.Revision {
-		return nil, precondition(entry.Record)
-	}
-	entry, err = s.Provisioner.ReplaceVM(ctx, entry.Record, provision.Request{Spec: spec, IsStopped: request.Stopped}, precondition)
-	if err != nil {
-		s.recordRefusal(ctx, spec, err)
-		return nil, err
-	}
-	return &evacv1.ReplaceVMResponse{Vm: s.convertVM(entry.Summary)}, nil
-}
-
 // ValidateVMSpec implements the API call of the same name.
 func (s *Server) ValidateVMSpec(ctx context.Context, request *evacv1.ValidateVMSpecRequest) (*evacv1.ValidateVMSpecResponse, error) {
 	spec, err := s.parseSpec(ctx, request.Spec)
@@ -323,17 +300,6 @@ func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*
 // hasStartEnded reports whether a VM that was started or restarted has booted, has a reason to wait, or was stopped again.
 func hasStartEnded(record vmrecord.Record) bool {
 	return !record.IsRestarting && (record.Intent != vmrecord.IntentRunning || record.Booted || record.WaitReason != "" || record.FailureCount > 0)
-}
-
-// DeleteVM implements the API call of the same name. It returns when the name is free again.
-func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
-	entry, err := s.resolveName(ctx, request.Name, request.VmId, true)
-	if err != nil {
-		return nil, err
-	} else if entry.IsPendingReplacement() {
-		return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteReplacement(ctx, entry, s.requireRevision(ctx, request.Revision))
-	}
-	return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteVM(ctx, entry.Record, s.requireRevision(ctx, request.Revision))
 }
 
 // readOwnedVM is readTargetVM for a VM that has an owner under expectedEpoch, or under any if that is zero.

@@ -7,9 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/disk/vmhead"
 	"evac/internal/operator/apiserver"
 )
 
@@ -59,9 +59,9 @@ func TestClusterRestoreStartsNoVMOnTheHistoryOfAnAbandonedRecovery(t *testing.T)
 			b.recoverSubjectVM()
 			time.Sleep(2 * time.Minute)
 		},
-		"damaged marker": func(b *backupCluster, _ *vfs.MemFS) {
-			b.failRequests(objectstore.OperationPut, checkpoint.DivergencePrefix, objectstore.ErrUnavailable)
-			editObjects(b.bucket, checkpoint.DivergencePrefix, nil, flipFirstByte)
+		"damaged object of the head": func(b *backupCluster, _ *vfs.MemFS) {
+			b.failRequests(objectstore.OperationPut, vmhead.Prefix, objectstore.ErrUnavailable)
+			editObjects(b.bucket, vmhead.Prefix, listObjectNames(b.Cluster, ".copy.head"), flipFirstByte)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -79,7 +79,7 @@ func TestClusterRestoreAcceptsTheHistoryThatAnOperatorHasChosen(t *testing.T) {
 	}), firstHistoryValue)
 }
 
-func TestDivergenceMarkerIsCollected(t *testing.T) {
+func TestReportOfADivergenceEnds(t *testing.T) {
 	for name, endDivergence := range map[string]func(*backupCluster, *vfs.MemFS){
 		"return of the later history": (*backupCluster).startFromOldDirectory,
 		"deletion":                    func(b *backupCluster, _ *vfs.MemFS) { b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM)) },
@@ -87,9 +87,10 @@ func TestDivergenceMarkerIsCollected(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runTwoRecoveries(t, func(b *backupCluster, secondData *vfs.MemFS) {
-				b.RequireNoError(validateObjectCount(b.Cluster, checkpoint.DivergencePrefix, 1))
+				hasDiverged := func(head vmhead.Head) bool { return head.Divergence.Version != 0 }
+				b.RequireNoError(validateHeadCount(b.Cluster, hasDiverged, 1))
 				endDivergence(b, secondData)
-				b.WaitUntil(3*time.Minute, func() error { return validateObjectCount(b.Cluster, checkpoint.DivergencePrefix, 0) })
+				b.WaitUntil(3*time.Minute, func() error { return validateHeadCount(b.Cluster, hasDiverged, 0) })
 			})
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/operator/apiserver"
 )
@@ -47,7 +48,7 @@ func TestRecoveryThatFailsAfterAdoptionNamesAdoptedHost(t *testing.T) {
 		_ = getError(CallAPI(survivor, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM})) // It rebuilds the groups.
 		time.Sleep(time.Minute)
 		laterManifest := path.Dir(listObjectNames(b.Cluster, ".manifest")[0]) + "/7000000000000000-0.manifest"
-		b.RequireNoError(b.bucket.Put(t.Context(), laterManifest, strings.NewReader("x"), 1, nil))
+		b.RequireNoError(b.bucket.Put(t.Context(), laterManifest, strings.NewReader("x"), 1, nil, objectstore.Condition{}))
 		const listDuration = time.Second
 		b.bucket.SetFaults(objectstoretest.Faults{Latency: listDuration})
 		go func() {

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -113,15 +112,10 @@ func TestObjectsOfAnImageOutliveItUntilItsLastCloneIsDeleted(t *testing.T) {
 		c.RequireNoError(getError(api.DeleteImage(t.Context(), &evacv1.DeleteImageRequest{Name: "base"})))
 		c.RequireNoError(c.bucket.OpenStore(nil).Put(t.Context(), "standby/abandoned", nil, objectstore.FixedPriority(0)))
 		time.Sleep(2 * time.Minute)
-		if names := listObjectNames(c, imported.Image.Id); len(names) != 4 {
-			t.Fatalf("the objects with the image's ID are %v, expected its blocks, two objects of its manifest and the clone's document", names)
+		if names := listObjectNames(c, imported.Image.Id); len(names) != 3 {
+			t.Fatalf("the objects with the image's ID are %v, expected its blocks and two objects of its manifest", names)
 		}
 		c.RequireNoError(getAPIHost(c).DeleteVM(subjectVM))
-		c.WaitUntil(11*time.Minute, func() error {
-			if names := listObjectNames(c, ""); len(names) != 2 {
-				return fmt.Errorf("the bucket has %v, expected only the cluster's ID and the index of the images", names)
-			}
-			return nil
-		})
+		c.WaitUntil(11*time.Minute, func() error { return validateOnlyTombstonesRemain(c) })
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/disk/vmhead"
 )
 
 func TestClusterRestoreReportsADiskWhoseFirstUploadWasUnfinished(t *testing.T) {
@@ -98,7 +99,7 @@ func TestClusterRestoreOmitsADeletedVM(t *testing.T) {
 		b.createBusyVM()
 		waitForCollection()
 		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
-		if time.Sleep(publicationTime); len(listObjectNames(b.Cluster, "vms/")) != 1 {
+		if time.Sleep(publicationTime); validateHeadCount(b.Cluster, vmhead.Head.HasDocument, 1) != nil {
 			b.t.Fatal("the document was collected before the loss of the cluster")
 		}
 	})
@@ -258,13 +259,11 @@ func TestClusterRestoreInfersALostCheckpointFromLaterBlocks(t *testing.T) {
 		b.createFilledVM(1)
 		createSnapshot(b.Cluster, subjectVM, "old")
 		oldestManifests = listObjectNames(b.Cluster, ".manifest")
-		document := listObjectNames(b.Cluster, "vms/")[0]
-		var content []byte
-		b.bucket.EditObject(document, func(data []byte) []byte { content = data; return data })
+		earlier := b.bucket.CloneObjects()
 		b.fillDisk(2)
 		b.fillDisk(3)
 		b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
-		b.bucket.EditObject(document, func([]byte) []byte { return content })
+		b.copyObjects(earlier, vmhead.Prefix)
 	})
 	editObjects(source, ".manifest", oldestManifests, removeContent)
 	runBackupCluster(t, source, (*backupCluster).requireReportedLoss)

@@ -2,15 +2,16 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/disk/checkpoint"
+	"evac/internal/base/ids"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/disk/vmhead"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
 // The only survivor has a disk replica, and has missed the deletion.
@@ -21,7 +22,7 @@ func TestBucketListsAVMThatARecoveryHasRevived(t *testing.T) {
 		survivor := c.ListHosts()[0]
 		survivor.Isolate()
 		c.RequireNoError(getAPIHost(c, survivor).DeleteVM(subjectVM))
-		c.WaitUntil(publicationTime, func() error { return validateObjectCount(c, checkpoint.DeletionPrefix, 1) })
+		c.WaitUntil(publicationTime, func() error { return validateHeadCount(c, vmhead.Head.IsDeleted, 1) })
 		for _, host := range listOtherHosts(c, survivor) {
 			host.Terminate()
 		}
@@ -34,6 +35,22 @@ func TestBucketListsAVMThatARecoveryHasRevived(t *testing.T) {
 			t.Errorf("the listing is %v with error %v, expected the revived VM", listing, err)
 		}
 	})
+}
+
+func validateHeadCount(c *Cluster, isCounted func(vmhead.Head) bool, expectedCount int) error {
+	heads, err := vmhead.LoadHeads(c.t.Context(), c.bucket.CloneObjects().OpenStore(nil))
+	if maps.DeleteFunc(heads, func(_ ids.VMID, head vmhead.Head) bool { return !isCounted(head) }); err == nil && len(heads) != expectedCount {
+		return fmt.Errorf("the selected heads are %+v, expected %d", heads, expectedCount)
+	}
+	return err
+}
+
+// validateOnlyTombstonesRemain accepts the objects of the cluster itself, and heads without a spec.
+func validateOnlyTombstonesRemain(c *Cluster) error {
+	if names := listObjectNames(c, ""); len(names) != 3+len(listObjectNames(c, vmhead.Prefix)) {
+		return fmt.Errorf("the bucket has %v, expected only heads, the cluster's ID, its heartbeat and the index of the images", names)
+	}
+	return validateHeadCount(c, func(head vmhead.Head) bool { return head.HasDocument() || !head.IsDeleted() }, 0)
 }
 
 func validateObjectCount(c *Cluster, part string, expectedCount int) error {
@@ -81,22 +98,23 @@ func TestClusterRestoreOmitsAVMThatWasDeletedUnderStoreFaults(t *testing.T) {
 	}
 }
 
-func TestClusterRestoreOmitsAVMThatWasDeletedDuringAnUnfinishedOutage(t *testing.T) {
-	t.Parallel()
-	source := runBackupCluster(t, nil, func(b *backupCluster) {
-		b.createFilledVM(1)
-		b.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
-		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
-		time.Sleep(time.Minute)
-	})
-	runBackupCluster(t, source, func(b *backupCluster) {
-		response, _ := b.restoreBackup()
-		knownbug.ExpectFailure(t, "deletion-during-store-outage", func(t testing.TB) {
-			if response.GetRestored() {
-				t.Errorf("VM %s was restored, expected it to stay deleted", subjectVM)
-			}
+// The bucket has the same bytes with and without the deletion, so only the response can tell that a restore would undo it.
+func TestDeletionReportsWhetherTheBucketHasIt(t *testing.T) {
+	for _, isStoreDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("store is down: ", isStoreDown), func(t *testing.T) {
+			t.Parallel()
+			runBackupCluster(t, nil, func(b *backupCluster) {
+				b.createFilledVM(1)
+				b.bucket.SetFaults(objectstoretest.Faults{IsDown: isStoreDown})
+				b.AllowDeletion(subjectVM)
+				response, err := b.api.DeleteVM(b.t.Context(), &evacv1.DeleteVMRequest{Name: subjectVM})
+				isStored := validateHeadCount(b.Cluster, vmhead.Head.IsDeleted, 1) == nil
+				if b.RequireNoError(err); isStored == isStoreDown || isStored != (response.Deletion.GetObjectStoreError() == "") {
+					b.t.Errorf("the response is %v, and the bucket has the deletion: %t", response, isStored)
+				}
+			})
 		})
-	})
+	}
 }
 
 func TestBucketListsAVMThatAnOldDirectoryHasRevived(t *testing.T) {

@@ -58,7 +58,7 @@ func TestInterruptedMetadataIsStoredAgain(t *testing.T) {
 	t.Parallel()
 	requireRestoredDisk(t, runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
-		setInterrupted(b.bucket, func(name string) bool { return !strings.Contains(name, ".") })
+		setInterrupted(b.bucket, func(name string) bool { return !strings.Contains(name, ".") || strings.HasSuffix(name, ".head") })
 		createSnapshot(b.Cluster, subjectVM, "later")
 		time.Sleep(time.Minute)
 		b.waitUntilBackupsFail(false)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/testing/knownbug"
 )
 
 func TestCollectionContinuesAfterRecoveryOfDeletedSnapshot(t *testing.T) {
@@ -27,11 +26,8 @@ func TestCollectionContinuesAfterRecoveryOfDeletedSnapshot(t *testing.T) {
 		replaceCheckpoint(4)
 		replaceCheckpoint(5)
 		laterCount := len(listObjectNames(b.Cluster, ".manifest"))
-		t := b.t
-		knownbug.ExpectFailure(t, "deleted-snapshot-after-a-recovery", func(t testing.TB) {
-			if laterCount > earlierCount {
-				t.Errorf("the bucket has %d manifests, expected at most the earlier %d", laterCount, earlierCount)
-			}
-		})
+		if laterCount > earlierCount {
+			b.t.Errorf("the bucket has %d manifests, expected at most the earlier %d", laterCount, earlierCount)
+		}
 	})
 }

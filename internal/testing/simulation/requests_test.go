@@ -180,7 +180,7 @@ func TestOutdatedDeletionKeepsVMWhoseVotersAreDown(t *testing.T) {
 			host.Crash()
 		}
 		time.Sleep(gossipTimeout)
-		request := &evacv1.DeleteVMRequest{Name: subjectVM, VmId: old.Id, Revision: old.Revision}
+		request := &evacv1.DeleteVMRequest{Name: subjectVM, VmId: old.Id, Revision: old.Revision, AcceptDataLoss: true}
 		requireErrorCode(c, connect.CodeAborted, getError(CallAPI(caller, (*apiserver.Server).DeleteVM, request)))
 		restoreCluster(c)
 	})

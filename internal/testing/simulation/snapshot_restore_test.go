@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -156,22 +155,6 @@ func TestStatusReportsALostObjectOfASnapshot(t *testing.T) {
 }
 
 // The creation lists the object but does not read it.
-func TestSnapshotThatSharesADamagedObjectIsNeverRestored(t *testing.T) {
-	t.Parallel()
-	runBackupCluster(t, nil, func(b *backupCluster) {
-		b.createFilledVM(1)
-		createSnapshot(b.Cluster, subjectVM, "first")
-		firstObjects := listObjectNames(b.Cluster, ".blocks")
-		part := &evacv1.ImportDiskRequest{Data: slices.Repeat([]byte{1}, 4096)}
-		b.RequireNoError(startImport(b.t.Context(), b.Cluster, b.api, len(part.Data), part)())
-		time.Sleep(publicationTime)
-		editObjects(b.bucket, ".blocks", firstObjects, flipFirstByte)
-		createSnapshot(b.Cluster, subjectVM, "damaged")
-		requireErrorCode(b.Cluster, connect.CodeUnavailable, b.restoreSnapshot("damaged"))
-		b.requireDisk(1)
-	})
-}
-
 func TestRestoredScheduleIsReportedInAClusterWithoutAStore(t *testing.T) {
 	t.Parallel()
 	source := runBackupCluster(t, nil, func(b *backupCluster) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"evac/internal/control/backup"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/wire"
+	"evac/internal/disk/vmhead"
 	"evac/internal/memory/standby"
 	"evac/internal/operator/apiserver"
 	"evac/internal/operator/problems"
@@ -125,12 +124,7 @@ func TestObjectsOfADeletedVMAreCollectedAlthoughEveryHostRestarts(t *testing.T) 
 			host.Start()
 		}
 		c.bucket.SetFaults(objectstoretest.Faults{})
-		c.WaitUntil(2*time.Minute, func() error {
-			if names := listObjectNames(c, ""); len(names) != 2 {
-				return fmt.Errorf("the bucket has %v, expected only the cluster's ID and the index of the images", names)
-			}
-			return nil
-		})
+		c.WaitUntil(2*time.Minute, func() error { return validateOnlyTombstonesRemain(c) })
 	})
 }
 
@@ -164,12 +158,10 @@ func TestClusterRestoreDoesNotStartAVMFromAnEarlierCheckpoint(t *testing.T) {
 			}
 		}
 		// The cluster's own objects stand for those of a lost one, in which the VM had another name.
-		store, documentName := c.bucket.OpenStore(nil), strings.TrimPrefix(listObjectNames(c, "vms/")[0], objectstoretest.Key.GetDirectory())
-		data, err := store.Get(t.Context(), documentName, oraclePriority)
-		c.RequireNoError(err)
-		document, err := wire.Decode[backup.Document](data)
-		document.Spec.Name, document.IsRunning = "restored", true
-		c.RequireNoError(errors.Join(err, store.Put(t.Context(), documentName, wire.Encode(document), oraclePriority)))
+		c.RequireNoError(getError(vmhead.Update(t.Context(), c.bucket.OpenStore(nil), parseVMID(vm), func(head *vmhead.Head) error {
+			head.Document.Spec.Name, head.Document.IsRunning = "restored", true
+			return nil
+		})))
 		source := backup.Source{URL: objectStoreURL, Secrets: objectstore.Secrets{Key: objectstoretest.Key}}
 		result, err := host.GetNode().API.Backups.RestoreVM(t.Context(), source, parseVMID(vm), "", false)
 		if !errors.Is(err, backup.ErrOutdated) || !result.IsRestored || result.Entry.Record.Intent != vmrecord.IntentStopped {

@@ -102,6 +102,12 @@ const (
 	// EvacServiceRestoreBackupProcedure is the fully-qualified name of the EvacService's RestoreBackup
 	// RPC.
 	EvacServiceRestoreBackupProcedure = "/evac.v1.EvacService/RestoreBackup"
+	// EvacServiceListRetainedObjectsProcedure is the fully-qualified name of the EvacService's
+	// ListRetainedObjects RPC.
+	EvacServiceListRetainedObjectsProcedure = "/evac.v1.EvacService/ListRetainedObjects"
+	// EvacServiceDeleteRetainedObjectsProcedure is the fully-qualified name of the EvacService's
+	// DeleteRetainedObjects RPC.
+	EvacServiceDeleteRetainedObjectsProcedure = "/evac.v1.EvacService/DeleteRetainedObjects"
 	// EvacServiceListHostsProcedure is the fully-qualified name of the EvacService's ListHosts RPC.
 	EvacServiceListHostsProcedure = "/evac.v1.EvacService/ListHosts"
 	// EvacServiceGetHostProcedure is the fully-qualified name of the EvacService's GetHost RPC.
@@ -159,10 +165,11 @@ type EvacServiceClient interface {
 	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
 	UpdateVM(context.Context, *v1.UpdateVMRequest) (*v1.UpdateVMResponse, error)
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
-	// and address are allocated first; if that fails, the old VM is unchanged.
+	// and address are allocated first; if that fails, the old VM is unchanged. The new VM keeps its snapshots.
 	ReplaceVM(context.Context, *v1.ReplaceVMRequest) (*v1.ReplaceVMResponse, error)
 	// Returns the error that CreateVM or UpdateVM would return for the spec itself. It checks no capacity.
 	ValidateVMSpec(context.Context, *v1.ValidateVMSpecRequest) (*v1.ValidateVMSpecResponse, error)
+	// Deletes a VM with its disk and snapshots. FAILED_PRECONDITION if the disk is lost, unless accept_data_loss is set.
 	DeleteVM(context.Context, *v1.DeleteVMRequest) (*v1.DeleteVMResponse, error)
 	// During a RestartVM it changes nothing, and waits for the next guest. During a StopVM it cancels the kill,
 	// and a guest that still powers off within an hour boots again.
@@ -201,7 +208,12 @@ type EvacServiceClient interface {
 	// Reads what another cluster has left in its bucket. It changes nothing, but needs admin credentials.
 	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
 	// Copies one VM or image of ListBackups into this cluster. A repetition does what is left to do.
+	// It starts a VM only after it has watched the other cluster's heartbeat stand still for 20 s, and otherwise
+	// fails with FAILED_PRECONDITION.
 	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
+	// Returns the objects of this cluster that no VM uses, and that are kept because they may be an only copy.
+	ListRetainedObjects(context.Context, *v1.ListRetainedObjectsRequest) (*v1.ListRetainedObjectsResponse, error)
+	DeleteRetainedObjects(context.Context, *v1.DeleteRetainedObjectsRequest) (*v1.DeleteRetainedObjectsResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -232,7 +244,8 @@ type EvacServiceClient interface {
 	// Ends the trust in all keys but the newest, and in their tokens. FAILED_PRECONDITION unless the
 	// caller's token is from the newest key and every running node has that key.
 	RetireKeys(context.Context, *v1.RetireKeysRequest) (*v1.RetireKeysResponse, error)
-	// Revokes the identity of a host for good. FAILED_PRECONDITION if it runs and is not released.
+	// Revokes the identity of a host for good. FAILED_PRECONDITION if it runs and is not released, or if it has a
+	// copy of a lost disk and accept_data_loss is not set.
 	RemoveHost(context.Context, *v1.RemoveHostRequest) (*v1.RemoveHostResponse, error)
 	// Arms or releases a failpoint on the agent that receives the call. FAILED_PRECONDITION unless
 	// that agent was started with --enable-failpoints.
@@ -411,6 +424,19 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(evacServiceMethods.ByName("RestoreBackup")),
 			connect.WithClientOptions(opts...),
 		),
+		listRetainedObjects: connect.NewClient[v1.ListRetainedObjectsRequest, v1.ListRetainedObjectsResponse](
+			httpClient,
+			baseURL+EvacServiceListRetainedObjectsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListRetainedObjects")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		deleteRetainedObjects: connect.NewClient[v1.DeleteRetainedObjectsRequest, v1.DeleteRetainedObjectsResponse](
+			httpClient,
+			baseURL+EvacServiceDeleteRetainedObjectsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DeleteRetainedObjects")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[v1.ListHostsRequest, v1.ListHostsResponse](
 			httpClient,
 			baseURL+EvacServiceListHostsProcedure,
@@ -539,51 +565,53 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // evacServiceClient implements EvacServiceClient.
 type evacServiceClient struct {
-	createVM        *connect.Client[v1.CreateVMRequest, v1.CreateVMResponse]
-	getVM           *connect.Client[v1.GetVMRequest, v1.GetVMResponse]
-	listVMs         *connect.Client[v1.ListVMsRequest, v1.ListVMsResponse]
-	updateVM        *connect.Client[v1.UpdateVMRequest, v1.UpdateVMResponse]
-	replaceVM       *connect.Client[v1.ReplaceVMRequest, v1.ReplaceVMResponse]
-	validateVMSpec  *connect.Client[v1.ValidateVMSpecRequest, v1.ValidateVMSpecResponse]
-	deleteVM        *connect.Client[v1.DeleteVMRequest, v1.DeleteVMResponse]
-	startVM         *connect.Client[v1.StartVMRequest, v1.StartVMResponse]
-	stopVM          *connect.Client[v1.StopVMRequest, v1.StopVMResponse]
-	restartVM       *connect.Client[v1.RestartVMRequest, v1.RestartVMResponse]
-	migrateVM       *connect.Client[v1.MigrateVMRequest, v1.MigrateVMResponse]
-	cancelMigration *connect.Client[v1.CancelMigrationRequest, v1.CancelMigrationResponse]
-	recoverGroups   *connect.Client[v1.RecoverGroupsRequest, v1.RecoverGroupsResponse]
-	importDisk      *connect.Client[v1.ImportDiskRequest, v1.ImportDiskResponse]
-	exportDisk      *connect.Client[v1.ExportDiskRequest, v1.ExportDiskResponse]
-	readConsole     *connect.Client[v1.ReadConsoleRequest, v1.ReadConsoleResponse]
-	writeConsole    *connect.Client[v1.WriteConsoleRequest, v1.WriteConsoleResponse]
-	createSnapshot  *connect.Client[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse]
-	listSnapshots   *connect.Client[v1.ListSnapshotsRequest, v1.ListSnapshotsResponse]
-	restoreSnapshot *connect.Client[v1.RestoreSnapshotRequest, v1.RestoreSnapshotResponse]
-	deleteSnapshot  *connect.Client[v1.DeleteSnapshotRequest, v1.DeleteSnapshotResponse]
-	importImage     *connect.Client[v1.ImportImageRequest, v1.ImportImageResponse]
-	listImages      *connect.Client[v1.ListImagesRequest, v1.ListImagesResponse]
-	deleteImage     *connect.Client[v1.DeleteImageRequest, v1.DeleteImageResponse]
-	listBackups     *connect.Client[v1.ListBackupsRequest, v1.ListBackupsResponse]
-	restoreBackup   *connect.Client[v1.RestoreBackupRequest, v1.RestoreBackupResponse]
-	listHosts       *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
-	getHost         *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
-	revokeHost      *connect.Client[v1.RevokeHostRequest, v1.RevokeHostResponse]
-	drainHost       *connect.Client[v1.DrainHostRequest, v1.DrainHostResponse]
-	cordonHost      *connect.Client[v1.CordonHostRequest, v1.CordonHostResponse]
-	planEvacuation  *connect.Client[v1.PlanEvacuationRequest, v1.PlanEvacuationResponse]
-	getStatus       *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	getUsage        *connect.Client[v1.GetUsageRequest, v1.GetUsageResponse]
-	getSettings     *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
-	updateSettings  *connect.Client[v1.UpdateSettingsRequest, v1.UpdateSettingsResponse]
-	listEvents      *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
-	createToken     *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
-	listTokens      *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
-	revokeToken     *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
-	listKeys        *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
-	rotateKeys      *connect.Client[v1.RotateKeysRequest, v1.RotateKeysResponse]
-	retireKeys      *connect.Client[v1.RetireKeysRequest, v1.RetireKeysResponse]
-	removeHost      *connect.Client[v1.RemoveHostRequest, v1.RemoveHostResponse]
-	setFailpoint    *connect.Client[v1.SetFailpointRequest, v1.SetFailpointResponse]
+	createVM              *connect.Client[v1.CreateVMRequest, v1.CreateVMResponse]
+	getVM                 *connect.Client[v1.GetVMRequest, v1.GetVMResponse]
+	listVMs               *connect.Client[v1.ListVMsRequest, v1.ListVMsResponse]
+	updateVM              *connect.Client[v1.UpdateVMRequest, v1.UpdateVMResponse]
+	replaceVM             *connect.Client[v1.ReplaceVMRequest, v1.ReplaceVMResponse]
+	validateVMSpec        *connect.Client[v1.ValidateVMSpecRequest, v1.ValidateVMSpecResponse]
+	deleteVM              *connect.Client[v1.DeleteVMRequest, v1.DeleteVMResponse]
+	startVM               *connect.Client[v1.StartVMRequest, v1.StartVMResponse]
+	stopVM                *connect.Client[v1.StopVMRequest, v1.StopVMResponse]
+	restartVM             *connect.Client[v1.RestartVMRequest, v1.RestartVMResponse]
+	migrateVM             *connect.Client[v1.MigrateVMRequest, v1.MigrateVMResponse]
+	cancelMigration       *connect.Client[v1.CancelMigrationRequest, v1.CancelMigrationResponse]
+	recoverGroups         *connect.Client[v1.RecoverGroupsRequest, v1.RecoverGroupsResponse]
+	importDisk            *connect.Client[v1.ImportDiskRequest, v1.ImportDiskResponse]
+	exportDisk            *connect.Client[v1.ExportDiskRequest, v1.ExportDiskResponse]
+	readConsole           *connect.Client[v1.ReadConsoleRequest, v1.ReadConsoleResponse]
+	writeConsole          *connect.Client[v1.WriteConsoleRequest, v1.WriteConsoleResponse]
+	createSnapshot        *connect.Client[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse]
+	listSnapshots         *connect.Client[v1.ListSnapshotsRequest, v1.ListSnapshotsResponse]
+	restoreSnapshot       *connect.Client[v1.RestoreSnapshotRequest, v1.RestoreSnapshotResponse]
+	deleteSnapshot        *connect.Client[v1.DeleteSnapshotRequest, v1.DeleteSnapshotResponse]
+	importImage           *connect.Client[v1.ImportImageRequest, v1.ImportImageResponse]
+	listImages            *connect.Client[v1.ListImagesRequest, v1.ListImagesResponse]
+	deleteImage           *connect.Client[v1.DeleteImageRequest, v1.DeleteImageResponse]
+	listBackups           *connect.Client[v1.ListBackupsRequest, v1.ListBackupsResponse]
+	restoreBackup         *connect.Client[v1.RestoreBackupRequest, v1.RestoreBackupResponse]
+	listRetainedObjects   *connect.Client[v1.ListRetainedObjectsRequest, v1.ListRetainedObjectsResponse]
+	deleteRetainedObjects *connect.Client[v1.DeleteRetainedObjectsRequest, v1.DeleteRetainedObjectsResponse]
+	listHosts             *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
+	getHost               *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
+	revokeHost            *connect.Client[v1.RevokeHostRequest, v1.RevokeHostResponse]
+	drainHost             *connect.Client[v1.DrainHostRequest, v1.DrainHostResponse]
+	cordonHost            *connect.Client[v1.CordonHostRequest, v1.CordonHostResponse]
+	planEvacuation        *connect.Client[v1.PlanEvacuationRequest, v1.PlanEvacuationResponse]
+	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getUsage              *connect.Client[v1.GetUsageRequest, v1.GetUsageResponse]
+	getSettings           *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
+	updateSettings        *connect.Client[v1.UpdateSettingsRequest, v1.UpdateSettingsResponse]
+	listEvents            *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	createToken           *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	listTokens            *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	revokeToken           *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	listKeys              *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
+	rotateKeys            *connect.Client[v1.RotateKeysRequest, v1.RotateKeysResponse]
+	retireKeys            *connect.Client[v1.RetireKeysRequest, v1.RetireKeysResponse]
+	removeHost            *connect.Client[v1.RemoveHostRequest, v1.RemoveHostResponse]
+	setFailpoint          *connect.Client[v1.SetFailpointRequest, v1.SetFailpointResponse]
 }
 
 // CreateVM calls evac.v1.EvacService.CreateVM.
@@ -808,6 +836,24 @@ func (c *evacServiceClient) RestoreBackup(ctx context.Context, req *v1.RestoreBa
 	return nil, err
 }
 
+// ListRetainedObjects calls evac.v1.EvacService.ListRetainedObjects.
+func (c *evacServiceClient) ListRetainedObjects(ctx context.Context, req *v1.ListRetainedObjectsRequest) (*v1.ListRetainedObjectsResponse, error) {
+	response, err := c.listRetainedObjects.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteRetainedObjects calls evac.v1.EvacService.DeleteRetainedObjects.
+func (c *evacServiceClient) DeleteRetainedObjects(ctx context.Context, req *v1.DeleteRetainedObjectsRequest) (*v1.DeleteRetainedObjectsResponse, error) {
+	response, err := c.deleteRetainedObjects.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListHosts calls evac.v1.EvacService.ListHosts.
 func (c *evacServiceClient) ListHosts(ctx context.Context, req *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -993,10 +1039,11 @@ type EvacServiceHandler interface {
 	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
 	UpdateVM(context.Context, *v1.UpdateVMRequest) (*v1.UpdateVMResponse, error)
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
-	// and address are allocated first; if that fails, the old VM is unchanged.
+	// and address are allocated first; if that fails, the old VM is unchanged. The new VM keeps its snapshots.
 	ReplaceVM(context.Context, *v1.ReplaceVMRequest) (*v1.ReplaceVMResponse, error)
 	// Returns the error that CreateVM or UpdateVM would return for the spec itself. It checks no capacity.
 	ValidateVMSpec(context.Context, *v1.ValidateVMSpecRequest) (*v1.ValidateVMSpecResponse, error)
+	// Deletes a VM with its disk and snapshots. FAILED_PRECONDITION if the disk is lost, unless accept_data_loss is set.
 	DeleteVM(context.Context, *v1.DeleteVMRequest) (*v1.DeleteVMResponse, error)
 	// During a RestartVM it changes nothing, and waits for the next guest. During a StopVM it cancels the kill,
 	// and a guest that still powers off within an hour boots again.
@@ -1035,7 +1082,12 @@ type EvacServiceHandler interface {
 	// Reads what another cluster has left in its bucket. It changes nothing, but needs admin credentials.
 	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
 	// Copies one VM or image of ListBackups into this cluster. A repetition does what is left to do.
+	// It starts a VM only after it has watched the other cluster's heartbeat stand still for 20 s, and otherwise
+	// fails with FAILED_PRECONDITION.
 	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
+	// Returns the objects of this cluster that no VM uses, and that are kept because they may be an only copy.
+	ListRetainedObjects(context.Context, *v1.ListRetainedObjectsRequest) (*v1.ListRetainedObjectsResponse, error)
+	DeleteRetainedObjects(context.Context, *v1.DeleteRetainedObjectsRequest) (*v1.DeleteRetainedObjectsResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -1066,7 +1118,8 @@ type EvacServiceHandler interface {
 	// Ends the trust in all keys but the newest, and in their tokens. FAILED_PRECONDITION unless the
 	// caller's token is from the newest key and every running node has that key.
 	RetireKeys(context.Context, *v1.RetireKeysRequest) (*v1.RetireKeysResponse, error)
-	// Revokes the identity of a host for good. FAILED_PRECONDITION if it runs and is not released.
+	// Revokes the identity of a host for good. FAILED_PRECONDITION if it runs and is not released, or if it has a
+	// copy of a lost disk and accept_data_loss is not set.
 	RemoveHost(context.Context, *v1.RemoveHostRequest) (*v1.RemoveHostResponse, error)
 	// Arms or releases a failpoint on the agent that receives the call. FAILED_PRECONDITION unless
 	// that agent was started with --enable-failpoints.
@@ -1239,6 +1292,19 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceRestoreBackupProcedure,
 		svc.RestoreBackup,
 		connect.WithSchema(evacServiceMethods.ByName("RestoreBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListRetainedObjectsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListRetainedObjectsProcedure,
+		svc.ListRetainedObjects,
+		connect.WithSchema(evacServiceMethods.ByName("ListRetainedObjects")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDeleteRetainedObjectsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDeleteRetainedObjectsProcedure,
+		svc.DeleteRetainedObjects,
+		connect.WithSchema(evacServiceMethods.ByName("DeleteRetainedObjects")),
 		connect.WithHandlerOptions(opts...),
 	)
 	evacServiceListHostsHandler := connect.NewUnaryHandlerSimple(
@@ -1418,6 +1484,10 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceListBackupsHandler.ServeHTTP(w, r)
 		case EvacServiceRestoreBackupProcedure:
 			evacServiceRestoreBackupHandler.ServeHTTP(w, r)
+		case EvacServiceListRetainedObjectsProcedure:
+			evacServiceListRetainedObjectsHandler.ServeHTTP(w, r)
+		case EvacServiceDeleteRetainedObjectsProcedure:
+			evacServiceDeleteRetainedObjectsHandler.ServeHTTP(w, r)
 		case EvacServiceListHostsProcedure:
 			evacServiceListHostsHandler.ServeHTTP(w, r)
 		case EvacServiceGetHostProcedure:
@@ -1567,6 +1637,14 @@ func (UnimplementedEvacServiceHandler) ListBackups(context.Context, *v1.ListBack
 
 func (UnimplementedEvacServiceHandler) RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RestoreBackup is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListRetainedObjects(context.Context, *v1.ListRetainedObjectsRequest) (*v1.ListRetainedObjectsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListRetainedObjects is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DeleteRetainedObjects(context.Context, *v1.DeleteRetainedObjectsRequest) (*v1.DeleteRetainedObjectsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteRetainedObjects is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {

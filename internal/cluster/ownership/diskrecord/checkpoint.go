@@ -204,6 +204,8 @@ func (r *Record) applyCheckpointCommand(command Command) error {
 		return c.holdCheckpoint(command.PinID, checkpoint.Version, checkpoint.Time)
 	case operationReservePin:
 		return c.reservePin(command.PinID, checkpoint.Version, command.Epoch)
+	case operationMovePin:
+		return c.movePinToLatest(command.PinID, checkpoint.Version)
 	case operationRequestRewrite:
 		if checkpoint.Version != c.Latest.Version {
 			return fmt.Errorf("version %d is not the latest, %d: %w", checkpoint.Version, c.Latest.Version, ErrStaleCheckpoint)

@@ -54,3 +54,24 @@ func TestCheckpointCommands(t *testing.T) {
 		t.Fatalf("record is %+v, expected one pin of version 1, the version %s and batch 8", record, version)
 	}
 }
+
+func TestPinMovesOnlyToAnIntactCheckpointWithItsContent(t *testing.T) {
+	stamp := Stamp{Epoch: 1, Sequence: 5}
+	for name, test := range map[string]struct {
+		change          func(*Checkpoints)
+		expectedVersion uint64
+	}{
+		"equal content":     {func(*Checkpoints) {}, 2},
+		"later write":       {func(c *Checkpoints) { c.Latest.Stamp.Sequence++ }, 1},
+		"damaged object":    {func(c *Checkpoints) { c.NeedsRewrite = true }, 1},
+		"corrupt block":     {func(c *Checkpoints) { c.Latest.HasCorruptBlocks = true }, 1},
+		"restore has begun": {func(c *Checkpoints) { c.Pins[0].ReservedEpoch = 1 }, 1},
+	} {
+		record := Record{Checkpoints: Checkpoints{Latest: Checkpoint{Version: 2, Stamp: stamp}, Pins: []Pin{{ID: "a", Checkpoint: Checkpoint{Version: 1, Stamp: stamp}}}}}
+		test.change(&record.Checkpoints)
+		err := Apply(&record, MovePinToLatest("a", 1))
+		if version := record.Checkpoints.Pins[0].Checkpoint.Version; version != test.expectedVersion || (err == nil) != (version == 2) {
+			t.Errorf("%s: the pin has version %d with error %v, expected version %d", name, version, err, test.expectedVersion)
+		}
+	}
+}

@@ -56,6 +56,7 @@ const (
 	operationHoldCheckpoint Operation = iota + 100
 	operationReservePin
 	operationAdoptCheckpoint
+	operationMovePin
 )
 
 // The values are part of the disk and wire formats.
@@ -71,6 +72,7 @@ var operationVersions = map[Operation]version.Number{
 	operationReservePin:     version.V3,
 
 	operationAdoptCheckpoint: version.V3,
+	operationMovePin:         version.V4,
 	operationApplyRecovery:   version.V4,
 	operationSetForked:       version.V4,
 
@@ -254,7 +256,7 @@ func (r *Record) applyCommand(command Command) error {
 	case r.Deleted && command.Operation != operationSuspendCheckpoints:
 		return ErrDeleted
 	case command.Operation >= operationCommitCheckpoint && command.Operation <= operationSuspendCheckpoints,
-		command.Operation == operationHoldCheckpoint, command.Operation == operationReservePin:
+		command.Operation == operationHoldCheckpoint, command.Operation == operationReservePin, command.Operation == operationMovePin:
 		return r.applyCheckpointCommand(command)
 	case command.Operation == operationAttachUnlessLost && r.Lost && r.Detached:
 		return fmt.Errorf("disk is lost after the final batch %s: %w", r.Acknowledged, ErrVersionMismatch)

@@ -31,6 +31,26 @@ func ReservePin(id string, version uint64, vmEpoch ids.Epoch) Command {
 	return Command{Operation: operationReservePin, PinID: id, Checkpoint: Checkpoint{Version: version}, Epoch: vmEpoch}
 }
 
+// MovePinToLatest makes the pin id of the given version keep the latest checkpoint, which has the same content in other
+// objects. It is rejected with ErrNoCheckpoint if that may differ or be damaged. A reserved pin stays as it is, because
+// an unfinished import names its manifest.
+func MovePinToLatest(id string, version uint64) Command {
+	return Command{Operation: operationMovePin, PinID: id, Checkpoint: Checkpoint{Version: version}}
+}
+
+func (c *Checkpoints) movePinToLatest(id string, version uint64) error {
+	index := slices.IndexFunc(c.Pins, func(pin Pin) bool { return pin.ID == id && pin.Checkpoint.Version == version && pin.ReservedEpoch == 0 })
+	isLatestWhole := !c.NeedsRewrite && !c.Latest.HasCorruptBlocks && !c.Latest.IsImporting
+	if index < 0 || !isLatestWhole || c.Latest.Version <= version || c.Latest.Stamp != c.Pins[index].Checkpoint.Stamp {
+		return fmt.Errorf("version %d cannot replace version %d of pin %.80q: %w", c.Latest.Version, version, id, ErrNoCheckpoint)
+	}
+	c.Pins = slices.Clone(c.Pins)
+	moved := c.Latest
+	moved.Time = c.Pins[index].Checkpoint.Time
+	c.Pins[index].Checkpoint = moved
+	return nil
+}
+
 func (c *Checkpoints) countHolds() (holdCount int) {
 	for _, pin := range c.Pins {
 		if pin.IsHold() {

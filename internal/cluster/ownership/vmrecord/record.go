@@ -56,6 +56,8 @@ type Replacement struct {
 	// VM is the ID of the first attempt to create it, and CreateTime the time of the request.
 	VM         ids.VMID  `cbor:"3,keyasint,omitempty"`
 	CreateTime time.Time `cbor:"4,keyasint,omitzero"`
+	// Predecessors is that of the new VM's record.
+	Predecessors []ids.VMID `cbor:"5,keyasint,omitempty"`
 }
 
 // UpdateID tells the repetition of an update from another update to the same spec. It is random.
@@ -120,6 +122,8 @@ type Record struct {
 	Successor ids.VMID `cbor:"301,keyasint,omitempty"`
 	// Replacement is set together with Successor. It lets another host repeat that creation.
 	Replacement *Replacement `cbor:"320,keyasint,omitempty"`
+	// Predecessors are the replaced VMs whose snapshots belong to this one, oldest first. It never changes.
+	Predecessors []ids.VMID `cbor:"440,keyasint,omitempty"`
 
 	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
 	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`

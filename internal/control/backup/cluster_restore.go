@@ -98,9 +98,14 @@ type restoration struct {
 // RestoreVM creates a VM of source with its latest whole checkpoint, and starts it if it was running and no later
 // checkpoint has existed. Otherwise it returns ErrOutdated, also when it is repeated, until the operator starts the VM.
 // It overwrites no disk, except its own copy of an earlier checkpoint on which the VM was never started.
+// While the cluster of source runs, the VM stays stopped too, with ErrSourceRunning.
 // With a newName, the VM also requests no address.
 func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, newName string, staysStopped bool) (RestoredVM, error) {
-	stored, err := s.loadStoredVM(ctx, source, vm)
+	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
+	if err != nil {
+		return RestoredVM{}, err
+	}
+	stored, err := loadStoredVM(ctx, store, vm)
 	isRenamed := err == nil && newName != "" && newName != stored.document.Spec.Name
 	if isRenamed {
 		stored.document.Spec.Name, stored.document.Spec.Address = newName, ""
@@ -139,15 +144,11 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, new
 // restoreOwnVM takes a VM whose own objects source has. Its document hides that of an earlier VM from which it was
 // restored, so that restore is repeated if there is one.
 func (s *Service) restoreOwnVM(ctx context.Context, source Source, store *objectstore.Store, record vmrecord.Record, staysStopped bool) (RestoredVM, error) {
-	if record.ImportSource != "" {
-		documents, err := listDocuments(ctx, store, documentPrefix)
-		if err != nil {
+	if sourceVM := vmrecord.ParseSourceVM(record.ID, record.ImportSource); sourceVM != 0 && !slices.Contains(record.Predecessors, sourceVM) {
+		if _, err := loadRestorableHead(ctx, store, sourceVM); err == nil {
+			return s.RestoreVM(ctx, source, sourceVM, record.Spec.Name, staysStopped)
+		} else if !errors.Is(err, ErrNotFound) {
 			return RestoredVM{}, err
-		}
-		for _, document := range documents {
-			if document.ID != record.ID && strings.HasPrefix(record.ImportSource, checkpoint.GetDiskPrefix(document.ID)) {
-				return s.RestoreVM(ctx, source, document.ID, record.Spec.Name, staysStopped)
-			}
 		}
 	}
 	if record.ImportState == vmrecord.ImportAwaited {
@@ -262,13 +263,25 @@ func (r *restoration) mayHaveOutdatedCopy() bool {
 	return importID.IsOutdatedCopy() || lacksLatest && importID.IsCopy()
 }
 
+// confirmSourceEnded returns ErrSourceRunning unless the source has ended, and has done so before the VM was selected.
+func (r *restoration) confirmSourceEnded(ctx context.Context) error {
+	if err := r.service.requireSilentSource(ctx, r.source, r.stored.store); err != nil {
+		return err
+	}
+	final, err := loadStoredVM(ctx, r.stored.store, r.stored.document.ID)
+	if err == nil && (final.latestName != r.stored.latestName || final.document.ChangeCount != r.stored.document.ChangeCount) {
+		return fmt.Errorf("%w, or has changed the VM during its restore", ErrSourceRunning)
+	}
+	return err
+}
+
 func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err error) {
 	record, name := r.Entry.Record, r.Entry.Record.Spec.Name
 	defect := "it is not in the bucket"
 	if r.stored.defect != nil {
 		defect = r.stored.defect.Error()
 	} else if r.stored.hasDiverged {
-		defect = "the disk has two histories since a recovery, and its last checkpoint is not from the one that ran last"
+		defect = "the disk has two histories since a recovery, and its last checkpoint may not be from the one that has prevailed"
 	}
 	switch {
 	case record.HasUnfinishedImport():
@@ -288,6 +301,9 @@ func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err erro
 		}
 		return fmt.Errorf("%w: %s; the VM is stopped and has %s; evac vm start %s accepts that", ErrOutdated, defect, description, name)
 	case mustRun:
+		if err := r.confirmSourceEnded(ctx); err != nil {
+			return fmt.Errorf("VM %s stays stopped, so that it does not run twice: %w; turn that cluster off and repeat the command", name, err)
+		}
 		r.Entry.Record, err = r.service.Provisioner.SetIntentIf(ctx, record, vmrecord.IntentRunning, 0, requireImport(record))
 	}
 	return err

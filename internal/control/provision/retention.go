@@ -1,0 +1,154 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/vmhead"
+)
+
+// This file tells the bucket what outlasts the deletion of a VM. Package backup deletes every other object of a deleted
+// VM, also if it learns of the deletion only from a tombstone. So a retention is stored before the deletion is proposed.
+
+// RetentionPeriod is how long the objects of a VM that was deleted after the loss of its disk are kept.
+const RetentionPeriod = 7 * 24 * time.Hour
+
+// findStore returns nil if the cluster has no object store.
+func (p *Provisioner) findStore(ctx context.Context) (*objectstore.Store, error) {
+	store, err := p.Images.Objects.RequireStore(ctx)
+	if errors.Is(err, objectstore.ErrNotConfigured) {
+		return nil, nil
+	}
+	return store, err
+}
+
+// updateRetention replaces a head that is lost, because the retention keeps the objects that it had described.
+func updateRetention(ctx context.Context, store *objectstore.Store, vm ids.VMID, change func(*vmhead.Retention)) error {
+	_, err := vmhead.Update(ctx, store, vm, func(head *vmhead.Head) error {
+		if change(&head.Retention); objectstore.IsObjectLost(head.Damage) && !head.Retention.IsZero() {
+			head.Damage = nil
+		}
+		return nil
+	})
+	return err
+}
+
+// RetainObjects keeps every object of the disk of vm until endTime, if vm is deleted. That is zero without a store.
+func (p *Provisioner) RetainObjects(ctx context.Context, vm ids.VMID) (endTime time.Time, _ error) {
+	store, err := p.findStore(ctx)
+	if store == nil {
+		return endTime, err
+	}
+	endTime = time.Now().Add(RetentionPeriod)
+	return endTime, updateRetention(ctx, store, vm, func(retention *vmhead.Retention) { retention.EndTime = endTime })
+}
+
+// selectInheritablePins returns the pins of snapshots, without the reservations of the VM that has had them.
+func selectInheritablePins(pins []diskrecord.Pin) (selected []diskrecord.Pin) {
+	for _, pin := range pins {
+		if pin.ReservedEpoch = 0; strings.HasPrefix(pin.ID, checkpoint.SnapshotPinPrefix) {
+			selected = append(selected, pin)
+		}
+	}
+	return selected
+}
+
+func (p *Provisioner) readInheritablePins(ctx context.Context, vm ids.VMID) ([]diskrecord.Pin, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	defer cancel()
+	disk, err := diskrecord.Type.Read(ctx, p.Groups, vm)
+	return selectInheritablePins(disk.Checkpoints.Pins), err
+}
+
+// prepareInheritance stores the snapshots of replaced in its head, and returns the vmrecord.Record.Predecessors of its
+// replacement. If isRetained, RetainObjects has been called, and the snapshots may be unknown.
+func (p *Provisioner) prepareInheritance(ctx context.Context, replaced vmrecord.Record, isRetained bool) ([]ids.VMID, error) {
+	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
+	defer cancel()
+	store, err := p.findStore(ctx)
+	if store == nil {
+		return nil, err
+	}
+	pins, err := p.readInheritablePins(ctx, replaced.ID)
+	if err == nil && len(pins) > 0 {
+		err = updateRetention(ctx, store, replaced.ID, func(retention *vmhead.Retention) { retention.Pins = pins })
+	} else if isRetained {
+		err = nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel = context.WithTimeout(ctx, destroyTimeout)
+	defer cancel()
+	predecessors := slices.DeleteFunc(slices.Clone(replaced.Predecessors), func(vm ids.VMID) bool {
+		head, err := vmhead.Update(ctx, store, vm, func(head *vmhead.Head) error {
+			for index := range head.Retention.Pins {
+				head.Retention.Pins[index].ReservedEpoch = 0
+			}
+			return nil
+		})
+		return err == nil && len(head.Retention.Pins) == 0
+	})
+	return append(predecessors, replaced.ID), nil
+}
+
+// buildFinalRetention returns the change of the head that accompanies the committed deletion of record. It precedes the
+// deletion of the disk, whose record has the snapshots that were taken since prepareInheritance.
+func (p *Provisioner) buildFinalRetention(ctx context.Context, record vmrecord.Record) func(*vmhead.Head) {
+	var pins []diskrecord.Pin
+	var err error
+	if record.Replacement != nil && len(record.Replacement.Predecessors) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, destroyTimeout)
+		defer cancel()
+		pins, err = p.readInheritablePins(ctx, record.ID)
+	}
+	return func(head *vmhead.Head) {
+		if err == nil && !head.IsDeleted() {
+			head.Retention.Pins = pins
+		}
+	}
+}
+
+func (p *Provisioner) recordDeletion(ctx context.Context, vm ids.VMID, amend func(*vmhead.Head)) (vmhead.Head, error) {
+	store := p.Images.Objects.GetStore()
+	if store == nil {
+		return vmhead.Head{}, nil
+	}
+	return vmhead.RecordDeletion(ctx, store, vm, amend)
+}
+
+// ConfirmReplacement follows ReplaceVM, and returns nil if no restore of the cluster brings the replaced VM back.
+func (p *Provisioner) ConfirmReplacement(ctx context.Context, replaced ids.VMID) error {
+	_, err := p.recordDeletion(ctx, replaced, func(*vmhead.Head) {})
+	return err
+}
+
+// ConfirmDeletion is ConfirmReplacement for DeleteVM. It also deletes the snapshots that record has inherited, which
+// DestroyVM cannot do: it also destroys the failed attempts of a replacement.
+func (p *Provisioner) ConfirmDeletion(ctx context.Context, record vmrecord.Record) error {
+	head, err := p.recordDeletion(ctx, record.ID, func(head *vmhead.Head) { head.Retention.Pins = nil })
+	if err != nil {
+		return err
+	}
+	for _, predecessor := range record.Predecessors {
+		err := updateRetention(ctx, p.Images.Objects.GetStore(), predecessor, func(retention *vmhead.Retention) {
+			if len(retention.Pins) > 0 && head.Retention.EndTime.After(retention.EndTime) {
+				retention.EndTime = head.Retention.EndTime
+			}
+			retention.Pins = nil
+		})
+		if err != nil {
+			return fmt.Errorf("delete the snapshots of the replaced VM %v: %w", predecessor, err)
+		}
+	}
+	return nil
+}

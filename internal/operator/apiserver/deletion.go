@@ -1,0 +1,190 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/provision"
+)
+
+// This file has the calls that can destroy the only copy of a disk. A caller who deletes a VM with a working disk means
+// to destroy that disk. One who deletes a VM with a lost disk may believe that nothing is left, and must say otherwise.
+
+const (
+	// copyProbeTimeout bounds the read of a disk's record, and then the wait for one of its replica hosts.
+	copyProbeTimeout = 2 * time.Second
+	// confirmationTimeout bounds the delay of a deletion's response by the object store.
+	confirmationTimeout = 5 * time.Second
+)
+
+// diskCondition says whether a running host has the current content of a disk.
+type diskCondition uint8
+
+const (
+	diskWorking diskCondition = iota
+	// diskSilent has a current replica on a host that is not known to be down, and does not answer.
+	diskSilent
+	// diskLost includes a disk whose recovery is blocked, because no copy is known to be current.
+	diskLost
+)
+
+// classifyDisk takes whether a host of a complete replica has answered, and whether one is alive in gossip.
+func classifyDisk(vm *catalog.Summary, hasAnswer, hasAliveHost bool) diskCondition {
+	switch {
+	case vm.DiskLost, vm.Record.RecoveryBlock != nil:
+		return diskLost
+	case hasAnswer:
+		return diskWorking
+	case hasAliveHost:
+		return diskSilent
+	}
+	return diskLost
+}
+
+func (s *Server) hasRunningAgent(hosts []ids.HostID) bool {
+	return slices.ContainsFunc(hosts, func(host ids.HostID) bool { return hoststate.GetGossipedState(s.Members, host).IsRunningAgent() })
+}
+
+// readDiskRecord returns the zero value and false if the disk's group does not answer.
+func (s *Server) readDiskRecord(ctx context.Context, vm ids.VMID) (diskrecord.Record, bool) {
+	ctx, cancel := context.WithTimeout(ctx, copyProbeTimeout)
+	defer cancel()
+	disk, err := diskrecord.Type.Read(ctx, s.Groups, vm)
+	return disk, err == nil
+}
+
+// probeDiskCondition falls back on the catalog's copy of the replica set.
+func (s *Server) probeDiskCondition(ctx context.Context, vm catalog.Summary) diskCondition {
+	if disk, isRead := s.readDiskRecord(ctx, vm.Record.ID); isRead {
+		vm.SetDisk(disk)
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyProbeTimeout)
+	defer cancel()
+	hosts, hasAnswer := vm.ListCompleteHosts(), false
+	errs := make(chan error, len(hosts))
+	for _, host := range hosts {
+		go func() {
+			_, err := clockMethod.Call(ctx, s.Transport, host, struct{}{})
+			errs <- err
+		}()
+	}
+	for index := 0; index < len(hosts) && !hasAnswer; index++ {
+		hasAnswer = <-errs == nil
+	}
+	return classifyDisk(&vm, hasAnswer, s.hasRunningAgent(hosts))
+}
+
+// protectLostDisk precedes the deletion of vm. Unless its disk works, it requires acceptsDataLoss and retains its
+// objects. retentionEnd is zero if it retains none.
+func (s *Server) protectLostDisk(ctx context.Context, vm catalog.Summary, acceptsDataLoss bool) (retentionEnd time.Time, _ error) {
+	name := vm.Record.Spec.Name
+	switch condition := s.probeDiskCondition(ctx, vm); {
+	case condition == diskWorking, vm.Record.Intent == vmrecord.IntentDeleted:
+		return retentionEnd, nil
+	case condition == diskSilent && !acceptsDataLoss:
+		return retentionEnd, newError(connect.CodeUnavailable, "VM %s is unchanged, because no host with a current copy of its disk answers", name)
+	case !acceptsDataLoss:
+		return retentionEnd, newError(connect.CodeFailedPrecondition, "VM %s is unchanged, because no host is known to have its current disk, so its checkpoints, its snapshots and the "+
+			"replicas on hosts that are down are the only copies; see evac vm recover, or add --accept-data-loss (accept_data_loss in the API)", name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
+	defer cancel()
+	retentionEnd, err := s.Provisioner.RetainObjects(ctx, vm.Record.ID)
+	if err != nil {
+		return retentionEnd, newError(connect.CodeUnavailable, "VM %s is unchanged, because the object store must retain the last checkpoint of its lost disk: %w", name, err)
+	}
+	return retentionEnd, nil
+}
+
+// describeDeletion returns the outcome of a committed deletion. confirm stores it in the bucket.
+func describeDeletion(ctx context.Context, retentionEnd time.Time, confirm func(context.Context) error) *evacv1.DeletionOutcome {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	outcome := &evacv1.DeletionOutcome{RetentionEndTime: convertOptionalTime(retentionEnd)}
+	if err := confirm(ctx); err != nil {
+		outcome.ObjectStoreError = err.Error()
+	} else if retentionEnd.IsZero() {
+		return nil
+	}
+	return outcome
+}
+
+// DeleteVM implements the API call of the same name. It returns when the name is free again.
+func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
+	entry, err := s.resolveName(ctx, request.Name, request.VmId, true)
+	if err != nil {
+		return nil, err
+	} else if entry.IsPendingReplacement() {
+		return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteReplacement(ctx, entry, s.requireRevision(ctx, request.Revision))
+	}
+	retentionEnd, err := s.protectLostDisk(ctx, entry.Summary, request.AcceptDataLoss)
+	if err == nil {
+		err = s.Provisioner.DeleteVM(ctx, entry.Record, s.requireRevision(ctx, request.Revision))
+	}
+	if err != nil {
+		return nil, err
+	}
+	confirm := func(ctx context.Context) error { return s.Provisioner.ConfirmDeletion(ctx, entry.Record) }
+	return &evacv1.DeleteVMResponse{Deletion: describeDeletion(ctx, retentionEnd, confirm)}, nil
+}
+
+// ReplaceVM implements the API call of the same name.
+func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest) (*evacv1.ReplaceVMResponse, error) {
+	spec, err := s.parseSpec(ctx, request.Spec)
+	if err != nil {
+		return nil, err
+	}
+	replaced, err := s.findVMToErase(ctx, spec.Name, request.VmId)
+	if err != nil {
+		return nil, err
+	}
+	precondition := s.requireRevision(ctx, request.Revision)
+	// The catalog's copy can only lag, so a later revision there needs no allocation to be refused.
+	if request.Revision != 0 && getRevision(replaced.Record) > request.Revision {
+		return nil, precondition(replaced.Record)
+	}
+	retentionEnd, err := s.protectLostDisk(ctx, replaced.Summary, request.AcceptDataLoss)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := s.Provisioner.ReplaceVM(ctx, replaced.Record, provision.Request{Spec: spec, IsStopped: request.Stopped, IsRetained: !retentionEnd.IsZero()}, precondition)
+	if err != nil {
+		s.recordRefusal(ctx, spec, err)
+		return nil, err
+	}
+	confirm := func(ctx context.Context) error { return s.Provisioner.ConfirmReplacement(ctx, replaced.Record.ID) }
+	return &evacv1.ReplaceVMResponse{Vm: s.convertVM(entry.Summary), Deletion: describeDeletion(ctx, retentionEnd, confirm)}, nil
+}
+
+// validateNoLastCopy returns an error if host, which is down, has a copy of a disk that no running host has. It skips
+// the VMs of catalog shards that do not answer, because the removal of a compromised host must not wait for those.
+func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostName string) error {
+	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	entries, _ := s.Catalog.ListEntries(readCtx)
+	for _, entry := range entries {
+		hosts := entry.ListCompleteHosts()
+		if entry.Record.Intent == vmrecord.IntentDeleted || classifyDisk(&entry.Summary, false, s.hasRunningAgent(hosts)) != diskLost {
+			continue
+		}
+		// A disk whose group has no leader is not recorded as lost, and would only delay the call.
+		disk, _, _ := diskrecord.Type.GetLocal(s.Groups, entry.Record.ID)
+		if entry.DiskLost && !slices.Contains(hosts, host) {
+			disk, _ = s.readDiskRecord(readCtx, entry.Record.ID)
+		}
+		if slices.Contains(slices.Concat(hosts, disk.ListHosts(), disk.FormerHosts), host) {
+			return newError(connect.CodeFailedPrecondition, "host %s is not removed, because it has a copy of the lost disk of VM %s, and could never return with it; "+
+				"start the host, or add --accept-data-loss (accept_data_loss in the API)", hostName, entry.Record.Spec.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+# Commands that destroyed the only copy
+
+**Problem.** `evac vm delete` of a VM with a lost disk needed no flag without a terminal, and erased the only checkpoint within a minute. `evac apply --allow-replace` with an unbootable image
+deleted the snapshot that was taken for the rollback, and exited with 0. Both were reproduced with real processes.
+
+## Which calls need consent
+
+Every disk is the only copy of itself, so that rule alone would break each script that deletes a VM. The rule is instead that a call must not destroy more than its caller can see.
+
+| Call | Destroys | Verdict |
+|---|---|---|
+| `DeleteVM`, `ReplaceVM`, `apply` with a working disk | What it names | Unchanged |
+| The same with a lost disk or a blocked recovery | Checkpoints, and replicas on hosts that are down, of a disk that the caller believes to be gone | Needs `accept_data_loss` |
+| `ReplaceVM` | Snapshots, which the manifest does not mention | They are kept. |
+| `RemoveHost` | The way back for a host that is down, and so its replicas | Needs `accept_data_loss` if one belongs to a lost disk |
+| `DeleteRetainedObjects` | Possible only copies, by definition | Always needs it |
+| `ImportDisk`, `RestoreSnapshot` | The disk that they name | Unchanged. Both already refuse a lost disk. |
+| `DeleteSnapshot`, `DeleteImage` | What they name. Clones keep the objects of an image. | Unchanged |
+| `RetireKeys` | Nothing: a host that was down returns with a new token. | Unchanged |
+
+`--yes` is no consent, because scripts already pass it everywhere. A disk works if a host with a complete replica answers a call. The record alone is not enough, because a disk whose whole group is down is never recorded as lost.
+If no such host answers but gossip still has one alive, the call fails as unavailable, so that a script repeats it.
+
+## Retention is written first
+
+The collection can learn of a deletion from a tombstone alone, after an outage. So the head says what to keep before the deletion is proposed, and the call fails if that write does.
+The alternative was to keep everything for 7 days whenever the head lacks the deletion. That needs no refusal, but it cannot recover the list of snapshots, which ends with the disk's record.
+
+## Snapshots of a replaced VM
+
+| Option | Verdict |
+|---|---|
+| Pins in the new disk's record | Their versions and stamps belong to another disk, and a recovery may fall back on a pin. |
+| The list in the VM's record | Up to 512 entries would travel with every summary and migration. |
+| Pins in the head of the deleted VM, whose ID the new record has | Chosen. The commands for holds and reservations are applied to the head unchanged, under a conditional put. |
+
+A trap: `DestroyVM` also destroys the failed attempts of a replacement, whose records name the same predecessors. If it released their snapshots, the attempt that succeeds would have none. Only the API's
+deletion releases them. If that fails, `evac cluster retained list` shows them.
+
+`apply` now waits for the probe of a replacement, and starts no further replacement after one has failed. Before it prunes, it waits for the probes of all VMs. Without a probe, nothing tells an unbootable guest from a quiet one.
+
+**Tests.** `TestLostDiskIsDeletedOnlyWithConsentAndKeepsItsCheckpoint`, `TestHostWithACopyOfALostDiskIsRemovedOnlyWithConsent`, `TestReplacementKeepsTheSnapshotsUntilTheyOrTheVMAreDeleted`,
+`TestSnapshotsOutlastAnOutageDuringTheirReplacement`, `TestApplyFailsAndReplacesNoFurtherVMIfAReplacementNeverPassesItsProbe`.
