@@ -82,6 +82,9 @@ The other cluster's objects are only read. Repeating the command does what is le
 		if deadline := time.Now().Add(bootTimeout); !*staysStopped {
 			mapConcurrently(reports, maxConcurrentChanges, func(report *restoreReport) error { return s.verifyRestoredStart(ctx, report, deadline) })
 		}
+		if slices.ContainsFunc(reports, func(report *restoreReport) bool { return report.vm != nil }) {
+			printLine(s.messages, "The bucket cannot show a write, a change or a deletion that it has not received or has lost. Check the VMs and the times of their disks.")
+		}
 		var outcome error
 		if failed := slices.DeleteFunc(slices.Clone(reports), func(report *restoreReport) bool { return report.err == nil }); len(failed) > 0 {
 			outcome = fmt.Errorf("%d of %d restores failed, and repeating the command retries them; %s %s: %w", len(failed), len(reports), failed[0].Kind, failed[0].Name, failed[0].err)

@@ -162,6 +162,24 @@ func TestSnapshotsOutlastAnOutageDuringTheirReplacement(t *testing.T) {
 	})
 }
 
+func TestSnapshotsThatNoVMHasInheritedAreListedAndRestorable(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		createSnapshot(b.Cluster, subjectVM, "first")
+		b.RequireNoError(b.replaceSubjectVM(filledDiskBytes))
+		b.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		b.bucket.SetFaults(objectstoretest.Faults{})
+		time.Sleep(2 * time.Minute)
+		replacedID := requireRetained(b.Cluster, evacv1.RetentionReason_RETENTION_REASON_SNAPSHOTS).VmId
+		b.RequireNoError(b.restoreByID(&evacv1.VM{Id: replacedID}))
+		b.requireDisk(1)
+		deleteRetained(b.Cluster, replacedID)
+		b.WaitUntil(time.Minute, func() error { return validateObjectCount(b.Cluster, replacedID+"/", 0) })
+	})
+}
+
 func waitUntilSnapshotStates(c *Cluster, expected ...evacv1.SnapshotState) {
 	c.t.Helper()
 	c.WaitUntil(publicationTime, func() error {
