@@ -125,6 +125,9 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 	if demand.AllowsRelocation && (search.requestRoom(ctx) || demand.PreemptsMigrations && search.requestPreemption(ctx)) {
 		return vmrecord.Owner{}, ErrMakingRoom
 	}
+	if demand.AllowsRelocation && slices.ContainsFunc(search.asked, search.canMakeRoomLater) {
+		return vmrecord.Owner{}, fmt.Errorf("%w; %w", search.explainRefusal(), ErrRelocationPossible)
+	}
 	return vmrecord.Owner{}, search.explainRefusal()
 }
 

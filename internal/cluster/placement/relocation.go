@@ -18,6 +18,10 @@ import (
 // ErrMakingRoom is the result of a search that should be repeated soon.
 var ErrMakingRoom = errors.New("a host is moving smaller VMs away to make room")
 
+// ErrRelocationPossible accompanies ErrNoCapacity if a host could move smaller VMs away, but does not do so yet,
+// for example because they are still arriving there.
+var ErrRelocationPossible = errors.New("a host may later move smaller VMs away")
+
 // MakeRoomMethod succeeds if the host will have room for the demand once its migrations have ended.
 var MakeRoomMethod = transport.Method[Demand, struct{}]{Name: "placement.make-room", Class: linksched.ClassControl}
 
@@ -68,6 +72,16 @@ func SelectRelocated(sizes []int64, missingBytes, limitBytes int64, tryPlace fun
 		}
 	}
 	return true
+}
+
+// canMakeRoomLater is canMakeRoom for the time at which the VMs with reservations on host have arrived.
+func (s *memorySearch) canMakeRoomLater(host Candidate) bool {
+	load := &host.Load.Memory
+	load.AllocationSizes, load.Awaited = slices.Clone(load.AllocationSizes), nil
+	for _, reserved := range load.Reservations {
+		load.AllocationSizes = append(load.AllocationSizes, reserved.MemoryBytes)
+	}
+	return load.GetAvailableBytes(true) < s.demand.MemoryBytes && s.canMakeRoom(host)
 }
 
 // canMakeRoom reports whether the loads show room elsewhere for enough VMs of host.

@@ -84,7 +84,7 @@ func Start(config Config) *Evacuator {
 	e.loadRetryTimes, e.claims.byVM = map[ids.HostID]time.Time{}, map[ids.VMID]receivedClaim{}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
-		evacuator: e, wake: make(chan struct{}, 1),
+		evacuator: e, wake: make(chan struct{}, 1), awaitingRelocation: map[ids.VMID]bool{},
 		held: map[ids.VMID]reservation{}, failures: targetFailures{}, startFailures: map[ids.VMID]targetFailures{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)

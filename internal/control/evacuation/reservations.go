@@ -41,6 +41,8 @@ type reservations struct {
 	failures targetFailures
 	// startFailures holds, for each VM, the targets that could not start its guest.
 	startFailures map[ids.VMID]targetFailures
+	// awaitingRelocation holds the VMs whose latest search has ended with placement.ErrRelocationPossible.
+	awaitingRelocation map[ids.VMID]bool
 	// targetLossTime is when a target with room last began to fail.
 	targetLossTime time.Time
 	// backoffEnd is when every failed target may be tried again.
@@ -49,12 +51,8 @@ type reservations struct {
 
 // setWaiting takes the VMs that fit before the deadline and the others, each in plan order.
 func (r *reservations) setWaiting(saved, atRisk []vmrecord.Record) {
-	// Only the next VM is urgent. The rest go largest first within a priority, which packs best.
-	if len(saved) > 1 {
-		slices.SortStableFunc(saved[1:], func(a, b vmrecord.Record) int {
-			return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(b.Spec.MemoryBytes, a.Spec.MemoryBytes))
-		})
-	}
+	// Largest first packs best.
+	slices.SortStableFunc(saved, func(a, b vmrecord.Record) int { return cmp.Compare(b.Spec.MemoryBytes, a.Spec.MemoryBytes) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	changed := len(r.waiting) != len(saved)+len(atRisk)
@@ -120,11 +118,12 @@ func (r *reservations) addFailureLocked(failures targetFailures, host ids.HostID
 	}
 }
 
-// isRetryPending reports whether a failed target has yet to be tried again.
-func (r *reservations) isRetryPending() bool {
+// mayFindTarget reports whether a later search for vm can succeed without new capacity: a failed target has yet
+// to be tried again, or a host may move smaller VMs away.
+func (r *reservations) mayFindTarget(vm ids.VMID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.backoffEnd) < liveness.FailureTimeout
+	return time.Since(r.backoffEnd) < liveness.FailureTimeout || r.awaitingRelocation[vm]
 }
 
 // mayRegainTarget reports whether a failed search is no shortage yet: a target may be in its first backoff, or its agent may be restarting.
@@ -213,6 +212,7 @@ func (r *reservations) isWaitingLocked(vm ids.VMID) bool {
 func (r *reservations) cancelUnneeded(ctx context.Context) {
 	var cancellations sync.WaitGroup
 	r.mu.Lock()
+	maps.DeleteFunc(r.awaitingRelocation, func(vm ids.VMID, _ bool) bool { return !r.isWaitingLocked(vm) })
 	for vm, held := range r.held {
 		if !r.isWaitingLocked(vm) {
 			delete(r.held, vm)
@@ -280,6 +280,9 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 		demand.AllowsRelocation = true
 		target, err = r.evacuator.Placer.ReserveMemory(ctx, demand, excluded...)
 	}
+	r.mu.Lock()
+	r.awaitingRelocation[record.ID] = errors.Is(err, placement.ErrRelocationPossible)
+	r.mu.Unlock()
 	if err == nil {
 		r.addReservation(record.ID, target)
 	} else if errors.Is(err, placement.ErrMakingRoom) {

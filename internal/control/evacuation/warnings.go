@@ -66,13 +66,14 @@ func (d *Decision) retainLateGuests(lateVMs map[*VM]bool) {
 // warnGuests tells the guests what to expect, and shuts down those that cannot be saved.
 func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadline, noticeTime time.Time) {
 	now, stopTime := time.Now(), getTransferDeadline(deadline)
-	mayFindRoom := e.reservations.isRetryPending() && now.Sub(noticeTime) < stopTime.Sub(now)
+	isFirstHalf := now.Sub(noticeTime) < stopTime.Sub(now)
 	for _, vm := range snapshot.VMs {
 		if !vm.Running {
 			continue
 		}
 		expected, told := supervisor.Warning{IsMoveComing: true}, e.warnings[vm.Key]
-		isLate := vm.IsUnplaced && (!mayFindRoom || !told.RestartTime.IsZero()) || lateVMs[vm]
+		mayFindTarget := isFirstHalf && told.RestartTime.IsZero() && e.reservations.mayFindTarget(vm.Key.VM)
+		isLate := vm.IsUnplaced && !mayFindTarget || lateVMs[vm]
 		if isLate || told.isShuttingDown {
 			expected.RestartTime = stopTime
 		}
