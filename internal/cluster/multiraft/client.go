@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/format/wire"
 )
 
@@ -16,13 +17,14 @@ const (
 	hedgeDelay = 200 * time.Millisecond
 	// attemptTimeout bounds one call to one host.
 	attemptTimeout = 5 * time.Second
-	// A host that has answered is asked again after a delay that doubles between these bounds.
-	minRetryDelay, maxRetryDelay = 2 * time.Millisecond, 250 * time.Millisecond
 	// locateInterval is the minimum time between calls of Config.Locate for one request.
 	locateInterval = 500 * time.Millisecond
 	// unknownGroupTimeout is the time after which a request can fail with ErrGroupUnknown.
 	unknownGroupTimeout = 2 * time.Second
 )
+
+// retryBackoff is the time after which a host that has answered is asked again.
+var retryBackoff = retry.Backoff{Min: 2 * time.Millisecond, Max: 250 * time.Millisecond}
 
 // Propose commits command and returns the result of Machine.Apply. It retries until ctx ends, so
 // the command may be applied twice. See IsRejected. It refuses a command that is newer than the
@@ -76,7 +78,9 @@ type candidate struct {
 	host      ids.HostID
 	isPending bool
 	// isUnaware is true if the last answer was that the host does not know the group.
-	isUnaware    bool
+	isUnaware bool
+	// hasFailed is true if the last call returned an error.
+	hasFailed    bool
 	attemptCount int
 	retryTime    time.Time
 }
@@ -183,7 +187,7 @@ func (r *router) startAttempt(ctx context.Context) time.Duration {
 	}
 	var best *candidate
 	var pendingHosts []ids.HostID
-	delay := maxRetryDelay
+	delay := retryBackoff.Max
 	for _, c := range r.candidates {
 		switch {
 		case c.isPending:
@@ -199,6 +203,9 @@ func (r *router) startAttempt(ctx context.Context) time.Duration {
 	}
 	if best == nil {
 		return delay
+	}
+	if r.isHedge(best, pendingHosts) && !r.node.budgets.hedges.TrySpend() {
+		return retry.AddJitter(2 * hedgeDelay)
 	}
 	request := r.request
 	request.Age, request.PendingHosts = now.Sub(r.startTime), pendingHosts
@@ -217,6 +224,12 @@ func (r *router) startAttempt(ctx context.Context) time.Duration {
 		}
 	}()
 	return hedgeDelay
+}
+
+// isHedge reports whether asking next is optional, because one of pendingHosts may still answer.
+func (r *router) isHedge(next *candidate, pendingHosts []ids.HostID) bool {
+	mayAnswer := func(host ids.HostID) bool { return !r.node.config.Liveness.GetStatus(host).Suspect }
+	return next.host != r.leaderHint && slices.ContainsFunc(pendingHosts, mayAnswer)
 }
 
 // getCost orders the hosts: the indicated leader, then the least tried. Suspects count as tried.
@@ -261,22 +274,27 @@ func (n *Node) sendRequest(ctx context.Context, host ids.HostID, request groupRe
 }
 
 func (r *router) startLocate(ctx context.Context) {
-	locate := r.node.config.Locate
-	if locate == nil || r.isLocating || time.Since(r.locateTime) < locateInterval {
+	if r.node.config.Locate == nil || r.isLocating || time.Since(r.locateTime) < locateInterval {
 		return
 	}
-	r.isLocating, r.locateTime = true, time.Now()
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		r.located <- locate(ctx, r.request.Group)
-	}()
+	r.locateTime = time.Now()
+	if r.isLookupOptional() && !r.node.budgets.optionalLookups.TrySpend() {
+		return
+	}
+	r.isLocating = true
+	go func() { r.located <- r.node.locateGroup(ctx, r.request.Group) }()
+}
+
+// isLookupOptional reports whether a known host has a replica of the group or has yet to answer.
+func (r *router) isLookupOptional() bool {
+	return slices.ContainsFunc(r.candidates, func(c *candidate) bool { return !c.isUnaware && !c.hasFailed })
 }
 
 func (r *router) recordResult(result attemptResult) {
 	c, answer := result.candidate, result.response
 	c.isPending, c.isUnaware = false, result.err == nil && len(answer.Members) == 0
-	c.retryTime = time.Now().Add(min(minRetryDelay<<min(c.attemptCount-1, 16), maxRetryDelay))
+	c.hasFailed = result.err != nil
+	c.retryTime = time.Now().Add(retryBackoff.DrawDelay(c.attemptCount))
 	if c == r.latest {
 		r.hedgeTime = time.Time{}
 	}

@@ -151,7 +151,7 @@ func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map
 func callWithRetries[Request, Response any](ctx context.Context, n *Node, method transport.Method[Request, Response],
 	host ids.HostID, request Request,
 ) (Response, error) {
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for failureCount := 1; ; failureCount++ {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		result, err := method.Call(attemptCtx, n.config.Transport, host, request)
 		cancel()
@@ -163,7 +163,7 @@ func callWithRetries[Request, Response any](ctx context.Context, n *Node, method
 			return result, fmt.Errorf("%w (host %s: %s)", ctx.Err(), host, err.Error())
 		case <-n.lifetime.Done():
 			return result, context.Cause(n.lifetime)
-		case <-time.After(delay):
+		case <-time.After(retryBackoff.DrawDelay(failureCount)):
 		}
 	}
 }

@@ -54,6 +54,7 @@ type Node struct {
 	hints   hintCache
 	views   viewRegistry
 	stats   statCounters
+	budgets requestBudgets
 	// probeAnswerTimes maps an ids.HostID to the time.Time of its last answer to listUnreachableHosts.
 	probeAnswerTimes sync.Map
 	// stallTimes maps an ids.HostID to the time.Time at which detectStalls last found it stalled.
@@ -91,7 +92,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, host: config.Transport.GetHost(), cluster: config.Transport.GetClusterID(),
-		boot: ids.New[bootID](), logger: config.Logger, store: s,
+		boot: ids.New[bootID](), logger: config.Logger, store: s, budgets: newRequestBudgets(),
 		failed: make(chan struct{}), taskSignal: make(chan struct{}, 1), writeQueue: make(chan *writeBatch, 1),
 		loopState: loopState{
 			replicas: map[ids.GroupID]*replica{}, peers: map[ids.HostID]*peer{}, recoveryLocks: map[ids.GroupID]recoveryLock{},

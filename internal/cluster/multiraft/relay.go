@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 )
 
@@ -16,7 +17,7 @@ const (
 	pathProbeTimeout = 300 * time.Millisecond
 	// pathProbeValidity is the time for which one answered probe serves all requests.
 	pathProbeValidity = time.Second
-	// relayInterval is the time between two attempts to relay one request.
+	// relayInterval is the longest time between two attempts to relay one request.
 	relayInterval = 500 * time.Millisecond
 	// relayValidity is the time for which a relayRoute that has answered is tried without a probe.
 	relayValidity = 15 * time.Second
@@ -36,7 +37,10 @@ type relayRoute struct {
 // probe, and so gets no second copy of the request.
 func (r *router) relayUntilAnswered(ctx context.Context) {
 	n := r.node
-	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = relayInterval {
+	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = retry.AddJitter(relayInterval) {
+		if !n.budgets.relaySearches.TrySpend() {
+			continue
+		}
 		hosts := slices.DeleteFunc(n.GetHints(r.request.Group), func(host ids.HostID) bool { return host == n.host })
 		targets := n.listUnreachableHosts(ctx, hosts)
 		for _, relay := range hosts {

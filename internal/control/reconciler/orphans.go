@@ -12,6 +12,10 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
+// maxOrphanResolutionCount is low because each resolution asks every catalog shard, and because most groups of an
+// overloaded host lack a leader.
+const maxOrphanResolutionCount = 2
+
 // resolveOrphans handles the local replicas that no leader of a VM group may be reconciling: those
 // that have no contact with their group, as on a host that was down while the group moved away or was
 // destroyed, and disk and address groups that missed the purge of their VM.
@@ -38,13 +42,17 @@ func (r *Reconciler) resolveOrphans(ctx context.Context) {
 	}
 	for vm := range orphans {
 		r.separationQueue.Add(vm)
-		r.group.Go(func() { r.resolveOrphan(ctx, vm) })
+		r.orphanQueue.Add(vm)
 	}
 }
 
 // resolveOrphan removes the local replicas of a deleted VM. Those of another VM get its current
 // hosts, from which they learn whether they are still members.
-func (r *Reconciler) resolveOrphan(ctx context.Context, vm ids.VMID) {
+func (r *Reconciler) resolveOrphan(ctx context.Context, vm ids.VMID) error {
+	if err := r.orphanSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.orphanSlots.Release(1)
 	location := catalog.LocateVM(ctx, r.Transport, r.Placer.Members, vm)
 	r.Groups.AddHints(vm.GetGroup(ids.KindVM), location.Voters)
 	var kinds []ids.GroupKind
@@ -58,6 +66,7 @@ func (r *Reconciler) resolveOrphan(ctx context.Context, vm ids.VMID) {
 			r.Logger.Debug("the replica of a deleted VM stays until the next pass", "error", err)
 		}
 	}
+	return nil
 }
 
 // listUnlistedRemainders returns the groups of vm that a deletion or a failed creation has left, although a recovery

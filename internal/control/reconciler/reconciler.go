@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
@@ -90,6 +92,8 @@ type Reconciler struct {
 	addressQueue, separationQueue, diskCutQueue                            *workqueue.Queue[ids.VMID]
 	rebuildQueue, hostAdditionQueue, hostRemovalQueue                      *workqueue.Queue[catalog.Shard]
 	contactQueue                                                           *workqueue.Queue[ids.GroupID]
+	orphanQueue                                                            *workqueue.Queue[ids.VMID]
+	orphanSlots                                                            *semaphore.Weighted
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
 	mergedFenceDigests map[uint64]bool
 
@@ -119,6 +123,7 @@ func Start(config Config) *Reconciler {
 	r.rebuildQueue = workqueue.New(r.Logger.With("queue", "rebuild"), r.rebuildShard)
 	r.hostAdditionQueue = workqueue.New(r.Logger.With("queue", "host addition"), r.addJoinedHosts)
 	r.hostRemovalQueue = workqueue.New(r.Logger.With("queue", "host removal"), r.removeFailedHosts)
+	r.orphanQueue, r.orphanSlots = workqueue.New(r.Logger.With("queue", "orphans"), r.resolveOrphan), semaphore.NewWeighted(maxOrphanResolutionCount)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
 	r.contactQueue = newQueue(r, "contacts", r.reconcileContacts)
 	r.diskCutQueue = newQueue(r, "disk cut", r.reconcileDiskCut)
@@ -151,7 +156,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.contactQueue, r.diskCutQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.contactQueue, r.diskCutQueue, r.orphanQueue} {
 		queue.Close()
 	}
 }
