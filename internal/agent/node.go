@@ -321,6 +321,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(n.Reconciler.Close)
 	collector := clusterstate.Start(clusterstate.Config{
 		Transport: t, Members: config.Members, Liveness: monitor, Groups: n.Groups, Catalog: catalogClient, GetGroupSize: provisioner.GetGroupSize,
+		HasObjectStore: n.Disks.HasObjectStore, IsDiskRiskAccepted: provisioner.IsDiskRiskAccepted,
 	})
 	n.cleanup.pushCloser(collector.Close)
 	n.Metrics.Host, n.Metrics.Problems = n.Controller, problems.NewSummarizer(collector)

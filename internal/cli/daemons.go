@@ -156,7 +156,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			if config.Notices != nil && !command.Flags().Changed("expected-notice") {
 				config.ExpectedNotice = config.Notices.GetExpectedNotice()
 			}
-			if config.Notices == nil && !config.Member.OnDemand {
+			if config.Member.LacksNoticeSource = !config.Member.OnDemand && !command.Flags().Changed("notice-source"); config.Member.LacksNoticeSource {
 				config.Logger.Warn("this spot host has no --notice-source, so a revocation restarts its VMs unless evac host revoke announces it")
 			}
 			if err := driver.CheckUserPrivileges(); err != nil && !command.Flags().Changed("guest-user") {

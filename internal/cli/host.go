@@ -170,6 +170,7 @@ VM would be restarted, would fit on no other host, or has no complete disk copy 
 		for _, host := range plan.Hosts {
 			vmsAtRisk = append(vmsAtRisk, host.VmsAtRisk...)
 		}
+		vmsAtRisk = slices.DeleteFunc(vmsAtRisk, func(vm string) bool { return slices.Contains(plan.VmsWithoutCapacity, vm) })
 		err = s.printResult(plan, func(table io.Writer) {
 			printRow(table, "HOST", "VMS", "TRANSFER", "EVACUATION", "SLACK", "VMS AT RISK")
 			for _, host := range plan.Hosts {
@@ -181,6 +182,7 @@ VM would be restarted, would fit on no other host, or has no complete disk copy 
 			printRow(table, "VMs short of capacity:", formatCountedNames(plan.VmsWithoutCapacity))
 			printRow(table, "Memory missing:", units.FormatBytes(plan.MissingMemoryBytes))
 			printRow(table, "Disks at risk:", formatCountedNames(plan.DisksAtRisk))
+			printRow(table, "Disks short of time:", formatCountedNames(plan.DisksShortOfTime))
 			printRow(table, "Groups losing a majority:", formatCountedNames(plan.GroupsLosingMajority))
 		})
 		if err == nil && len(vmsAtRisk)+len(plan.VmsWithoutCapacity)+len(plan.DisksAtRisk) > 0 {

@@ -45,6 +45,12 @@ func printStatus(table io.Writer, status *evacv1.GetStatusResponse) {
 	printRow(table, "Disks short of copies:", formatCountedNames(status.DegradedDisks))
 	printRow(table, "Disks on spot hosts only:", status.SpotOnlyDiskCount)
 	printRow(table, "Disks too large for a notice:", formatCountedNames(status.AtRiskDisks))
+	if count := status.SingleCopyRiskDiskCount; count > 0 {
+		printRow(table, "Disks at risk in two waves:", fmt.Sprintf("%d would have one copy after notices in two zones; an object store prevents that", count))
+	}
+	if hosts := status.HostsWithoutNoticeSource; len(hosts) > 0 {
+		printRow(table, "Hosts without a notice source:", formatCountedNames(hosts)+"; a revocation is a crash for them, so set --notice-source")
+	}
 	for _, host := range slices.Sorted(maps.Keys(status.QuarantinedReplicaCounts)) {
 		printRow(table, "Quarantined disk copies:", fmt.Sprintf("%d on %s", status.QuarantinedReplicaCounts[host], host))
 	}

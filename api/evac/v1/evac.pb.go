@@ -5482,8 +5482,10 @@ type PlanEvacuationResponse struct {
 	VmsWithoutCapacity []string `protobuf:"bytes,4,rep,name=vms_without_capacity,json=vmsWithoutCapacity,proto3" json:"vms_without_capacity,omitempty"`
 	// The anti-affinity groups that have at least half of their running VMs on the selected hosts.
 	GroupsLosingMajority []string `protobuf:"bytes,260,rep,name=groups_losing_majority,json=groupsLosingMajority,proto3" json:"groups_losing_majority,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Those of disks_at_risk whose copy might not end within the notice.
+	DisksShortOfTime []string `protobuf:"bytes,390,rep,name=disks_short_of_time,json=disksShortOfTime,proto3" json:"disks_short_of_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlanEvacuationResponse) Reset() {
@@ -5551,6 +5553,13 @@ func (x *PlanEvacuationResponse) GetGroupsLosingMajority() []string {
 	return nil
 }
 
+func (x *PlanEvacuationResponse) GetDisksShortOfTime() []string {
+	if x != nil {
+		return x.DisksShortOfTime
+	}
+	return nil
+}
+
 type HostPlan struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Host                    string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -5558,7 +5567,7 @@ type HostPlan struct {
 	TransferBytes           int64                  `protobuf:"varint,3,opt,name=transfer_bytes,json=transferBytes,proto3" json:"transfer_bytes,omitempty"`
 	ProjectedEvacuationTime *durationpb.Duration   `protobuf:"bytes,4,opt,name=projected_evacuation_time,json=projectedEvacuationTime,proto3" json:"projected_evacuation_time,omitempty"`
 	Slack                   *durationpb.Duration   `protobuf:"bytes,5,opt,name=slack,proto3" json:"slack,omitempty"`
-	// VMs that would be restarted instead of migrated.
+	// VMs that would be restarted instead of migrated, for lack of time or of capacity.
 	VmsAtRisk     []string `protobuf:"bytes,6,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6055,9 +6064,13 @@ type GetStatusResponse struct {
 	DegradedGroups []string `protobuf:"bytes,10,rep,name=degraded_groups,json=degradedGroups,proto3" json:"degraded_groups,omitempty"`
 	// VMs whose disks have no complete replica on an on-demand host.
 	SpotOnlyDiskCount int32 `protobuf:"varint,11,opt,name=spot_only_disk_count,json=spotOnlyDiskCount,proto3" json:"spot_only_disk_count,omitempty"`
-	// Those among them whose full disks could not leave within the expected notice of their hosts. With an object
-	// store, only those whose checkpoints fail or lag by that much.
+	// Those among them whose full disks could not leave within the expected notice of their hosts, together with the other
+	// disks that only those hosts hold. With an object store, only those whose checkpoints fail or lag by that much.
 	AtRiskDisks []string `protobuf:"bytes,25,rep,name=at_risk_disks,json=atRiskDisks,proto3" json:"at_risk_disks,omitempty"`
+	// The disks that would have a single copy at the deadline if two zones were revoked together. One crash then loses such a disk.
+	SingleCopyRiskDiskCount int32 `protobuf:"varint,390,opt,name=single_copy_risk_disk_count,json=singleCopyRiskDiskCount,proto3" json:"single_copy_risk_disk_count,omitempty"`
+	// Spot agents that were started without --notice-source. For them, a revocation is a crash.
+	HostsWithoutNoticeSource []string `protobuf:"bytes,391,rep,name=hosts_without_notice_source,json=hostsWithoutNoticeSource,proto3" json:"hosts_without_notice_source,omitempty"`
 	// The number of disk replicas that no record names, by host. They are kept until their disk is at
 	// full strength or deleted, and count as used space.
 	QuarantinedReplicaCounts map[string]int32 `protobuf:"bytes,26,rep,name=quarantined_replica_counts,json=quarantinedReplicaCounts,proto3" json:"quarantined_replica_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -6190,6 +6203,20 @@ func (x *GetStatusResponse) GetSpotOnlyDiskCount() int32 {
 func (x *GetStatusResponse) GetAtRiskDisks() []string {
 	if x != nil {
 		return x.AtRiskDisks
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetSingleCopyRiskDiskCount() int32 {
+	if x != nil {
+		return x.SingleCopyRiskDiskCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetHostsWithoutNoticeSource() []string {
+	if x != nil {
+		return x.HostsWithoutNoticeSource
 	}
 	return nil
 }
@@ -8783,13 +8810,14 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x15PlanEvacuationRequest\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x14\n" +
 	"\x05zones\x18\x02 \x03(\tR\x05zones\x121\n" +
-	"\x06notice\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06notice\"\x80\x02\n" +
+	"\x06notice\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06notice\"\xb0\x02\n" +
 	"\x16PlanEvacuationResponse\x12'\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x11.evac.v1.HostPlanR\x05hosts\x12\"\n" +
 	"\rdisks_at_risk\x18\x02 \x03(\tR\vdisksAtRisk\x120\n" +
 	"\x14missing_memory_bytes\x18\x03 \x01(\x03R\x12missingMemoryBytes\x120\n" +
 	"\x14vms_without_capacity\x18\x04 \x03(\tR\x12vmsWithoutCapacity\x125\n" +
-	"\x16groups_losing_majority\x18\x84\x02 \x03(\tR\x14groupsLosingMajority\"\x88\x02\n" +
+	"\x16groups_losing_majority\x18\x84\x02 \x03(\tR\x14groupsLosingMajority\x12.\n" +
+	"\x13disks_short_of_time\x18\x86\x03 \x03(\tR\x10disksShortOfTime\"\x88\x02\n" +
 	"\bHostPlan\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
 	"\bvm_count\x18\x02 \x01(\x05R\avmCount\x12%\n" +
@@ -8826,7 +8854,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x18_object_store_fetch_rate\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
-	"\x10GetStatusRequest\"\xc2\v\n" +
+	"\x10GetStatusRequest\"\xc1\f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12K\n" +
@@ -8843,7 +8871,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0fdegraded_groups\x18\n" +
 	" \x03(\tR\x0edegradedGroups\x12/\n" +
 	"\x14spot_only_disk_count\x18\v \x01(\x05R\x11spotOnlyDiskCount\x12\"\n" +
-	"\rat_risk_disks\x18\x19 \x03(\tR\vatRiskDisks\x12v\n" +
+	"\rat_risk_disks\x18\x19 \x03(\tR\vatRiskDisks\x12=\n" +
+	"\x1bsingle_copy_risk_disk_count\x18\x86\x03 \x01(\x05R\x17singleCopyRiskDiskCount\x12>\n" +
+	"\x1bhosts_without_notice_source\x18\x87\x03 \x03(\tR\x18hostsWithoutNoticeSource\x12v\n" +
 	"\x1aquarantined_replica_counts\x18\x1a \x03(\v28.evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntryR\x18quarantinedReplicaCounts\x12A\n" +
 	"\x1davailable_catalog_shard_count\x18\f \x01(\x05R\x1aavailableCatalogShardCount\x12.\n" +
 	"\x13catalog_shard_count\x18\r \x01(\x05R\x11catalogShardCount\x12?\n" +

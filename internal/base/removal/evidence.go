@@ -49,13 +49,17 @@ type Redundancy struct {
 }
 
 func (e Redundancy) validateFor(subject Subject) error {
+	if subject.Kind == KindQuarantinedReplica {
+		return e.validateCopyCount(subject, FullStrengthCopyCount)
+	}
+	return e.validateCopyCount(subject, MinRemainingCopyCount)
+}
+
+func (e Redundancy) validateCopyCount(subject Subject, requiredCount int) error {
 	if subject.Kind == KindRaftReplica || subject.Group != e.Disk.GetGroup(ids.KindDisk) || e.SetVersion == 0 {
 		return fmt.Errorf("set version %d of disk %s does not describe it", e.SetVersion, e.Disk)
 	}
-	requiredCount := MinRemainingCopyCount
-	if subject.Kind == KindQuarantinedReplica {
-		requiredCount = FullStrengthCopyCount
-	} else if slices.Contains(e.RecordedHosts, subject.Holder) {
+	if subject.Kind == KindDiskReplica && slices.Contains(e.RecordedHosts, subject.Holder) {
 		return fmt.Errorf("set version %d still records host %s", e.SetVersion, subject.Holder)
 	}
 	verifiedHosts := slices.Compact(slices.Sorted(slices.Values(e.VerifiedHosts)))
@@ -78,6 +82,20 @@ func (e DiscardedFork) validateFor(subject Subject) error {
 		return fmt.Errorf("the forked copies of disk %s are on hosts %v", e.Disk, e.ForkedHosts)
 	}
 	return nil
+}
+
+// Displacement states that a committed replica set has one verified copy without the subject, and that the subject's
+// space is needed for the first copy of another disk, all of whose replica hosts are about to end.
+type Displacement struct {
+	Remaining   Redundancy
+	Beneficiary ids.VMID
+}
+
+func (e Displacement) validateFor(subject Subject) error {
+	if subject.Kind != KindDiskReplica || e.Beneficiary == 0 || e.Beneficiary == e.Remaining.Disk {
+		return fmt.Errorf("a copy of disk %s cannot displace it", e.Beneficiary)
+	}
+	return e.Remaining.validateCopyCount(subject, 1)
 }
 
 // NeverWritten states that a disk replica has accepted neither a write nor a copied block, as after

@@ -71,6 +71,8 @@ type Member struct {
 	LastResort bool `cbor:"20,keyasint,omitempty"`
 	// ExpectedNotice is the time that the agent expects between a revocation notice and its deadline.
 	ExpectedNotice time.Duration `cbor:"25,keyasint,omitempty"`
+	// LacksNoticeSource is true for a spot agent whose operator has not said where its notices come from.
+	LacksNoticeSource bool `cbor:"26,keyasint,omitempty"`
 	// Conditions holds the faults for which the host is avoided. Such a host is also a LastResort.
 	Conditions ConditionSet `cbor:"70,keyasint,omitempty"`
 	// IsDrainAdvisory is set if the host is Leaving only because of Conditions. It still takes a VM that has no other host.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"evac/internal/base/ids"
@@ -13,6 +14,8 @@ import (
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -35,8 +38,14 @@ type DiskRequest struct {
 	Keep, Excluded []ids.HostID
 	// IsNew is true for a disk that is being created. It cannot use the evacuation reserve.
 	IsNew bool
-	// sharedBytes holds the answers to announcements, which only one host of each set knows.
-	sharedBytes map[hostTriple]int64
+	// IsOptional is true for a replica that would only improve the placement. It displaces nothing.
+	IsOptional bool
+	// TimeToDeadline and NeededTime are those of copyrank.Demand.
+	TimeToDeadline, NeededTime time.Duration
+	// MinLifetime, if positive, admits leaving hosts with that remaining lifetime; see ComputeMinLifetime.
+	MinLifetime time.Duration
+	// announced holds the answers to announcements, which only one host of each set knows.
+	announced map[hostTriple][]SharedDisk
 }
 
 // hostTriple holds the hosts of a disk in ascending order.
@@ -49,8 +58,16 @@ func (r DiskRequest) getTriple(host ids.HostID) (triple hostTriple, ok bool) {
 	return triple, len(r.Keep) == len(triple)-1
 }
 
+// GetDemand returns the claim of the replica to the space of other copies.
+func (r DiskRequest) GetDemand() copyrank.Demand {
+	if r.IsNew || r.IsOptional {
+		return copyrank.Demand{Rank: copyrank.Surplus}
+	}
+	return copyrank.Demand{Rank: copyrank.ComputeRank(len(r.Keep)), TimeToDeadline: r.TimeToDeadline, NeededTime: r.NeededTime}
+}
+
 // IsUrgent reports whether the replica is one of the first two of an existing disk.
-func (r DiskRequest) IsUrgent() bool { return !r.IsNew && len(r.Keep) < diskrecord.MinCopyCount }
+func (r DiskRequest) IsUrgent() bool { return r.GetDemand().Rank.IsUrgent() }
 
 // overridesCordons is true for the first two copies, so that a cordon never leaves a disk with one. A new disk
 // needs one host without a cordon.
@@ -60,8 +77,6 @@ func (r DiskRequest) overridesCordons() bool { return r.IsUrgent() || len(r.Keep
 type DiskLoadRequest struct {
 	Disk ids.VMID     `cbor:"1,keyasint,omitempty"`
 	Keep []ids.HostID `cbor:"2,keyasint,omitempty"`
-	// AnnouncedBytes, if positive, is the size of a disk that is about to be created on Keep and the called host.
-	AnnouncedBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // DiskLoad is what a host reports about its replicas.
@@ -69,8 +84,10 @@ type DiskLoad struct {
 	CapacityBytes int64 `cbor:"1,keyasint,omitempty"`
 	UsedBytes     int64 `cbor:"2,keyasint,omitempty"`
 	ReserveBytes  int64 `cbor:"3,keyasint,omitempty"`
-	// SharedBytes is the size of the disks that only this host and those of Keep hold.
-	SharedBytes int64 `cbor:"4,keyasint,omitempty"`
+	// SharedDisks have no replica outside this host and those of Keep. It is set only for a third copy.
+	SharedDisks []SharedDisk `cbor:"11,keyasint,omitempty"`
+	// Occupancy is the part of UsedBytes that the copies of other disks and the reservations take.
+	Occupancy copyrank.Occupancy `cbor:"12,keyasint,omitzero"`
 	// PrecedingCopyCount is the number of rebuilds that would get the link before the requested one.
 	PrecedingCopyCount int `cbor:"5,keyasint,omitempty"`
 	// HasReplica is true if UsedBytes already includes a replica of the disk.
@@ -89,13 +106,16 @@ type diskCandidate struct {
 	load DiskLoad
 }
 
-func (r DiskRequest) hasRoom(candidate diskCandidate) bool {
+func (r DiskRequest) getMissingBytes(candidate diskCandidate) int64 {
 	load := candidate.load
+	if load.HasReplica {
+		return 0
+	}
 	freeBytes := load.CapacityBytes - load.UsedBytes
 	if r.IsNew {
 		freeBytes -= load.ReserveBytes
 	}
-	return load.HasReplica || freeBytes >= r.SizeBytes
+	return max(r.SizeBytes-freeBytes, 0)
 }
 
 // acceptsHost reports whether a host in state may get the requested replica.
@@ -103,21 +123,59 @@ func (r DiskRequest) acceptsHost(state hoststate.State) bool {
 	return state.CanHoldReplica() || state.IsStayingAgent() && r.overridesCordons()
 }
 
-func (r DiskRequest) isOpen(candidate diskCandidate) bool {
-	return r.acceptsHost(hoststate.FromReport(candidate.load.Host, time.Now()))
+// concession is what a replica on a host gives up, in ascending order of cost.
+type concession int
+
+const (
+	concedesNothing concession = iota
+	// concedesCordon uses a cordon that gossip lacks, so the host is in too good a class.
+	concedesCordon
+	concedesStandbyCopies
+	concedesThirdCopies
+	concedesStorageBackoff
+	concedesLeavingHost
+	concedesSecondCopies
+	concedesSecondCopiesOnLeavingHost
+	cannotPlace
+)
+
+func (r DiskRequest) getConcession(candidate diskCandidate) concession {
+	now, load, cost := time.Now(), candidate.load, concedesNothing
+	state := hoststate.FromReport(load.Host, now)
+	if load.Host.IsCordoned && !hoststate.FromGossip(candidate.Member).IsCordoned() {
+		cost = concedesCordon
+	}
+	if missingBytes := r.getMissingBytes(candidate); missingBytes > 0 {
+		switch victim, isFeasible := r.GetDemand().AdjustToHost(state.GetRemainingLifetime(now)).FindVictimRank(load.Occupancy, missingBytes); {
+		case !isFeasible:
+			return cannotPlace
+		case victim == copyrank.Standby:
+			cost = concedesStandbyCopies
+		case victim == copyrank.Second:
+			cost = concedesSecondCopies
+		default:
+			cost = concedesThirdCopies
+		}
+	}
+	if load.HasStorageFailed {
+		if !r.IsNew && !r.IsUrgent() {
+			return cannotPlace
+		}
+		cost = max(cost, concedesStorageBackoff)
+	}
+	switch {
+	case r.acceptsHost(state):
+		return cost
+	case r.MinLifetime == 0 || state.GetRemainingLifetime(now) < r.MinLifetime:
+		return cannotPlace
+	case cost == concedesSecondCopies:
+		return concedesSecondCopiesOnLeavingHost
+	}
+	return concedesLeavingHost
 }
 
-func (r DiskRequest) isSuitable(candidate diskCandidate) bool {
-	return r.isOpen(candidate) && r.hasRoom(candidate) && !candidate.load.HasStorageFailed
-}
-
-// isFallback accepts a host whose storage has failed recently, or that must displace third copies.
-func (r DiskRequest) isFallback(candidate diskCandidate) bool {
-	return r.isOpen(candidate) && (r.IsNew && r.hasRoom(candidate) || r.IsUrgent() && candidate.load.CapacityBytes >= r.SizeBytes)
-}
-
-// RankDiskHosts returns hosts for the requested replica, best first. They come from the first of
-// listDiskClasses in which a host has room. If none has, an urgent request gets full hosts.
+// RankDiskHosts returns hosts for the requested replica, best first. They come from the first of listDiskClasses in which
+// a host needs no concession. If there is none, they are those with the cheapest concession.
 func (p *Placer) RankDiskHosts(ctx context.Context, request DiskRequest) (hosts []ids.HostID) {
 	for _, candidate := range p.rankDiskCandidates(ctx, request) {
 		hosts = append(hosts, candidate.ID)
@@ -130,32 +188,32 @@ func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []
 		load, err := DiskLoadMethod.Call(ctx, p.Transport, host.ID, DiskLoadRequest{Disk: request.Disk, Keep: request.Keep})
 		return diskCandidate{host, load}, err
 	}
-	// Gossip lacks the cordons of newlyCordoned, so they are in too good a class.
-	var newlyCordoned, fallbacks []diskCandidate
-	for _, hosts := range p.listDiskClasses(request) {
-		for size := diskSampleSize; len(hosts) > 0; size *= 4 {
-			sample := hosts[:min(size, len(hosts))]
-			hosts = hosts[len(sample):]
-			var suitable []diskCandidate
-			for _, candidate := range fetchAnswers(ctx, sample, fetchLoad, request.isSuitable) {
-				switch isSuitable := request.isSuitable(candidate); {
-				case isSuitable && candidate.load.Host.IsCordoned && !hoststate.FromGossip(candidate.Member).IsCordoned():
-					newlyCordoned = append(newlyCordoned, candidate)
-				case isSuitable:
-					suitable = append(suitable, candidate)
-				case request.isFallback(candidate):
-					fallbacks = append(fallbacks, candidate)
-				}
-			}
-			if len(suitable) > 0 {
-				return p.sortDiskCandidates(suitable, request)
+	var best []diskCandidate
+	bestCost := cannotPlace
+	askHosts := func(hosts []membership.Member) {
+		for _, candidate := range fetchAnswers(ctx, hosts, fetchLoad, func(candidate diskCandidate) bool { return request.getConcession(candidate) <= concedesCordon }) {
+			if cost := request.getConcession(candidate); cost < bestCost {
+				best, bestCost = []diskCandidate{candidate}, cost
+			} else if cost == bestCost && cost != cannotPlace {
+				best = append(best, candidate)
 			}
 		}
 	}
-	if len(newlyCordoned) > 0 {
-		fallbacks = newlyCordoned
+	for _, hosts := range p.listDiskClasses(request) {
+		for size := diskSampleSize; len(hosts) > 0 && bestCost != concedesNothing; size *= 4 {
+			sample := hosts[:min(size, len(hosts))]
+			askHosts(sample)
+			hosts = hosts[len(sample):]
+		}
 	}
-	return p.sortDiskCandidates(fallbacks, request)
+	if bestCost > concedesLeavingHost {
+		var leaving []membership.Member
+		for _, host := range p.ListOutlastingHosts(ctx, request.MinLifetime, nil, slices.Concat(request.Keep, request.Excluded)) {
+			leaving = append(leaving, host.Member)
+		}
+		askHosts(leaving)
+	}
+	return p.sortDiskCandidates(best, request)
 }
 
 func convertToInt(condition bool) int {
@@ -174,7 +232,8 @@ func convertToInt(condition bool) int {
 //   - be on-demand if the disk has no such replica, and otherwise spot.
 func (p *Placer) listDiskClasses(request DiskRequest) (ordered [][]membership.Member) {
 	zoneCounts, hasOnDemand := map[string]int{}, false
-	for _, member := range getMembers(p.Members, request.Keep) {
+	for _, host := range request.Keep {
+		member, _ := p.Members.GetMember(host)
 		zoneCounts[member.Zone]++
 		hasOnDemand = hasOnDemand || member.OnDemand
 	}
@@ -198,8 +257,8 @@ func (p *Placer) listDiskClasses(request DiskRequest) (ordered [][]membership.Me
 	return ordered
 }
 
-// sortDiskCandidates prefers, for an urgent copy, a free and fast link. It then prefers a set of three
-// hosts whose disks could all be copied twice within a notice, and then the emptiest host.
+// sortDiskCandidates prefers a host without a deadline and, for an urgent copy, a free and fast link. It then prefers a set of three
+// hosts that has slack, and then the emptiest host.
 func (p *Placer) sortDiskCandidates(candidates []diskCandidate, request DiskRequest) []diskCandidate {
 	computeCopyTime := func(candidate diskCandidate) float64 {
 		if !request.IsUrgent() {
@@ -212,44 +271,58 @@ func (p *Placer) sortDiskCandidates(candidates []diskCandidate, request DiskRequ
 		jitter := float64(hashPair(uint64(request.Disk), candidate.ID)%1000) / 20000
 		return float64(candidate.load.UsedBytes)/float64(candidate.load.CapacityBytes) + jitter
 	}
+	hasDeadline := func(candidate diskCandidate) bool {
+		return hoststate.FromReport(candidate.load.Host, time.Now()).HasDeadline()
+	}
+	excessBytes, getFleet := map[ids.HostID]int64{}, sync.OnceValue(func() diskrisk.Fleet { return BuildFleet(p.Members) })
+	for _, candidate := range candidates {
+		excessBytes[candidate.ID] = request.computeExcessBytes(getFleet, candidate)
+	}
 	slices.SortFunc(candidates, func(a, b diskCandidate) int {
-		return cmp.Or(cmp.Compare(computeCopyTime(a), computeCopyTime(b)),
-			cmp.Compare(p.computeExcessBytes(a, request), p.computeExcessBytes(b, request)),
+		return cmp.Or(preferTrue(!hasDeadline(a), !hasDeadline(b)),
+			cmp.Compare(computeCopyTime(a), computeCopyTime(b)),
+			cmp.Compare(excessBytes[a.ID], excessBytes[b.ID]),
 			cmp.Compare(computeUsage(a), computeUsage(b)))
 	})
 	return candidates
 }
 
-// computeExcessBytes returns what candidate and the two kept hosts hold alone, or zero if that and the
-// requested disk could be copied twice within a notice.
-func (p *Placer) computeExcessBytes(candidate diskCandidate, request DiskRequest) int64 {
-	triple, isThird := request.getTriple(candidate.ID)
-	sharedBytes := max(candidate.load.SharedBytes, request.sharedBytes[triple])
-	budget, isLimited := computeNoticeBudget(getMembers(p.Members, triple[:]))
-	if !isThird || !isLimited || sharedBytes+request.SizeBytes <= budget.GetBytes()/diskrecord.MinCopyCount {
+// computeExcessBytes returns what candidate and the two kept hosts hold alone, or zero if they have slack with the requested disk.
+func (r DiskRequest) computeExcessBytes(getFleet func() diskrisk.Fleet, candidate diskCandidate) (sharedBytes int64) {
+	triple, isThird := r.getTriple(candidate.ID)
+	shared, isAnnounced := r.announced[triple]
+	if !isAnnounced {
+		shared = candidate.load.SharedDisks
+	}
+	if !isThird || len(shared) == 0 {
+		return 0
+	}
+	disks := SelectDisks(shared, true)
+	for _, disk := range disks {
+		sharedBytes += disk.Bytes
+	}
+	// Disks that are too large even alone are spread too, because they may be sparse or have checkpoints.
+	assessment := getFleet().AssessDisk(diskrisk.Disk{ID: r.Disk, Hosts: triple[:], Bytes: r.SizeBytes}, disks)
+	if assessment.Notice == 0 || assessment.HasSlack() && assessment.DiskCount > len(disks) {
 		return 0
 	}
 	return sharedBytes
 }
 
-// announceDisk orders concurrent choices of the same three hosts at the first of them, and returns
-// computeExcessBytes with its answer.
-func (p *Placer) announceDisk(ctx context.Context, candidate diskCandidate, request DiskRequest) int64 {
+// announceChoice returns computeExcessBytes with the choices of concurrent creations.
+func (p *Placer) announceChoice(ctx context.Context, candidate diskCandidate, request DiskRequest) int64 {
 	if triple, isThird := request.getTriple(candidate.ID); isThird {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		// The limit is a preference, so a failed call counts as no shared bytes.
-		load, _ := DiskLoadMethod.Call(ctx, p.Transport, triple[0], DiskLoadRequest{Disk: request.Disk, Keep: triple[1:], AnnouncedBytes: request.SizeBytes})
-		request.sharedBytes[triple] = load.SharedBytes
+		// Slack is a preference, so a failed call counts as no shared disks.
+		request.announced[triple], _ = p.announceDisk(ctx, SharedDisk{Disk: diskrisk.Disk{ID: request.Disk, Hosts: triple[:], Bytes: request.SizeBytes}, IsEmpty: true})
 	}
-	return p.computeExcessBytes(candidate, request)
+	return request.computeExcessBytes(func() diskrisk.Fleet { return BuildFleet(p.Members) }, candidate)
 }
 
 // ChooseDiskHosts returns the hosts for all replicas of a new disk.
 func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int64) ([]ids.HostID, error) {
 	minCount := max(1, min(diskrecord.MinCopyCount, len(membership.ListAgents(p.Members))))
 	replicaCount := max(minCount, min(DiskReplicaCount, len(hoststate.ListGossipedMembers(p.Members, hoststate.State.CanHoldReplica))))
-	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true, sharedBytes: map[hostTriple]int64{}}, int64(0)
+	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true, announced: map[hostTriple][]SharedDisk{}}, int64(0)
 	// While the three hosts hold too much alone, the one that was chosen first is chosen again.
 	for step := 0; step < replicaCount || excessBytes > 0 && step < replicaCount+maxReselectionCount; step++ {
 		if step >= replicaCount {
@@ -260,7 +333,7 @@ func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes i
 			return nil, fmt.Errorf("%w: disk: %d replicas of %s needed, but only %d usable hosts have that much free beside the evacuation reserve; add hosts or delete VMs",
 				ErrNoCapacity, replicaCount, units.FormatBytes(sizeBytes), len(request.Keep))
 		}
-		excessBytes = p.announceDisk(ctx, ranked[0], request)
+		excessBytes = p.announceChoice(ctx, ranked[0], request)
 		request.Keep = append(request.Keep, ranked[0].ID)
 	}
 	return request.Keep, nil

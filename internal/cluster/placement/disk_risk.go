@@ -1,57 +1,95 @@
 package placement
 
 import (
-	"time"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement/diskrisk"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
 )
 
-// copyPayloadFraction is the part of a link that carries the blocks of a copy. The rest is headers and
-// pacing headroom.
-const copyPayloadFraction = 0.9
+// This file supplies the inputs of package diskrisk. Each replica host knows every disk that shares all its hosts with one of its own,
+// so no decision needs the catalog.
 
-// NoticeBudget limits what can leave a set of spot hosts that are all revoked at once. A copy has one
-// receiver, so it gets one link however many hosts send it.
-type NoticeBudget struct {
-	// Notice and LinkBytesPerSecond are the lowest configured values of the hosts.
-	Notice             time.Duration
-	LinkBytesPerSecond int64
+// SharedDisk is a disk at its full size.
+type SharedDisk struct {
+	diskrisk.Disk
+	// IsEmpty is true if nothing may write to the disk before it has passed Placer.AdmitDisk.
+	IsEmpty bool `cbor:"10,keyasint,omitempty"`
 }
 
-// GetBytes returns the size of the largest disk that can leave.
-func (b NoticeBudget) GetBytes() int64 {
-	return int64(b.Notice.Seconds() * float64(b.LinkBytesPerSecond) * copyPayloadFraction)
+// SharedDisksRequest selects the disks that have no replica outside the hosts of Subject.
+type SharedDisksRequest struct {
+	Subject SharedDisk `cbor:"1,keyasint"`
+	// IsAnnouncement makes the called host report Subject to other callers until its record can have arrived. A Subject of zero bytes ends that.
+	IsAnnouncement bool `cbor:"2,keyasint,omitempty"`
 }
 
-// computeNoticeBudget returns false if one of holders is on-demand, or none states a notice and a link rate.
-func computeNoticeBudget(holders []membership.Member) (budget NoticeBudget, isLimited bool) {
-	for _, holder := range holders {
-		switch {
-		case holder.OnDemand:
-			return NoticeBudget{}, false
-		case holder.ExpectedNotice <= 0 || holder.LinkBytesPerSecond <= 0:
-		case isLimited:
-			budget = NoticeBudget{min(budget.Notice, holder.ExpectedNotice), min(budget.LinkBytesPerSecond, holder.LinkBytesPerSecond)}
-		default:
-			budget, isLimited = NoticeBudget{holder.ExpectedNotice, holder.LinkBytesPerSecond}, true
+// SharedDisksMethod is served by each host's block store. The result does not include the subject.
+var SharedDisksMethod = transport.Method[SharedDisksRequest, []SharedDisk]{Name: "placement.shared_disks", Class: linksched.ClassControl}
+
+// DescribeHost converts what gossip has about an agent.
+func DescribeHost(member membership.Member) diskrisk.Host {
+	return diskrisk.Host{
+		Zone: member.Zone, LinkBytesPerSecond: member.LinkBytesPerSecond, ExpectedNotice: member.ExpectedNotice,
+		IsOnDemand: member.OnDemand, IsLeaving: hoststate.FromGossip(member).IsLeaving(),
+	}
+}
+
+// BuildFleet returns the running agents that gossip shows.
+func BuildFleet(directory membership.Directory) diskrisk.Fleet {
+	hosts := map[ids.HostID]diskrisk.Host{}
+	for _, member := range hoststate.ListGossipedMembers(directory, hoststate.State.IsRunningAgent) {
+		hosts[member.ID] = DescribeHost(member)
+	}
+	return diskrisk.NewFleet(hosts)
+}
+
+// SelectDisks returns the disks of shared, the empty ones only if includesEmpty is set.
+func SelectDisks(shared []SharedDisk, includesEmpty bool) (disks []diskrisk.Disk) {
+	for _, disk := range shared {
+		if includesEmpty || !disk.IsEmpty {
+			disks = append(disks, disk.Disk)
 		}
 	}
-	return budget, isLimited
+	return disks
 }
 
-// AssessDiskRisk reports whether a full disk of sizeBytes would be lost if all of hosts were revoked at once.
-func AssessDiskRisk(members membership.Directory, hosts []ids.HostID, sizeBytes int64) (budget NoticeBudget, isAtRisk bool) {
-	budget, isLimited := computeNoticeBudget(getMembers(members, hosts))
-	return budget, isLimited && sizeBytes > budget.GetBytes()
-}
-
-// getMembers omits the hosts that gossip does not know.
-func getMembers(directory membership.Directory, hosts []ids.HostID) (members []membership.Member) {
-	for _, host := range hosts {
-		if member, ok := directory.GetMember(host); ok {
-			members = append(members, member)
+// announceDisk calls the lowest host of disk that answers, which thus orders the concurrent choices of the same hosts.
+func (p *Placer) announceDisk(ctx context.Context, disk SharedDisk) ([]SharedDisk, error) {
+	var errs []error
+	for _, host := range slices.Sorted(slices.Values(disk.Hosts)) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		shared, err := SharedDisksMethod.Call(ctx, p.Transport, host, SharedDisksRequest{Subject: disk, IsAnnouncement: true})
+		if cancel(); err == nil {
+			return shared, nil
 		}
+		errs = append(errs, err)
 	}
-	return members
+	return nil, errors.Join(errs...)
+}
+
+// AdmitDisk assesses disk together with the used disks that have no copy outside its hosts. Concurrent admissions count it from now on,
+// so the caller must call WithdrawDisk if it does not go on to use the disk.
+func (p *Placer) AdmitDisk(ctx context.Context, disk diskrisk.Disk) (diskrisk.Assessment, error) {
+	fleet := BuildFleet(p.Members)
+	if fleet.GetNotice(disk.Hosts) == 0 {
+		return diskrisk.Assessment{}, nil
+	}
+	shared, err := p.announceDisk(ctx, SharedDisk{Disk: disk})
+	if err != nil {
+		return diskrisk.Assessment{}, fmt.Errorf("list the other disks on hosts %v: %w", disk.Hosts, err)
+	}
+	return fleet.AssessDisk(disk, SelectDisks(shared, false)), nil
+}
+
+// WithdrawDisk undoes AdmitDisk.
+func (p *Placer) WithdrawDisk(ctx context.Context, disk ids.VMID, hosts []ids.HostID) {
+	_, _ = p.announceDisk(ctx, SharedDisk{Disk: diskrisk.Disk{ID: disk, Hosts: hosts}}) // The announcement also expires.
 }

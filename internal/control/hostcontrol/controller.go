@@ -111,6 +111,7 @@ type Controller struct {
 	mu               sync.Mutex
 	inputs           stateInputs
 	loggedConditions string
+	retention        retention
 }
 
 // Start restores the saved state and registers the controller's methods with the transport.
@@ -137,6 +138,7 @@ func Start(config Config) *Controller {
 	StatusMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, request StatusRequest) (Status, error) {
 		return c.GetStatus(request), nil
 	})
+	placement.RetentionMethod.Handle(c.Transport, c.handleRetention)
 	MigrateMethod.Handle(c.Transport, c.handleMigrate)
 	CancelMigrationMethod.Handle(c.Transport, c.handleCancelMigration)
 	return c
@@ -236,6 +238,7 @@ func (c *Controller) updateInputs(change Change) bool {
 func (c *Controller) setInputsLocked(inputs stateInputs) {
 	if !inputs.getState().IsLeaving() {
 		c.isReleaseReported.Store(false)
+		c.retention.isReleased = false
 		c.SetDiscarded(false)
 		inputs.lacksIdentity = !c.CanRestart()
 	}

@@ -115,7 +115,10 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 	if !inputs.getState().IsLeaving() {
 		return false
 	}
-	isReleased, deadline := inputs.Reported.IsReleased || c.buildStatus(StatusRequest{}).Released, inputs.getState().Deadline
+	checkTime, isReleased, deadline := time.Now(), inputs.Reported.IsReleased, inputs.getState().Deadline
+	if !isReleased && c.buildStatus(StatusRequest{}).Released {
+		c.runWhileLeaving(inputs.Reported.LeavingSince, func() { isReleased = c.retention.tryRelease(checkTime) })
+	}
 	// The drain of a shutdown sets none of these fields: that host is expected back.
 	isEnding := time.Until(deadline) < discardLeadTime && time.Since(deadline) < discardLagTime
 	isDiscarded := isReleased && (inputs.Draining || inputs.isRevokedByCloud) || !deadline.IsZero() && (isReleased || isEnding)

@@ -8,6 +8,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
@@ -42,8 +43,8 @@ type Status struct {
 
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
-	// LastCopyTime is for how long the last copies of disks take the uplink. It is set if the request has RevokedHosts.
-	LastCopyTime time.Duration `cbor:"97,keyasint,omitempty"`
+	// LastCopies has the local disks without a copy on a host that stays. It is set if the request has RevokedHosts.
+	LastCopies []diskrisk.Disk `cbor:"98,keyasint,omitempty"`
 	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk, group or gateway needs it.
 	VMsEvacuated, Released bool               `cbor:",omitempty"`
 	Migrations             []Migration        `cbor:",omitempty"`
@@ -145,13 +146,14 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	if request.Notice > 0 && (!status.Revoked || request.Notice < notice) {
 		notice = request.Notice
 	}
-	copyTime, copyCompletionTime := c.Disks.EstimateLastCopyTime(request.RevokedHosts)
+	lastCopies := c.Disks.ListLastCopies(request.RevokedHosts)
+	copyTime, copyCompletionTime := c.Disks.EstimateLastCopyTime(lastCopies)
 	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime)
 	if forecast.Bytes > 0 {
 		forecast.Duration += copyTime
 	}
 	if len(request.RevokedHosts) > 0 {
-		status.LastCopyTime = copyTime
+		status.LastCopies = lastCopies
 	}
 	if request.Notice > 0 {
 		forecast.Duration = max(forecast.Duration, copyCompletionTime)

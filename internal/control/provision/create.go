@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/format/wire"
 )
@@ -119,7 +120,7 @@ func (p *Provisioner) attemptCreation(ctx context.Context, c *creation) (catalog
 
 // allocateResources obtains everything that can be refused: the entry with its address, the memory
 // and the disk. After an error it holds nothing.
-func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error {
+func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err error) {
 	if err := p.loadOrigin(ctx, c); err != nil {
 		return err
 	}
@@ -132,11 +133,16 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	diskHosts, err := p.Placer.ChooseDiskHosts(ctx, c.vm, c.Spec.DiskBytes)
 	// The disk of a new, stopped VM stays empty until ValidateFirstUse has passed.
 	if isEmpty := c.IsStopped && !c.AwaitsImport && c.replaced.ID == 0; err == nil && !isEmpty {
-		err = p.validateDiskRisk(ctx, diskHosts, c.Spec.DiskBytes)
+		err = p.admitDisk(ctx, diskrisk.Disk{ID: c.vm, Hosts: diskHosts, Bytes: c.Spec.DiskBytes})
 	}
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil {
+			p.Placer.WithdrawDisk(ctx, c.vm, diskHosts)
+		}
+	}()
 	summary := catalog.Summary{Record: vmrecord.Record{ID: c.vm, Spec: c.Spec, ImageID: c.imageID}}
 	if summary.Voters, err = p.chooseVotersOfNewVM(ctx, c.vm, diskHosts); err != nil {
 		return err

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
-	"evac/internal/base/ids"
 	"evac/internal/base/units"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/diskrisk"
 )
 
 // diskRiskSetting overrides Provisioner.InitiallyAcceptsDiskRisk once an operator has set it.
@@ -29,23 +30,43 @@ func (p *Provisioner) SetDiskRiskAcceptance(ctx context.Context, isAccepted bool
 	return diskRiskSetting.SetValue(ctx, p.Catalog, &isAccepted)
 }
 
-// validateDiskRisk refuses a disk that a simultaneous revocation of hosts would destroy once it is full.
-func (p *Provisioner) validateDiskRisk(ctx context.Context, hosts []ids.HostID, sizeBytes int64) error {
-	budget, isAtRisk := placement.AssessDiskRisk(p.Placer.Members, hosts, sizeBytes)
-	if !isAtRisk || p.Disks.HasObjectStore() {
-		return nil
-	}
+// IsDiskRiskAccepted does not block. It is true until the host has learned the cluster's settings.
+func (p *Provisioner) IsDiskRiskAccepted() bool {
+	cached, isKnown := diskRiskSetting.GetCached(p.Catalog)
+	return !isKnown || *cmp.Or(cached, &p.InitiallyAcceptsDiskRisk)
+}
+
+// admitDisk refuses a disk with which a simultaneous revocation of its hosts would destroy data, once the disks on those hosts are
+// full. After a success, concurrent admissions count the disk for some seconds, unless the caller withdraws it.
+func (p *Provisioner) admitDisk(ctx context.Context, disk diskrisk.Disk) error {
 	// An acceptance needs no majority of the settings' shard. A refusal is confirmed by a read.
-	if cached, isKnown := diskRiskSetting.GetCached(p.Catalog); isKnown && *cmp.Or(cached, &p.InitiallyAcceptsDiskRisk) {
+	if _, isKnown := diskRiskSetting.GetCached(p.Catalog); isKnown && p.IsDiskRiskAccepted() || p.Disks.HasObjectStore() {
 		return nil
 	}
-	if isAccepted, err := p.ReadDiskRiskAcceptance(ctx); isAccepted || err != nil {
+	assessment, err := p.Placer.AdmitDisk(ctx, disk)
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: disk: all copies of %s would be on spot hosts, whose link of %s/s carries only %s within the expected notice of %v; "+
-		"choose a smaller disk, add an object store with evac cluster set --object-store, add a host with --lifecycle on-demand, correct the agents' --link or --expected-notice, "+
+	if !assessment.IsAtRisk() {
+		return nil
+	}
+	isAccepted, err := p.ReadDiskRiskAcceptance(ctx)
+	if isAccepted && err == nil {
+		return nil
+	}
+	p.Placer.WithdrawDisk(ctx, disk.ID, disk.Hosts)
+	return cmp.Or(err, describeDiskRisk(disk, assessment))
+}
+
+func describeDiskRisk(disk diskrisk.Disk, assessment diskrisk.Assessment) error {
+	subject, remedy := "whose link needs", "choose a smaller disk"
+	if otherBytes := assessment.Bytes - disk.Bytes; otherBytes > 0 {
+		subject, remedy = fmt.Sprintf("which alone hold %s of other disks and need", units.FormatBytes(otherBytes)), "add hosts, "+remedy
+	}
+	return fmt.Errorf("%w: disk: all copies of %s would be on spot hosts, %s %v for one more copy, but the expected notice is %v; "+
+		"%s, add an object store with evac cluster set --object-store, add a host with --lifecycle on-demand, correct the agents' --link or --expected-notice, "+
 		"or accept the risk with evac cluster set --accept-disk-risk",
-		placement.ErrNoCapacity, units.FormatBytes(sizeBytes), units.FormatBytes(budget.LinkBytesPerSecond), units.FormatBytes(budget.GetBytes()), budget.Notice)
+		placement.ErrNoCapacity, units.FormatBytes(disk.Bytes), subject, assessment.NeededTime.Round(time.Millisecond), assessment.Notice, remedy)
 }
 
 // ValidateFirstUse applies the check of a creation to a VM that was created stopped and empty, before
@@ -54,5 +75,5 @@ func (p *Provisioner) ValidateFirstUse(ctx context.Context, entry catalog.Entry)
 	if entry.Record.BootID != 0 || entry.Record.Intent != vmrecord.IntentStopped {
 		return nil
 	}
-	return p.validateDiskRisk(ctx, entry.ListCompleteHosts(), entry.Record.Spec.DiskBytes)
+	return p.admitDisk(ctx, diskrisk.Disk{ID: entry.Record.ID, Hosts: entry.ListCompleteHosts(), Bytes: entry.Record.Spec.DiskBytes})
 }

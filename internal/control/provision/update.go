@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/supervisor"
 )
 
@@ -32,7 +33,7 @@ func (p *Provisioner) UpdateSpec(ctx context.Context, entry catalog.Entry, spec 
 // growDisk claims the VM's revision when the space is reserved, and then commits the growth. It returns the
 // precondition for the rest of the update, whose failure is no longer a refusal without effect.
 func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeBytes int64, precondition Precondition) (Precondition, error) {
-	if err := p.validateDiskRisk(ctx, entry.ListCompleteHosts(), sizeBytes); err != nil {
+	if err := p.admitDisk(ctx, diskrisk.Disk{ID: entry.Record.ID, Hosts: entry.ListCompleteHosts(), Bytes: sizeBytes}); err != nil {
 		return nil, err
 	}
 	if err := p.Disks.GrowDisk(ctx, entry.Record.ID, sizeBytes, sync.OnceValue(func() error {

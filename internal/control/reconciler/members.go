@@ -21,10 +21,6 @@ import (
 // groups belong on the hosts of its replicas, so an earlier choice would be replaced again.
 const diskRepairDelay = 500 * time.Millisecond
 
-// voteReleaseMargin is the time before its deadline at which a voter without a successor is removed. It
-// covers the backoff of the queue, diskRepairDelay, a leader transfer and two commits.
-const voteReleaseMargin = 5 * time.Second
-
 const contactTimeout = 600 * time.Millisecond
 
 var (
@@ -189,13 +185,14 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 	if ctx.Err() != nil || 2*len(running) <= len(info.Voters) {
 		return info.Voters, errShortOfVoters
 	}
-	if len(voters) >= min(len(info.Voters), request.Count) && len(r.listRetainedVoters(info, voters)) == 0 {
+	leaving := r.chooseLeavingVoters(ctx, info, voters, stalled)
+	if len(voters) >= min(len(info.Voters), request.Count) && len(leaving) == 0 {
 		if len(voters) < request.Count && len(stalled) > 0 {
 			return voters, errShortOfVoters
 		}
 		return voters, nil
 	}
-	if voters = append(voters, r.listRetainedVoters(info, voters)...); len(voters) == 0 {
+	if voters = append(voters, leaving...); len(voters) == 0 {
 		return info.Voters, errShortOfVoters
 	}
 	// A voter that has just crashed still counts as healthy, so it could cost the group a leaving one that works.
@@ -242,30 +239,6 @@ func (r *Reconciler) confirmContact(ctx context.Context, hosts []ids.HostID) boo
 		}
 	}
 	return false
-}
-
-// listRetainedVoters returns the leaving voters that keep their votes because staying has too few hosts
-// to survive a crash. Those with the latest deadlines are preferred, and a drain has none.
-func (r *Reconciler) listRetainedVoters(info multiraft.GroupInfo, staying []ids.HostID) (retained []ids.HostID) {
-	remainingTimes := map[ids.HostID]time.Duration{}
-	for _, host := range info.Voters {
-		remainingTimes[host] = r.getHostState(host).GetRemainingLifetime(time.Now())
-		if !slices.Contains(staying, host) && remainingTimes[host] > voteReleaseMargin {
-			retained = append(retained, host)
-		}
-	}
-	if len(staying) == 0 {
-		return retained
-	}
-	// A suspect host must not displace one that answers.
-	getValue := func(host ids.HostID) time.Duration {
-		if r.Liveness.GetStatus(host).Suspect {
-			return 0
-		}
-		return remainingTimes[host]
-	}
-	slices.SortStableFunc(retained, func(a, b ids.HostID) int { return cmp.Compare(getValue(b), getValue(a)) })
-	return retained[:min(len(retained), max(0, placement.MinVoterCount-len(staying)))]
 }
 
 func hasVoters(info multiraft.GroupInfo, voters []ids.HostID) bool {

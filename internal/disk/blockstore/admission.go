@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
@@ -21,9 +22,6 @@ import (
 // minStorageBackoff is how long a host refuses third copies after its storage has failed. The time
 // doubles with each failure that follows within maxBackoff.
 const minStorageBackoff = 5 * time.Second
-
-// demandLifetime exceeds the time until a controller repeats an urgent request.
-const demandLifetime = 10 * time.Second
 
 var errHoldsCopy = wire.NewError("blockstore.holds_copy", "host holds a copy that a rebuild would overwrite")
 
@@ -48,19 +46,21 @@ type prepareRequest struct {
 	SizeBytes  int64              `cbor:"2,keyasint,omitempty"`
 	Version    diskrecord.Version `cbor:"3,keyasint,omitzero"`
 	GroupHosts []ids.HostID       `cbor:"4,keyasint,omitempty"`
-	// IsUrgent is set for one of the first two replicas on stable hosts. It may displace third copies.
-	IsUrgent bool `cbor:"5,keyasint,omitempty"`
+	// Demand decides which copies the replica may displace.
+	Demand copyrank.Demand `cbor:"7,keyasint,omitzero"`
+	// MinLifetime, if positive, lets a leaving host with that remaining lifetime accept the replica.
+	MinLifetime time.Duration `cbor:"8,keyasint,omitempty"`
 	// MayOverwrite permits the resync of a whole copy. Without it, the result is errHoldsCopy.
 	MayOverwrite bool `cbor:"6,keyasint,omitempty"`
 }
 
-// admission holds the state by which a host accepts replicas. The zero value is ready for use.
+// admission holds the state by which a host accepts replicas.
 type admission struct {
 	mu sync.Mutex
 	// pending holds the admitted replicas whose creation has not returned, and the reserved growths.
 	pending        []*pendingReplica
 	storageBackoff backoff
-	// demands holds the refused urgent replicas for demandLifetime.
+	// demands holds the replicas that wait for reservations to end, for demandLifetime.
 	demands map[ids.VMID]*pendingReplica
 }
 
@@ -68,6 +68,10 @@ type pendingReplica struct {
 	disk      ids.VMID
 	sizeBytes int64
 	isGrowth  bool
+	// rank is copyrank.Surplus for a new disk and a growth.
+	rank copyrank.Rank
+	// demandTime is when the replica first waited for reservations to end.
+	demandTime time.Time
 }
 
 func (a *admission) recordStorageFailure() {
@@ -90,6 +94,8 @@ func (a *admission) hasStorageFailed() bool {
 func (s *Store) registerReplicaSetHandlers() {
 	t := s.config.Transport
 	placement.DiskLoadMethod.Handle(t, s.handleDiskLoad)
+	placement.SharedDisksMethod.Handle(t, s.handleSharedDisks)
+	verifyObjectMethod.Handle(t, s.handleVerifyObject)
 	createMethod.Handle(t, s.handleCreate)
 	prepareMethod.Handle(t, s.handlePrepare)
 	reserveGrowthMethod.Handle(t, s.handleReserveGrowth)
@@ -141,16 +147,29 @@ func (s *Store) ReserveSpace(bytes int64) (release func(), err error) {
 	return s.engine.ReserveSpace(bytes)
 }
 
-// admitReplica counts pending as used until release is called. An urgent replica is always
-// admitted, so that no other takes the space that is freed for it.
-func (s *Store) admitReplica(pending *pendingReplica, reserveBytes int64, isUrgent bool) (release func(), err error) {
+// sumPrecedingBytes returns the used space, with the pending replicas of other disks that have an earlier rank than request.
+func (s *Store) sumPrecedingBytes(request prepareRequest) int64 {
+	s.admission.mu.Lock()
+	defer s.admission.mu.Unlock()
+	usedBytes := s.engine.GetUsedBytes()
+	for _, pending := range s.admission.pending {
+		if pending.disk != request.Disk && pending.rank < request.Demand.Rank {
+			usedBytes += s.getMissingBytes(pending)
+		}
+	}
+	return usedBytes
+}
+
+// admitReplica counts pending as used until release is called. A replica that may displace others is always
+// admitted, so that no later rank takes the space that is freed for it.
+func (s *Store) admitReplica(pending *pendingReplica, reserveBytes int64) (release func(), err error) {
 	if err := replicastore.ValidateSize(pending.sizeBytes); err != nil {
 		return nil, err
 	}
 	a := &s.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if missingBytes := s.getMissingBytes(pending); missingBytes > 0 && !isUrgent {
+	if missingBytes := s.getMissingBytes(pending); missingBytes > 0 && pending.rank >= copyrank.Surplus {
 		if err := s.validateSpaceLocked(missingBytes, reserveBytes); err != nil {
 			return nil, err
 		}
@@ -163,15 +182,19 @@ func (s *Store) admitReplica(pending *pendingReplica, reserveBytes int64, isUrge
 	}, nil
 }
 
-func (s *Store) handleDiskLoad(_ context.Context, _ ids.HostID, request placement.DiskLoadRequest) (placement.DiskLoad, error) {
+func (s *Store) handleDiskLoad(ctx context.Context, from ids.HostID, request placement.DiskLoadRequest) (placement.DiskLoad, error) {
 	_, err := s.engine.GetReplica(request.Disk)
 	load := placement.DiskLoad{
 		CapacityBytes: s.config.CapacityBytes, ReserveBytes: s.getReserveBytes(), HasReplica: err == nil,
-		Host: s.getHostState(s.host).BuildReport(time.Now()), SharedBytes: s.sumSharedBytes(request),
+		Host: s.getHostState(s.host).BuildReport(time.Now()), Occupancy: s.computeOccupancy(s.listLocalCopies(request.Disk)),
 		HasStorageFailed: s.engine.GetWriteError() != nil || s.admission.hasStorageFailed(),
 	}
+	if len(request.Keep) == diskrecord.TargetReplicaCount-1 {
+		subject := placement.SharedDisk{Disk: diskrisk.Disk{ID: request.Disk, Hosts: append(request.Keep, s.host)}}
+		load.SharedDisks, _ = s.handleSharedDisks(ctx, from, placement.SharedDisksRequest{Subject: subject}) // It never fails.
+	}
 	for _, worker := range s.listWorkers() {
-		if plan := worker.planRebuild(worker.getRecord()); plan.joinVersion != 0 && plan.rank <= len(request.Keep) {
+		if plan := worker.planRebuild(worker.getRecord()); plan.joinVersion != 0 && plan.rank <= copyrank.ComputeRank(len(request.Keep)) {
 			load.PrecedingCopyCount++
 		}
 	}
@@ -189,7 +212,7 @@ func validateUnused(status replicastore.Status) error {
 }
 
 func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRequest) (struct{}, error) {
-	release, err := s.admitReplica(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes}, s.getReserveBytes(), false)
+	release, err := s.admitReplica(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes, rank: copyrank.Surplus}, s.getReserveBytes())
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -209,18 +232,21 @@ func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRe
 }
 
 func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
-	if s.isLeaving(s.host) {
+	isLeaving := s.isLeaving(s.host)
+	if isLeaving && (request.MinLifetime == 0 || placement.RetainHost(ctx, s.config.Transport, s.host, request.MinLifetime) != nil) {
 		return struct{}{}, fmt.Errorf("host %s is leaving: %w", s.host, ErrNoCapacity)
 	}
-	if !request.IsUrgent && s.admission.hasStorageFailed() {
+	request.Demand = request.Demand.AdjustToHost(s.getLifetime(s.host))
+	if !request.Demand.Rank.IsUrgent() && s.admission.hasStorageFailed() {
 		return struct{}{}, fmt.Errorf("host %s takes no third copy during its backoff: %w", s.host, replicastore.ErrStorageFailed)
 	}
 	progress, err := s.prepareReplica(ctx, request)
 	if errors.Is(err, replicastore.ErrStorageFailed) {
 		s.admission.recordStorageFailure()
 	}
-	if err == nil {
+	if worker := s.getWorker(request.Disk); worker != nil && err == nil {
 		s.setPreparedProgress(request.Disk, &progress)
+		worker.isPreparedWhileLeaving.Store(isLeaving)
 	}
 	return struct{}{}, err
 }
@@ -261,63 +287,19 @@ func (s *Store) prepareReplica(ctx context.Context, request prepareRequest) (dis
 }
 
 func (s *Store) createRebuildingReplica(ctx context.Context, request prepareRequest) error {
-	release, err := s.admitReplica(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes}, 0, request.IsUrgent)
+	pending := &pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes, rank: request.Demand.Rank}
+	release, err := s.admitReplica(pending, 0)
 	if err != nil {
 		return err
 	}
 	defer release()
 	return s.retryWithDisplacement(ctx, request, func() error {
+		if freeBytes := s.config.CapacityBytes - s.sumPrecedingBytes(request); s.getMissingBytes(pending) > freeBytes {
+			return fmt.Errorf("%d bytes requested, %d bytes free beside the copies of earlier ranks: %w", request.SizeBytes, max(freeBytes, 0), ErrNoCapacity)
+		}
 		_, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Fence: request.Version, Rebuilding: true, IsFollowingChain: true}, request.GroupHosts)
 		return err
 	})
-}
-
-// retryWithDisplacement deletes third copies for an urgent request while allocate returns ErrNoCapacity.
-func (s *Store) retryWithDisplacement(ctx context.Context, request prepareRequest, allocate func() error) error {
-	for {
-		err := allocate()
-		if !request.IsUrgent || !errors.Is(err, ErrNoCapacity) {
-			return err
-		}
-		if !s.displaceThirdCopy(ctx, request) {
-			s.recordDemand(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes})
-			return err
-		}
-	}
-}
-
-// recordDemand asks the holders of reservations to release them, if that would make room for refused.
-func (s *Store) recordDemand(refused *pendingReplica) {
-	if s.sumAvailableBytes(s.listThirdCopies())+s.engine.GetReservedBytes() < s.getMissingBytes(refused) {
-		return
-	}
-	a := &s.admission
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.demands == nil {
-		a.demands = make(map[ids.VMID]*pendingReplica)
-	}
-	a.demands[refused.disk] = refused
-	s.demanded.Notify()
-	time.AfterFunc(demandLifetime, func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		if a.demands[refused.disk] == refused {
-			delete(a.demands, refused.disk)
-		}
-	})
-}
-
-// GetDemandSignal returns a signal for one receiver, which is notified when Usage.DemandedBytes may have risen.
-func (s *Store) GetDemandSignal() workqueue.Signal { return s.demanded }
-
-func (s *Store) sumDemandedBytes() (demandedBytes int64) {
-	s.admission.mu.Lock()
-	defer s.admission.mu.Unlock()
-	for _, refused := range s.admission.demands {
-		demandedBytes += s.getMissingBytes(refused)
-	}
-	return demandedBytes
 }
 
 func (s *Store) createReplica(ctx context.Context, disk ids.VMID, sizeBytes int64, state replicastore.State,

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/replicastore"
 )
 
@@ -23,7 +24,7 @@ func TestPromotionRequiresSourceOnLocalChain(t *testing.T) {
 			c.fillDisk(device, 1)
 			c.startHost(3)
 			store := c.hosts[3].store
-			store.incomingCopies.tryAcquire(t.Context(), 0) // A last copy delays the worker's own attempt.
+			store.incomingCopies.TryAcquire(t.Context(), copyrank.First, 0) // A last copy delays the worker's own attempt.
 			c.waitUntil("host 3 is in the set", func() bool { return c.readRecord().HasReplica(3) })
 			record, err := store.readRecord(t.Context(), testDisk)
 			requireNoError(t, err)

@@ -41,13 +41,15 @@ const (
 
 // backing is the state of one replica's use of checkpoints.
 type backing struct {
-	fill, confirmation objectTask
-	needsConfirmation  atomic.Bool
+	fill, confirmation, verification objectTask
+	needsConfirmation                atomic.Bool
 	// confirmationTime is nil after a failed read.
 	confirmationTime atomic.Pointer[time.Time]
 	opened           atomic.Pointer[openedCheckpoint]
 	// insufficientManifests has the names of the checkpoints that have left blocks absent after a forced recovery.
 	insufficientManifests sync.Map
+	// verifiedObjects has the names that verifyCheckpoint has dealt with.
+	verifiedObjects sync.Map
 	// intactObjects lets verifyLatestCheckpoint continue after the timeout of a recovery.
 	intactObjects sync.Map
 }
@@ -326,16 +328,21 @@ func (w *replicaWorker) copyAbsentExtents(ctx context.Context, copier *extentCop
 	for host, status := range statuses {
 		copier.sources = append(copier.sources, copySource{host, status.Generation})
 	}
-	pending := make([]replicastore.PendingExtent, len(extents))
-	for index, extent := range extents {
-		pending[index] = replicastore.PendingExtent{Extent: extent, ByteCount: extentBytes}
-	}
+	pending := describeAbsentExtents(extents)
 	w.remainingBytes.Store(sumPendingBytes(pending))
 	// A checkpoint that is only unreachable still counts. With a lost object, this is the last copy of some blocks.
 	if record.Checkpoints.NeedsRewrite && !slices.ContainsFunc(record.ListFullHosts(), s.isStable) && s.estimateLinkTime(sumPendingBytes(pending)) < s.getTimeToDeadline(record) {
 		copier.rank = 0
 	}
 	return copier.copyExtents(ctx, pending)
+}
+
+func describeAbsentExtents(extents []int64) []replicastore.PendingExtent {
+	pending := make([]replicastore.PendingExtent, len(extents))
+	for index, extent := range extents {
+		pending[index] = replicastore.PendingExtent{Extent: extent, ByteCount: extentBytes}
+	}
+	return pending
 }
 
 func (w *replicaWorker) promoteFullReplica(ctx context.Context, replica *replicastore.Replica) (isFull bool, err error) {

@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
@@ -35,11 +40,10 @@ const (
 	// A failed upload or fetch is repeated at intervals that double between these bounds.
 	minObjectBackoff = time.Second
 	maxObjectBackoff = 15 * time.Second
-
-	// Among repairs, uploads follow second copies, and fetches are last.
-	uploadOrder = minStableReplicaCount << rankShift
-	fetchOrder  = (diskrecord.TargetReplicaCount + 1) << rankShift
 )
+
+// Among repairs, uploads follow second copies, and fetches are last.
+var uploadOrder, fetchOrder = copyrank.Third.GetOrder(), copyrank.Standby.GetOrder()
 
 // checkpointScheduler is the state that the checkpoints of a host's replicas share.
 type checkpointScheduler struct {
@@ -53,6 +57,8 @@ type checkpointScheduler struct {
 	// verificationLock is held by readObjects. It bounds the memory of all disks together. Progress counts per whole
 	// object, so the reads of many disks on a slow link would otherwise all be incomplete at the timeout of a recovery.
 	verificationLock chan struct{}
+	// verificationSlots bounds the calls of handleVerifyObject.
+	verificationSlots *semaphore.Weighted
 }
 
 // localMember is a replica that its record names.
@@ -106,22 +112,47 @@ func (s *Store) runCheckpointScheduler() {
 				s.startObjectTask(&b.confirmation, nil, local.worker.confirmBacking)
 			}
 		}
+		members = slices.DeleteFunc(members, func(local localMember) bool { return !local.member.Complete || local.status.Rebuilding })
+		if s.HasObjectStore() {
+			s.startUploads(members)
+		}
 		// A leaving host spends its link on its guests and on the copies that replace it.
 		if !s.isLeaving(s.host) {
-			members = slices.DeleteFunc(members, func(local localMember) bool { return !local.member.Complete || local.status.Rebuilding })
 			if s.HasObjectStore() {
-				s.startUploads(members)
 				s.startObjectScrubs(members)
+				s.startVerifications(members)
 			}
 			s.startFills(members) // A recovery may have lost the store's setting. Other replicas then supply the blocks.
 		}
 	}
 }
 
-// startUploads serves the oldest checkpoints first.
+// getCheckpointRank returns the rank that a current checkpoint has among the copies of a disk: the second beside one complete
+// replica on a stable host, and the first if no such host has even begun a rebuild.
+func (s *Store) getCheckpointRank(record diskrecord.Record) copyrank.Rank {
+	if len(filterHosts(record.ListCompleteHosts(), s.isStable)) == 1 {
+		return copyrank.Second
+	}
+	if len(filterHosts(record.ListHosts(), s.isStable)) == 0 {
+		return copyrank.First
+	}
+	return copyrank.Third
+}
+
+// mayUpload is true on a leaving host only for a disk that has no other destination.
+func (s *Store) mayUpload(record diskrecord.Record) bool {
+	return !s.isLeaving(s.host) || s.getCheckpointRank(record) == copyrank.First
+}
+
+// startUploads serves the checkpoints by rank, and then the oldest first.
 func (s *Store) startUploads(members []localMember) {
+	members = slices.DeleteFunc(slices.Clone(members), func(local localMember) bool { return !s.mayUpload(local.record) })
+	ranks := map[*replicaWorker]copyrank.Rank{}
+	for _, local := range members {
+		ranks[local.worker] = s.getCheckpointRank(local.record)
+	}
 	slices.SortFunc(members, func(a, b localMember) int {
-		return a.record.Checkpoints.Latest.Time.Compare(b.record.Checkpoints.Latest.Time)
+		return cmp.Or(cmp.Compare(ranks[a.worker], ranks[b.worker]), a.record.Checkpoints.Latest.Time.Compare(b.record.Checkpoints.Latest.Time))
 	})
 	for _, local := range members {
 		if u := &local.worker.uploader; s.checkpoints.uploadCount.Load() < maxUploadCount && u.task.isReady() && s.isUploadDue(local) {
@@ -218,6 +249,7 @@ type CheckpointUsage struct {
 // GetCheckpointUsage returns the zero value in a cluster that has never had an object store.
 func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 	usage.CommittedCount = s.checkpoints.committedCount.Load()
+	var tails []diskrisk.Disk
 	for _, local := range s.listLocalMembers() {
 		if !local.member.Complete {
 			continue
@@ -225,9 +257,7 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 		failure, latest := s.getTaskFailure(&local.worker.uploader.task), local.record.Checkpoints.Latest
 		if s.HasObjectStore() {
 			tailBytes := local.replica.EstimateTailBytes(getTailStart(local.record))
-			if _, isAtRisk := placement.AssessDiskRisk(s.config.Members, local.record.ListCompleteHosts(), tailBytes); isAtRisk {
-				usage.LaggingDisks = append(usage.LaggingDisks, local.worker.disk)
-			}
+			tails = append(tails, diskrisk.Disk{ID: local.worker.disk, Hosts: local.record.ListCompleteHosts(), Bytes: tailBytes})
 			usage.TailBytes += tailBytes
 		} else if latest.Version > 0 {
 			failure = &taskFailure{fmt.Errorf("%w; set it again with its data key", ErrNoObjectStore), local.worker.getPreparationTime()}
@@ -246,6 +276,9 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 				usage.FailureDuration, usage.Failure = time.Since(failure.since), failure.err.Error()
 			}
 		}
+	}
+	if len(tails) > 0 {
+		usage.LaggingDisks = slices.Sorted(maps.Keys(placement.BuildFleet(s.config.Members).FindDisksAtRisk(tails)))
 	}
 	return usage
 }

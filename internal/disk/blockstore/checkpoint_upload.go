@@ -16,6 +16,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
@@ -91,7 +92,8 @@ func (s *Store) isCheckpointDue(local localMember) bool {
 	tailBytes := local.replica.EstimateTailBytes(checkpoints.Latest.Stamp)
 	interval := cmp.Or(s.config.CheckpointInterval, defaultCheckpointInterval)
 	isOld := time.Since(checkpoints.Latest.Time).Abs() >= interval && time.Since(u.attemptTime) >= interval
-	return tailBytes >= s.checkpoints.tailShareBytes.Load() || (tailBytes > 0 || checkpoints.Latest.IsImporting) && isOld ||
+	isUrgent := tailBytes > 0 && s.getCheckpointRank(local.record).IsUrgent()
+	return isUrgent || tailBytes >= s.checkpoints.tailShareBytes.Load() || (tailBytes > 0 || checkpoints.Latest.IsImporting) && isOld ||
 		!local.member.IsBacked() && (u.hasExcessGarbage || checkpoints.NeedsRewrite)
 }
 
@@ -299,17 +301,22 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 	return uploaded, !member.IsBacked() && a.manifest.HasExcessGarbage(liveBytes), err
 }
 
-// getPriority lets a tail that is over its budget outrank other repair. It never delays guest memory, because
-// the disk has a replica that outlives the notices: the uploader's.
+// getPriority lets a tail that is over its budget, or a checkpoint that is an urgent copy, outrank other repair. It never delays guest
+// memory, because no write depends on it.
 func (a *upload) getPriority() (linksched.Class, int) {
 	c := &a.worker.store.checkpoints
 	if a.worker.store.config.Failpoints.IsArmed(failpoint.Seeding, "", "") {
 		return linksched.ClassGuestIO, 0
 	}
-	if (a.worker.uploader.waiterCount.Load() > 0 || a.tailBytes.Load() >= urgentTailFactor*c.tailShareBytes.Load()) && !c.isMigrating.Load() {
-		return linksched.ClassUrgentRepair, uploadOrder
+	order, isUrgent := uploadOrder, a.worker.uploader.waiterCount.Load() > 0 || a.tailBytes.Load() >= urgentTailFactor*c.tailShareBytes.Load()
+	// It follows every first copy on a host, and a first checkpoint needs as long as a whole copy.
+	if record := a.worker.getRecord(); record.Checkpoints.Latest.Version > 0 && a.worker.store.getCheckpointRank(record).IsUrgent() {
+		order, isUrgent = copyrank.Second.GetOrder(), true
 	}
-	return linksched.ClassRepair, uploadOrder
+	if isUrgent && !c.isMigrating.Load() {
+		return linksched.ClassUrgentRepair, order
+	}
+	return linksched.ClassRepair, order
 }
 
 // runPasses extends a.manifest until it is exact. The replica must have reached minStamp.
@@ -340,7 +347,7 @@ func (a *upload) runPass(ctx context.Context, plan checkpoint.Plan, minStamp dis
 	a.pin, a.pinTime = pin, pinTime
 	for _, extent := range pin.ListExtents() {
 		blocks, err := pin.ReadExtent(extent)
-		if err == nil && a.tailBytes.Load() > 0 && s.isLeaving(s.host) {
+		if err == nil && a.tailBytes.Load() > 0 && !s.mayUpload(a.worker.getRecord()) {
 			err = fmt.Errorf("host %s is leaving", s.host)
 		}
 		if err == nil {

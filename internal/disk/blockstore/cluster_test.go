@@ -26,6 +26,7 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -66,9 +67,10 @@ type clusterOptions struct {
 	directory string
 	// hasWitness records the progress beside the groups. Without it, a rollback is that of a whole data directory.
 	hasWitness bool
-	// bucket, if set, receives a checkpoint every second.
-	bucket        *objectstoretest.Bucket
-	scrubInterval time.Duration
+	// bucket, if set, receives a checkpoint every checkpointInterval, or every second.
+	bucket             *objectstoretest.Bucket
+	checkpointInterval time.Duration
+	scrubInterval      time.Duration
 	// losesOnlyTable makes loseTable keep the journal key and the slots, from which the undo log restores the last writes.
 	losesOnlyTable bool
 }
@@ -189,6 +191,9 @@ func (c *testCluster) startHost(number hostNumber) {
 		ID: id, Name: number.String(), Zone: fmt.Sprint(uint64(number % 3)), Cordoned: number >= controlHosts[0],
 	})
 	monitor := liveness.New(endpoint, ids.New[ids.Incarnation]())
+	placement.RetentionMethod.Handle(endpoint, func(context.Context, ids.HostID, placement.RetentionRequest) (time.Duration, error) {
+		return hoststate.View{Members: directory, Liveness: monitor}.GetState(id).GetRemainingLifetime(time.Now()), nil
+	})
 	quorumcheck.Serve(endpoint, monitor)
 	groups, err := multiraft.Open(multiraft.Config{
 		FS: host.groupFS, Directory: "/groups", Transport: endpoint, Liveness: monitor, Logger: newTestLogger(number).With("local_id", id),
@@ -206,8 +211,14 @@ func (c *testCluster) startHost(number hostNumber) {
 		CapacityBytes: cmp.Or(c.options.capacityBytes, 8*testSizeBytes), JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
 		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory, Failpoints: &host.failpoints, ScrubInterval: c.options.scrubInterval,
 		ReportDamage: func(context.Context, ids.VMID, int64) { host.damageReportCount.Add(1) },
-		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
-			return subtractHosts(rankHosts(directory, request.Keep), request.Excluded...)
+		RankHosts: func(ctx context.Context, request placement.DiskRequest) []ids.HostID {
+			hosts, placer := rankHosts(directory, request.Keep), placement.Placer{Transport: endpoint, Members: directory}
+			if hosts = subtractHosts(hosts, request.Excluded...); len(hosts) == 0 {
+				for _, host := range placer.ListOutlastingHosts(ctx, request.MinLifetime, nil, request.Excluded) {
+					hosts = append(hosts, host.ID)
+				}
+			}
+			return hosts
 		},
 	}
 	if c.options.directory != "" {
@@ -216,7 +227,7 @@ func (c *testCluster) startHost(number hostNumber) {
 	}
 	if c.options.bucket != nil {
 		objects := c.options.bucket.OpenStore(scheduler)
-		config.GetObjectStore, config.CheckpointInterval = func() *objectstore.Store { return objects }, time.Second
+		config.GetObjectStore, config.CheckpointInterval = func() *objectstore.Store { return objects }, cmp.Or(c.options.checkpointInterval, time.Second)
 	}
 	if c.options.hasWitness {
 		config.FS, config.WitnessPath = witnessFS{config.FS, host.groupFS}, witnessDirectory+"/progress"

@@ -104,16 +104,21 @@ func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRe
 	return struct{}{}, err
 }
 
-// listLastingCopies returns the other stable hosts that confirm a complete and current replica, which
-// lacks no block of which the local one has a value.
+// listLastingCopies is listVerifiedCopies for the stable hosts, of which record must have two.
 func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record diskrecord.Record) []ids.HostID {
 	if !s.hasTwoLastingCopies(record) {
 		return nil
 	}
+	return s.listVerifiedCopies(ctx, disk, record, s.isStable)
+}
+
+// listVerifiedCopies returns the other hosts that satisfy isIncluded and confirm a complete and current replica, which
+// lacks no block of which the local one has a value.
+func (s *Store) listVerifiedCopies(ctx context.Context, disk ids.VMID, record diskrecord.Record, isIncluded func(ids.HostID) bool) []ids.HostID {
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
 	hosts := filterHosts(subtractHosts(result.listWritableHosts(), s.host), func(host ids.HostID) bool {
-		if !s.isStable(host) || result.statuses[host].DamagedExtentCount == 0 {
-			return s.isStable(host)
+		if !isIncluded(host) || result.statuses[host].DamagedExtentCount == 0 {
+			return isIncluded(host)
 		}
 		isNeeded, err := s.offerRepair(ctx, disk, s.host, host)
 		return err == nil && !isNeeded
@@ -200,6 +205,9 @@ func (w *replicaWorker) collectUnrecordedReplica(ctx context.Context, replica *r
 		return workerRetryInterval
 	}
 	retryDelay := 2 * workerRetryInterval
+	if w.isPreparedWhileLeaving.Load() && w.getRemainingTime(additionTimeout) > 0 {
+		return retryDelay
+	}
 	if !s.isLeaving(s.host) || s.isReturning.Load() {
 		retryDelay = collectionInterval
 		if slices.Contains(record.FormerHosts, s.host) {

@@ -55,7 +55,7 @@ func TestLastCopyTimeCoversOnlyDisksWithoutAStableReplica(t *testing.T) {
 				c.hosts[index+1].monitor.SetLeaving(true, time.Now().Add(time.Hour))
 			}
 			time.Sleep(time.Second)
-			if actual, _ := c.hosts[1].store.EstimateLastCopyTime(nil); actual < expected || actual > expected*5/4 {
+			if actual, _ := c.hosts[1].store.EstimateLastCopyTime(c.hosts[1].store.ListLastCopies(nil)); actual < expected || actual > expected*5/4 {
 				t.Errorf("%d holders are leaving: the time is %v, expected about %v", leavingCount, actual, expected)
 			}
 		})

@@ -1,15 +1,15 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"math/bits"
 	"slices"
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/membership"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
@@ -20,9 +20,6 @@ const (
 	// a host which the owner cannot reach, or whose disk stalls, does not stall writes repeatedly.
 	minAdditionBackoff = 2 * time.Second
 	maxBackoff         = time.Minute
-	// The search for a better placement is repeated at intervals that double between these bounds.
-	minRebalanceBackoff = 5 * time.Second
-	maxRebalanceBackoff = 30 * time.Second
 	// prepareTimeout bounds the wait for a new replica's host, which may have crashed unnoticed.
 	prepareTimeout = time.Second
 )
@@ -40,8 +37,14 @@ func (b backoff) extend(minDelay, maxDelay time.Duration) backoff {
 
 func (b backoff) isActive() bool { return time.Now().Before(b.until) }
 
-// addReplicas adds rebuilding replicas until the record has enough on stable hosts. It reports
-// whether it tried any host.
+// addition is a replica that is about to be added.
+type addition struct {
+	host    ids.HostID
+	request placement.DiskRequest
+}
+
+// addReplicas adds rebuilding replicas until the record has enough on stable hosts. If too few of those have free capacity, it
+// adds up to two on leaving hosts that outlast the others. It reports whether it tried any host.
 func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo) bool {
 	s := c.store
 	kept := filterHosts(record.ListHosts(), s.isStable)
@@ -53,7 +56,14 @@ func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, 
 	maps.DeleteFunc(c.backoffs, func(_ ids.HostID, b backoff) bool { return time.Since(b.until) > maxBackoff })
 
 	// A former host needs only a delta resync, so it may also overtake a running rebuild.
-	var added []ids.HostID
+	var added []addition
+	listKeptHosts := func() []ids.HostID {
+		hosts := slices.Clone(kept)
+		for _, planned := range added {
+			hosts = append(hosts, planned.host)
+		}
+		return hosts
+	}
 	isFormerHostExpected := false
 	for _, host := range slices.Backward(record.FormerHosts) {
 		status := s.config.Liveness.GetStatus(host)
@@ -63,7 +73,7 @@ func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, 
 		case status.Suspect || status.Incarnation == 0:
 			isFormerHostExpected = true
 		case len(kept)+len(added) <= diskrecord.TargetReplicaCount:
-			added = append(added, host)
+			added = append(added, addition{host, c.buildDiskRequest(record, listKeptHosts())})
 		}
 	}
 	targetCount := diskrecord.TargetReplicaCount
@@ -73,33 +83,51 @@ func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, 
 	// A writer can drop its second copy only after another replica has joined to hold the tail.
 	targetCount = max(targetCount, minStableReplicaCount+len(filterHosts(kept, s.isSuspect)))
 	for len(kept)+len(added) < targetCount {
-		host, ok := c.selectHost(ctx, record, slices.Concat(kept, added))
+		request := c.buildDiskRequest(record, listKeptHosts())
+		host, ok := c.selectHost(ctx, request)
 		if !ok {
 			break
 		}
-		added = append(added, host)
+		added = append(added, addition{host, request})
 	}
 	added = added[:min(len(added), diskrecord.MaxReplicaCount-len(record.Replicas))]
 	c.addHosts(ctx, record, info, added)
 	return len(added) > 0
 }
 
-// selectHost returns the best host for one more replica beside those on kept. While writes are
-// blocked for lack of replicas, it ignores the part of a backoff beyond the minimum.
-func (c *controller) selectHost(ctx context.Context, record diskrecord.Record, kept []ids.HostID) (ids.HostID, bool) {
+// buildDiskRequest describes one more replica beside those on kept.
+func (c *controller) buildDiskRequest(record diskrecord.Record, kept []ids.HostID) placement.DiskRequest {
 	s := c.store
+	request := placement.DiskRequest{
+		Disk: c.disk, SizeBytes: record.SizeBytes, Keep: filterHosts(kept, s.isAlive), Excluded: slices.Concat(record.ListHosts(), kept),
+		NeededTime: s.estimateLinkTime(record.SizeBytes), TimeToDeadline: hoststate.UnlimitedLifetime,
+	}
+	var lifetimes []time.Duration
+	for _, host := range slices.Concat(kept, subtractHosts(record.ListHosts(), kept...)) {
+		lifetimes = append(lifetimes, s.getLifetime(host))
+	}
+	// A disk whose hosts have all failed has no copy to save.
+	if slices.Max(lifetimes) > 0 && request.IsUrgent() {
+		request.TimeToDeadline, request.MinLifetime = slices.Max(lifetimes), placement.ComputeMinLifetime(lifetimes, diskrecord.MinCopyCount)
+	}
+	return request
+}
+
+// selectHost returns the best host for request. While writes are blocked for lack of replicas, it ignores the part of
+// a backoff beyond the minimum.
+func (c *controller) selectHost(ctx context.Context, request placement.DiskRequest) (ids.HostID, bool) {
+	s, excluded := c.store, request.Excluded
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := placement.DiskRequest{Disk: c.disk, SizeBytes: record.SizeBytes, Keep: subtractHosts(kept, filterHosts(kept, s.isSuspect)...)}
 	findHost := func(isDelayed func(backoff) bool, avoided ...ids.HostID) (ids.HostID, bool) {
-		request.Excluded = slices.Concat(record.ListHosts(), kept, avoided)
+		request.Excluded = slices.Concat(excluded, avoided)
 		for host, b := range c.backoffs {
 			if isDelayed(b) {
 				request.Excluded = append(request.Excluded, host)
 			}
 		}
 		for _, host := range subtractHosts(s.config.RankHosts(ctx, request), request.Excluded...) {
-			if !s.isSuspect(host) && s.isStable(host) {
+			if !s.isSuspect(host) && s.getLifetime(host) >= cmp.Or(request.MinLifetime, hoststate.UnlimitedLifetime) {
 				return host, true
 			}
 		}
@@ -138,7 +166,7 @@ func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host 
 	if s.isCutFromWriter(ctx, request.Disk, record, host) {
 		return errWriterCannotReach
 	}
-	if slices.Contains(record.FormerHosts, host) && !request.IsUrgent && s.hasTwoLastingCopies(record) {
+	if slices.Contains(record.FormerHosts, host) && !request.Demand.Rank.IsUrgent() && s.hasTwoLastingCopies(record) {
 		if err := s.offerTail(ctx, request.Disk, record, host); err != nil {
 			return err
 		}
@@ -158,15 +186,14 @@ func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host 
 }
 
 // addHosts prepares replicas on hosts concurrently, and records each as soon as it is ready.
-func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo, hosts []ids.HostID) {
+func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo, additions []addition) {
 	s := c.store
-	initial, stableHosts := record, filterHosts(record.ListHosts(), s.isStable)
-	stableLimit, responsiveCount := len(stableHosts)+len(hosts), len(stableHosts)-len(filterHosts(stableHosts, s.isSuspect))
-	prepared := make(chan ids.HostID, len(hosts)) // Zero reports a failure.
-	for index, host := range hosts {
-		request := prepareRequest{
+	initial, stableLimit := record, len(filterHosts(record.ListHosts(), s.isStable))+len(additions)
+	prepared := make(chan ids.HostID, len(additions)) // Zero reports a failure.
+	for _, planned := range additions {
+		host, request := planned.host, prepareRequest{
 			Disk: c.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: info.Voters,
-			IsUrgent: responsiveCount+index < minStableReplicaCount,
+			Demand: planned.request.GetDemand(), MinLifetime: planned.request.MinLifetime,
 		}
 		c.backoffs[host] = c.backoffs[host].extend(minAdditionBackoff, maxBackoff)
 		go func() {
@@ -180,7 +207,7 @@ func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, inf
 			prepared <- host
 		}()
 	}
-	for pendingCount := len(hosts); pendingCount > 0; {
+	for pendingCount := len(additions); pendingCount > 0; {
 		ready := []ids.HostID{<-prepared}
 		for len(prepared) > 0 {
 			ready = append(ready, <-prepared)
@@ -188,7 +215,7 @@ func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, inf
 		pendingCount -= len(ready)
 		record = c.commitAdditions(ctx, initial.GetVersion(), record, subtractHosts(ready, 0), stableLimit)
 	}
-	if len(hosts) > 0 {
+	if len(additions) > 0 {
 		c.wake.Notify() // Other hosts replace those that refused.
 	}
 }
@@ -218,68 +245,4 @@ func (c *controller) commitAdditions(ctx context.Context, prepareVersion diskrec
 		record = updated
 		c.publishRecord(record)
 	}
-}
-
-// improvePlacement adds a replica to a disk at full strength if it would replace one of the
-// others with a strictly better score, which excludes oscillation. It returns the delay until the
-// next search.
-func (c *controller) improvePlacement(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo) time.Duration {
-	s := c.store
-	if c.rebalance.isActive() {
-		return time.Until(c.rebalance.until)
-	}
-	// The first search is delayed, so that it does not coincide with a change of leader.
-	isFirstCall := c.rebalance.delay == 0
-	c.rebalance = c.rebalance.extend(minRebalanceBackoff, maxRebalanceBackoff)
-	if isFirstCall {
-		return c.rebalance.delay
-	}
-	hosts, usable := record.ListHosts(), s.listUsableMembers(record)
-	score := s.scorePlacement(hosts)
-	for _, replaced := range hosts {
-		kept := subtractHosts(hosts, replaced)
-		isBetter := func(host ids.HostID) bool { return s.scorePlacement(append(slices.Clip(kept), host)) > score }
-		if !slices.ContainsFunc(usable, func(member membership.Member) bool { return isBetter(member.ID) }) {
-			continue
-		}
-		if host, ok := c.selectHost(ctx, record, kept); ok && isBetter(host) {
-			c.addHosts(ctx, record, info, []ids.HostID{host})
-			break
-		}
-	}
-	return c.rebalance.delay
-}
-
-// scorePlacement prefers more zones, and then a replica on an on-demand host.
-func (s *Store) scorePlacement(hosts []ids.HostID) int {
-	var zones []string
-	onDemandScore := 0
-	for _, host := range hosts {
-		member, ok := s.config.Members.GetMember(host)
-		if ok && !slices.Contains(zones, member.Zone) {
-			zones = append(zones, member.Zone)
-		}
-		if member.OnDemand {
-			onDemandScore = 1
-		}
-	}
-	return 2*len(zones) + onDemandScore
-}
-
-// selectBestHosts returns the subset of hosts of the target size with the best placement. Ties
-// favor more members of complete, and then earlier hosts.
-func (s *Store) selectBestHosts(hosts, complete []ids.HostID) []ids.HostID {
-	var best []ids.HostID
-	bestScore := -1
-	for mask := range uint(1) << len(hosts) {
-		if bits.OnesCount(mask) != diskrecord.TargetReplicaCount {
-			continue
-		}
-		subset := filterHosts(hosts, func(host ids.HostID) bool { return mask&(1<<slices.Index(hosts, host)) != 0 })
-		score := s.scorePlacement(subset)*(len(subset)+1) - len(subtractHosts(subset, complete...)) + len(subset)
-		if score > bestScore {
-			best, bestScore = subset, score
-		}
-	}
-	return best
 }

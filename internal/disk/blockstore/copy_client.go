@@ -15,6 +15,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/replicastore"
 )
 
@@ -43,7 +44,7 @@ type extentCopy struct {
 	worker  *replicaWorker
 	replica *replicastore.Replica
 	sources []copySource
-	rank    int
+	rank    copyrank.Rank
 	// generation is that of the local replica when a rebuild was planned.
 	generation uint64
 	// limit is the argument of InspectExtent.

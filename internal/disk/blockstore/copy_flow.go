@@ -57,24 +57,25 @@ func (f *copyFlow) runStream(ctx context.Context, onAdmission func()) error {
 	ctx, cancel := s.cancelOnSuspicion(ctx, source.host)
 	defer cancel()
 	priority := f.worker.getCopyPriority(f.rank, source.host)
-	stream, err := s.config.Transport.OpenStream(ctx, source.host, copyStreamName, priority.class)
+	stream, err := s.config.Transport.OpenStream(ctx, source.host, copyStreamName, priority.Class)
 	if err != nil {
 		return err
 	}
-	stream.SetRank(priority.order)
+	stream.SetRank(priority.Order)
 	stream.PrioritizeRequests(linksched.Egress)
 	monitor.Go(func() {
 		defer stream.Close()
 		for workqueue.Sleep(ctx, suspicionCheckInterval) == nil {
 			priority := f.worker.getCopyPriority(f.rank, source.host)
-			stream.SetClass(priority.class)
-			stream.SetRank(priority.order)
+			stream.SetClass(priority.Class)
+			stream.SetRank(priority.Order)
 		}
 	})
 
 	f.frames = frameStream{connection: stream, onReceive: f.countReceivedBytes}
 	start := time.Now()
 	header := copyHeader{Disk: f.worker.disk, Generation: source.generation, Rank: f.rank, IsAdditional: onAdmission == nil}
+	header.TimeToDeadline = f.worker.getTimeToDeadline(f.rank, source.host)
 	if err := f.frames.writeFrame(header, nil); err != nil {
 		return err
 	}

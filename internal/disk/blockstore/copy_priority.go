@@ -8,38 +8,22 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/network/linksched"
 )
 
-const (
-	// urgencyMargin is added to the time that a copy needs before its deadline.
-	urgencyMargin = 5 * time.Second
-	// estimateErrorDivisor adds an eighth to that time, because the guest traffic on the link varies.
-	estimateErrorDivisor = 8
-	// A stream's rank consists of the copy's rank, a tier of two bits, and orderBits that order the copies of one
-	// tier. Those hold a start time in milliseconds, which wraps after 18 hours, or a size.
-	orderBits = 26
-	orderMask = 1<<orderBits - 1
-	rankShift = orderBits + 2
-	// tailRank marks the copy of a tail, which needs no slot on either host.
-	tailRank = -1
-)
+// This file describes the local rebuilds to package copyrank.
 
-// The tiers of rank 0. What only leaving hosts hold goes first.
-const (
-	// tierLeavingTail is the first lasting copy of a tail, which saves a whole disk with a part of its bytes.
-	tierLeavingTail = iota << orderBits
-	tierLeavingSource
-	tierOtherTail
-	tierStayingSource
-)
+// tailRank marks the copy of a tail, which needs no slot on either host.
+const tailRank copyrank.Rank = -1
 
 // rebuildPlan holds the inputs of a copy's priority and source. A copy restarts if they change.
 type rebuildPlan struct {
 	joinVersion uint64
 	// rank is the number of copies that precede this one.
-	rank            int
+	rank            copyrank.Rank
 	hasStableSource bool
 	// needsMerge reports that no complete replica is usable. The earlier a replica joined, the more copies it can merge with.
 	needsMerge bool
@@ -93,81 +77,94 @@ func (s *Store) planRebuildOn(record diskrecord.Record, host ids.HostID, keepsTu
 			plan.hasStableSource = plan.hasStableSource || replica.Complete
 		}
 	}
-	plan.rank = min(plan.rank, diskrecord.TargetReplicaCount)
+	plan.rank = min(plan.rank+copyrank.Rank(s.countOutlastingCopies(record, host)), copyrank.Surplus)
 	return plan
 }
 
-// copyPriority applies to a copy on every link that it shares with others.
-type copyPriority struct {
-	class linksched.Class
-	order int
-}
-
-// selectCopyPriority orders copies by rank and then by age: two that split a link both end when the
-// second would have ended in turn.
-//
-// Second copies that have time until a deadline are the exception, because only the end of the last
-// one counts. They go in the order of the most remaining bytes. A copy with an idle source thus gets
-// ahead, and leaves a busy source to the copies that have no other.
-func selectCopyPriority(rank int, start time.Time, remainingBytes int64, neededTime, timeToDeadline time.Duration) copyPriority {
-	class, order := selectCopyClass(rank, neededTime, timeToDeadline), int(start.UnixMilli()&orderMask)
-	if rank == 1 && maxIncomingCopies*neededTime+urgencyMargin < timeToDeadline {
-		order = 1<<orderBits | (orderMask - int(remainingBytes/extentBytes))
+// countOutlastingCopies returns the number of copies on leaving hosts that precede the rebuild on host. Such copies
+// count only for a host that is leaving itself, and only if both hosts outlast a source.
+func (s *Store) countOutlastingCopies(record diskrecord.Record, host ids.HostID) (copyCount int) {
+	isOutlasting := func(host ids.HostID) bool {
+		return s.isLeaving(host) && slices.ContainsFunc(record.ListCompleteHosts(), func(source ids.HostID) bool { return !s.isFailed(source) && s.outlasts(host, source) })
 	}
-	return copyPriority{class: class, order: rank<<rankShift | order}
-}
-
-// selectCopyClass decides whether a copy outranks guest memory. A disk's only lasting copy always
-// does. Its second one does while that is what gets it done by the deadline: not while it has slack,
-// and not once it cannot finish anyway.
-func selectCopyClass(rank int, neededTime, timeToDeadline time.Duration) linksched.Class {
-	isTight := neededTime <= timeToDeadline && timeToDeadline <= addSafetyMargin(neededTime)
-	if rank == 0 || rank == 1 && isTight {
-		return linksched.ClassUrgentRepair
+	if !isOutlasting(host) {
+		return 0
 	}
-	return linksched.ClassRepair
+	hostIndex := slices.Index(record.ListHosts(), host)
+	for index, replica := range record.Replicas {
+		if (replica.Complete || index < hostIndex) && isOutlasting(replica.Host) && !s.outlasts(host, replica.Host) {
+			copyCount++
+		}
+	}
+	return copyCount
 }
 
-func addSafetyMargin(neededTime time.Duration) time.Duration {
-	return neededTime + neededTime/estimateErrorDivisor + urgencyMargin
+// getTimeToDeadline returns copyrank.Copy.TimeToDeadline for the stream from source. A first copy from a staying host is a merge, which has none.
+func (w *replicaWorker) getTimeToDeadline(rank copyrank.Rank, source ids.HostID) time.Duration {
+	s := w.store
+	if rank == copyrank.First && !s.isLeaving(source) {
+		return hoststate.UnlimitedLifetime
+	}
+	return s.getLongestLifetime(filterHosts(append(w.getRecord().ListCompleteHosts(), source), s.isLeaving))
+}
+
+func (w *replicaWorker) describeCopy(rank copyrank.Rank, timeToDeadline time.Duration) copyrank.Copy {
+	remainingBytes := max(w.remainingBytes.Load(), 0)
+	return copyrank.Copy{
+		Rank: rank, TimeToDeadline: timeToDeadline, StartTime: w.getPreparationTime(),
+		RemainingBytes: remainingBytes, NeededTime: computeTransferTime(remainingBytes, w.store.getUrgentCopyRate(linksched.Ingress)),
+	}
+}
+
+// isLate applies copyrank.FindLateCopies to the first copies of the host. One that has not begun counts at the size of its disk.
+func (w *replicaWorker) isLate() bool {
+	s, localIndex := w.store, -1
+	var copies []copyrank.Copy
+	for _, worker := range s.listWorkers() {
+		record := worker.getRecord()
+		if plan := worker.planRebuild(record); plan.joinVersion == 0 || plan.rank != copyrank.First || plan.needsMerge {
+			continue
+		}
+		listed := worker.describeCopy(copyrank.First, s.getLongestLifetime(record.ListCompleteHosts()))
+		if listed.RemainingBytes == 0 && worker.copiedBytes.Load() == 0 {
+			listed.NeededTime = computeTransferTime(record.SizeBytes, s.getUrgentCopyRate(linksched.Ingress))
+		}
+		if worker == w {
+			localIndex = len(copies)
+		}
+		copies = append(copies, listed)
+	}
+	return slices.Contains(copyrank.FindLateCopies(copies), localIndex)
 }
 
 // getCopyPriority returns the priority of the stream from source. On the uplink of a leaving host only
-// a last copy outranks memory: its guests have no other path, but a second copy can also be made from
+// a first copy outranks memory: its guests have no other path, but a second copy can also be made from
 // the first.
-func (w *replicaWorker) getCopyPriority(rank int, source ids.HostID) copyPriority {
+func (w *replicaWorker) getCopyPriority(rank copyrank.Rank, source ids.HostID) copyrank.Priority {
 	if rank == tailRank {
 		return w.getTailPriority(source)
 	}
-	priority := w.getReceiverPriority(rank)
-	switch isLeaving := w.store.isLeaving(source); {
-	case rank > 0 && w.store.isLeaving(w.store.host) && source == w.getMerge().source && w.store.getExtraLifetime([]ids.HostID{source}, w.store.host) > 0:
+	s, described := w.store, w.describeCopy(rank, w.getTimeToDeadline(rank, source))
+	described.IsLate = rank == copyrank.First && w.isLate()
+	priority := copyrank.SelectPriority(described)
+	if rank != copyrank.First && s.isLeaving(source) {
+		priority.Class = linksched.ClassRepair
 		// The merge may be the only one that can start in time, and in a lower class its requests would wait behind the local tails.
-		priority.class = linksched.ClassUrgentRepair
-	case rank > 0 && isLeaving:
-		priority.class = linksched.ClassRepair
-	case rank == 0 && isLeaving && len(w.store.listLastCopies().listEarlier(w)) == 0:
-		priority.order |= tierLeavingSource
-	case rank == 0:
-		priority.order |= tierStayingSource
+		if s.isLeaving(s.host) && source == w.getMerge().source && s.getExtraLifetime([]ids.HostID{source}, s.host) > 0 {
+			priority.Class = linksched.ClassUrgentRepair
+		}
 	}
 	return priority
 }
 
-// getTailPriority lets every tail on a leaving source reach one staying member, smallest first, before any reaches a second.
-func (w *replicaWorker) getTailPriority(source ids.HostID) copyPriority {
-	s, tier := w.store, tierOtherTail
+// getTailPriority lets every tail on a leaving source reach one staying member before any reaches a second.
+func (w *replicaWorker) getTailPriority(source ids.HostID) copyrank.Priority {
+	s, described := w.store, w.describeCopy(copyrank.First, hoststate.UnlimitedLifetime)
 	receivers := filterHosts(listRebuildingHosts(w.getRecord()), func(host ids.HostID) bool { return s.isStable(host) && !s.isSuspect(host) })
-	if s.isLeaving(source) && slices.Index(receivers, s.host) == 0 {
-		tier = tierLeavingTail
+	if described.IsIncrement = true; slices.Index(receivers, s.host) == 0 {
+		described.TimeToDeadline = s.getLifetime(source)
 	}
-	return copyPriority{class: linksched.ClassUrgentRepair, order: tier | int(min(max(w.remainingBytes.Load(), 0)/blockSize, orderMask))}
-}
-
-func (w *replicaWorker) getReceiverPriority(rank int) copyPriority {
-	s, remainingBytes := w.store, w.remainingBytes.Load()
-	neededTime := computeTransferTime(remainingBytes, s.getUrgentCopyRate(linksched.Ingress))
-	return selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, neededTime, s.getTimeToDeadline(w.getRecord()))
+	return copyrank.SelectPriority(described)
 }
 
 // listLeases describes the local rebuilds to the link scheduler. One that has no source yet is not urgent.
@@ -178,11 +175,11 @@ func (s *Store) listLeases() (leases []linksched.Lease) {
 		if plan.joinVersion == 0 {
 			continue
 		}
-		lease := linksched.Lease{VM: worker.disk, Class: linksched.ClassRepair, Rank: plan.rank, Bytes: int64(linksched.EstimateWireBytes(int(worker.remainingBytes.Load())))}
+		lease := linksched.Lease{VM: worker.disk, Class: linksched.ClassRepair, Rank: int(plan.rank), Bytes: int64(linksched.EstimateWireBytes(int(worker.remainingBytes.Load())))}
 		if worker.isCopyingTail.Load() {
 			lease.Class, lease.Rank = linksched.ClassUrgentRepair, 0
 		} else if (!record.Lost || worker.getMerge().source != 0) && (plan.rank == 0 || plan.hasStableSource) {
-			lease.Class = worker.getReceiverPriority(plan.rank).class
+			lease.Class = copyrank.SelectPriority(worker.describeCopy(plan.rank, s.getLongestLifetime(filterHosts(record.ListCompleteHosts(), s.isLeaving)))).Class
 		}
 		leases = append(leases, lease)
 	}
@@ -253,6 +250,6 @@ func (s *Store) newStarvationTimer(ctx context.Context, mayContinue func() bool)
 // isSlotNeeded reports whether the first or second copy of another disk may be waiting for the slot of disk.
 func (s *Store) isSlotNeeded(disk ids.VMID) bool {
 	rebuilds := s.listPendingRebuilds()
-	return (len(rebuilds) > maxIncomingCopies || len(rebuilds) > 0 && rebuilds[0].rank == 0) &&
+	return (len(rebuilds) > copyrank.IncomingSlotCount || len(rebuilds) > 0 && rebuilds[0].rank == 0) &&
 		slices.ContainsFunc(rebuilds, func(other pendingRebuild) bool { return other.disk != disk && other.rank < minStableReplicaCount })
 }

@@ -35,14 +35,13 @@
 // include it, copies or verifies every extent, and commits its own promotion.
 //
 // A copy's rank is the number of copies that precede it: complete replicas on hosts that are not
-// leaving, and earlier rebuilding ones. A host receives two copies and serves eight at a time, and
-// a lower rank preempts a higher one. The copy of a tail is outside those limits, and last copies
-// with different deadlines have separate ones.
+// leaving, and earlier rebuilding ones. Package copyrank gives out space, slots and link time by that rank.
+// The copy of a tail needs no slot. If too few staying hosts have free capacity, the first two copies may go to
+// leaving hosts that outlast the others.
 //
 // A copy reads from all its sources at once, over as many streams as the link needs; see extentCopy.
-// Copies that share a link are ordered by selectCopyPriority. Rank 0 outranks guest memory, and so
-// does rank 1 when it would otherwise miss the deadline. A rebuild that waits for its turn moves to
-// a host with a shorter queue.
+// A rebuild that waits for a slot moves to a host with a shorter queue. At full strength, the leader moves a
+// replica if that spreads the disk over more zones, or relieves hosts whose disks package diskrisk finds without slack.
 //
 // A damaged block is read from another replica, and repaired by the same kind of copy. The scrub
 // finds such blocks among those that no guest reads.

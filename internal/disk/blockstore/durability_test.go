@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/replicastore"
 )
 
@@ -218,17 +219,17 @@ func TestOnlyRepairUsesDiskReserve(t *testing.T) {
 func TestHostRefusesThirdCopiesForGrowingTimeAfterStorageFailures(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		store := c.hosts[4].store
-		prepareReplica := func(isUrgent bool) error {
-			_, err := store.handlePrepare(t.Context(), 0, prepareRequest{Disk: 2, SizeBytes: testSizeBytes, IsUrgent: isUrgent})
+		prepareReplica := func(rank copyrank.Rank) error {
+			_, err := store.handlePrepare(t.Context(), 0, prepareRequest{Disk: 2, SizeBytes: testSizeBytes, Demand: copyrank.Demand{Rank: rank}})
 			return err
 		}
 		for delay := minStorageBackoff; delay < maxBackoff; delay *= 2 {
 			store.admission.recordStorageFailure()
 			time.Sleep(delay - time.Second)
-			requireError(t, prepareReplica(false), replicastore.ErrStorageFailed)
-			requireNoError(t, prepareReplica(true))
+			requireError(t, prepareReplica(copyrank.Third), replicastore.ErrStorageFailed)
+			requireNoError(t, prepareReplica(copyrank.Second))
 			time.Sleep(time.Second)
-			requireNoError(t, prepareReplica(false))
+			requireNoError(t, prepareReplica(copyrank.Third))
 		}
 	})
 }

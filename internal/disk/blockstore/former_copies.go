@@ -232,14 +232,14 @@ func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, 
 		}
 	}
 	// Only the checkpoint has the earlier values of the blocks that host may have overwritten in a discarded batch.
-	if !request.IsUrgent && !slices.ContainsFunc(result.trusted, func(source ids.HostID) bool { return result.statuses[source].AbsentExtentCount == 0 }) {
+	if !request.Demand.Rank.IsUrgent() && !slices.ContainsFunc(result.trusted, func(source ids.HostID) bool { return result.statuses[source].AbsentExtentCount == 0 }) {
 		status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk})
 		if err == nil && status.AbsentExtentCount == 0 && status.Acknowledged != status.Progress && !replicastore.IsSameWriter(status.Progress, result.latest) {
 			return false
 		}
 	}
 	if len(result.listUndamagedHosts()) == 0 {
-		if isNeeded, err := s.offerRepair(ctx, disk, host, result.trusted...); err != nil || isNeeded && !request.IsUrgent {
+		if isNeeded, err := s.offerRepair(ctx, disk, host, result.trusted...); err != nil || isNeeded && !request.Demand.Rank.IsUrgent() {
 			return false
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -58,7 +59,7 @@ func (s *Store) handleReserveGrowth(_ context.Context, _ ids.HostID, request gro
 	if request.SizeBytes == 0 {
 		return struct{}{}, nil
 	}
-	release, err := s.admitReplica(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes, isGrowth: true}, s.getReserveBytes(), false)
+	release, err := s.admitReplica(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes, isGrowth: true, rank: copyrank.Surplus}, s.getReserveBytes())
 	if err != nil {
 		local, _ := s.config.Members.GetMember(s.host)
 		return struct{}{}, fmt.Errorf("%w: disk: host %s has a replica: %s", placement.ErrNoCapacity, local.Name, err.Error())

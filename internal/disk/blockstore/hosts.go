@@ -3,12 +3,14 @@ package blockstore
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 )
 
 // minStableReplicaCount is the number of replicas on stable hosts that an acknowledgement needs.
@@ -62,6 +64,23 @@ func (s *Store) isStable(host ids.HostID) bool { return s.getHostState(host).IsS
 
 // hasNoDeadline is also true for a host that drains, which stays until its replicas have left.
 func (s *Store) hasNoDeadline(host ids.HostID) bool { return !s.getHostState(host).HasDeadline() }
+
+func (s *Store) getLifetime(host ids.HostID) time.Duration {
+	return s.getHostState(host).GetRemainingLifetime(time.Now())
+}
+
+// getLongestLifetime returns zero if hosts is empty.
+func (s *Store) getLongestLifetime(hosts []ids.HostID) (lifetime time.Duration) {
+	for _, host := range hosts {
+		lifetime = max(lifetime, s.getLifetime(host))
+	}
+	return lifetime
+}
+
+// outlasts reports whether host ends clearly later than other.
+func (s *Store) outlasts(host, other ids.HostID) bool {
+	return copyrank.Outlasts(s.getLifetime(host), s.getLifetime(other))
+}
 
 // listUsableMembers returns the stable agents that hold or may receive a replica of record.
 func (s *Store) listUsableMembers(record diskrecord.Record) []membership.Member {

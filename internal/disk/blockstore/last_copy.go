@@ -3,6 +3,7 @@ package blockstore
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -35,23 +38,23 @@ type copyLoad struct {
 var copyLoadMethod = transport.Method[ids.VMID, copyLoad]{Name: "disk.v2.copy_load", Class: linksched.ClassControl}
 
 func (s *Store) handleCopyLoad(_ context.Context, _ ids.HostID, disk ids.VMID) (load copyLoad, err error) {
-	holderCounts := s.countLastCopyHolders(nil)
-	holderCounts[disk] = 1
-	load = copyLoad{IngressRate: s.getUrgentCopyRate(linksched.Ingress), EgressRate: s.getUrgentCopyRate(linksched.Egress) / int64(len(holderCounts))}
+	otherCount := len(slices.DeleteFunc(s.ListLastCopies(nil), func(other diskrisk.Disk) bool { return other.ID == disk }))
+	load = copyLoad{IngressRate: s.getUrgentCopyRate(linksched.Ingress), EgressRate: s.getUrgentCopyRate(linksched.Egress) / int64(otherCount+1)}
 	load.StoredBytes, err = s.getCopyBytes(disk)
 	return load, err
 }
 
-// countLastCopyHolders returns the number of complete replicas of each disk that has one here and none on a stable host outside revokedHosts.
-func (s *Store) countLastCopyHolders(revokedHosts []ids.HostID) map[ids.VMID]int64 {
+// ListLastCopies returns the disks that have a complete replica here, and none on a stable host outside revokedHosts. A copy
+// counts in full until it is complete.
+func (s *Store) ListLastCopies(revokedHosts []ids.HostID) (disks []diskrisk.Disk) {
 	isStaying := func(host ids.HostID) bool { return s.isStable(host) && !slices.Contains(revokedHosts, host) }
-	holderCounts := map[ids.VMID]int64{}
 	for _, worker := range s.listWorkers() {
 		if hosts := worker.getRecord().ListCompleteHosts(); slices.Contains(hosts, s.host) && !slices.ContainsFunc(hosts, isStaying) {
-			holderCounts[worker.disk] = int64(len(hosts))
+			byteCount, _ := s.getCopyBytes(worker.disk) // A replica that cannot be read is not sent.
+			disks = append(disks, diskrisk.Disk{ID: worker.disk, Hosts: hosts, Bytes: byteCount})
 		}
 	}
-	return holderCounts
+	return disks
 }
 
 // getCopyBytes returns the size of a copy of the local replica of disk, or zero if there is none.
@@ -65,17 +68,19 @@ func (s *Store) getCopyBytes(disk ids.VMID) (byteCount int64, err error) {
 	return byteCount, err
 }
 
-// EstimateLastCopyTime returns for how long last copies will take the uplink ahead of guest memory, if
-// their holders send equal parts, and when the last will be complete on a receiver with this host's downlink.
-// A copy counts in full until it is complete. revokedHosts count as if they had a notice.
-func (s *Store) EstimateLastCopyTime(revokedHosts []ids.HostID) (uplinkTime, completionTime time.Duration) {
-	var totalBytes, largestBytes int64
-	for disk, holderCount := range s.countLastCopyHolders(revokedHosts) {
-		byteCount, _ := s.getCopyBytes(disk) // A replica that cannot be read is not sent.
-		totalBytes, largestBytes = totalBytes+byteCount/holderCount, max(largestBytes, byteCount)
+// EstimateLastCopyTime takes a result of ListLastCopies. It returns for how long those copies will take the uplink ahead of guest
+// memory, and when the last will be complete. It assumes that the guests of every host leave as much of the link as the local ones.
+func (s *Store) EstimateLastCopyTime(disks []diskrisk.Disk) (uplinkTime, completionTime time.Duration) {
+	hosts, rate := map[ids.HostID]diskrisk.Host{}, s.getUrgentCopyRate(linksched.Egress)
+	for _, disk := range disks {
+		for _, host := range disk.Hosts {
+			if !s.isFailed(host) {
+				hosts[host] = diskrisk.Host{LinkBytesPerSecond: rate, IsLeaving: true}
+			}
+		}
 	}
-	uplinkTime = computeTransferTime(totalBytes, s.getUrgentCopyRate(linksched.Egress))
-	return uplinkTime, max(uplinkTime, computeTransferTime(largestBytes, s.getUrgentCopyRate(linksched.Ingress)))
+	projection := diskrisk.NewFleet(hosts).ProjectWave(diskrisk.Wave{CopyCount: 1}, disks)
+	return projection.UplinkTimes[s.host], slices.Max(append(slices.Collect(maps.Values(projection.CompletionTimes)), 0))
 }
 
 func (s *Store) fetchCopyLoads(ctx context.Context, disk ids.VMID, hosts []ids.HostID) map[ids.HostID]copyLoad {
@@ -92,7 +97,7 @@ func (s *Store) accelerateLastCopy(ctx context.Context, disk ids.VMID, record di
 		}
 		var err error
 		if !record.HasReplica(host) {
-			request := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts}
+			request := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts, Demand: optionalDemand}
 			if s.prepareHost(ctx, record, host, request) != nil {
 				continue
 			}
@@ -124,7 +129,7 @@ func (s *Store) listFasterReceivers(ctx context.Context, disk ids.VMID, record d
 		return computeTransferTime(max(totalBytes-loads[host].StoredBytes, 0), min(loads[host].IngressRate, sourceRate))
 	}
 	currentTime := estimateCopyTime(receiver)
-	if addSafetyMargin(currentTime) < timeToDeadline {
+	if copyrank.AddSafetyMargin(currentTime) < timeToDeadline {
 		return nil
 	}
 	members := s.listUsableMembers(record)

@@ -3,11 +3,11 @@ package blockstore
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/testing/knownbug"
 )
 
 // giveNotice drains hosts if deadline is zero.
@@ -16,6 +16,11 @@ func (c *testCluster) giveNotice(deadline time.Time, hosts ...hostNumber) {
 		c.setLeaving(host, true)
 		c.hosts[host].monitor.SetLeaving(true, deadline)
 	}
+}
+
+// countRunningCopies returns the number of rebuilds on host that have a slot and a size.
+func (c *testCluster) countRunningCopies(host hostNumber) int {
+	return len(slices.DeleteFunc(c.hosts[host].store.listPendingRebuilds(), func(rebuild pendingRebuild) bool { return rebuild.remainingBytes == 0 }))
 }
 
 // Host 7 alone stays. The copies from hosts 4 to 6 have both of its slots when hosts 1 to 3 get their notice.
@@ -37,31 +42,12 @@ func TestLastCopyWithEarlierDeadlineGoesFirst(t *testing.T) {
 				c.giveNotice(time.Now().Add(laterNotice), 4, 5, 6)
 			}
 			c.startHost(7)
-			c.waitUntil("host 7 receives two copies", func() bool { return len(c.hosts[7].store.listLastCopies()) == 2 })
+			c.waitUntil("host 7 receives two copies", func() bool { return c.countRunningCopies(7) == 2 })
 			time.Sleep(2 * time.Second)
 			deadline := time.Now().Add(10 * time.Second)
 			c.giveNotice(deadline, 1, 2, 3)
 			c.requireLastingCopyAt(deadline, testDisk)
 		})
-	}
-}
-
-func TestLastCopyYieldsOnlyIfBothCanEndInTime(t *testing.T) {
-	const second = time.Second
-	for name, test := range map[string]struct {
-		later, earlier lastCopy
-		expectedCount  int
-	}{
-		"both fit":            {lastCopy{nil, 120 * second, 30 * second, 0}, lastCopy{nil, 20 * second, 4 * second, 0}, 1},
-		"similar deadlines":   {lastCopy{nil, 120 * second, 30 * second, 0}, lastCopy{nil, 117 * second, 4 * second, 0}, 0},
-		"earlier cannot end":  {lastCopy{nil, 120 * second, 30 * second, 0}, lastCopy{nil, 20 * second, 25 * second, 0}, 0},
-		"later would be late": {lastCopy{nil, 60 * second, 45 * second, 0}, lastCopy{nil, 30 * second, 20 * second, 0}, 0},
-	} {
-		test.later.worker, test.earlier.worker = &replicaWorker{}, &replicaWorker{}
-		copies := lastCopyList{test.later, test.earlier}
-		if count := len(copies.listEarlier(test.later.worker)); count != test.expectedCount || len(copies.listEarlier(test.earlier.worker)) > 0 {
-			t.Errorf("%s: the later copy yields to %d, expected %d and no reverse order", name, count, test.expectedCount)
-		}
 	}
 }
 
@@ -93,7 +79,7 @@ func TestDrainingHostTakesLastCopy(t *testing.T) {
 		c.fillDisk(c.attachDisk(1, 1), 1)
 		c.giveNotice(time.Time{}, 4)
 		time.Sleep(time.Until(c.revokeHolders(20 * time.Second)))
-		knownbug.ExpectFailure(t, "last-copy-beside-draining-hosts", func(t testing.TB) { c.checkCopyAtDeadline(t, 4) })
+		c.checkCopyAtDeadline(t, 4)
 	})
 }
 
@@ -107,7 +93,12 @@ func TestLastCopyDisplacesSecondCopy(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.giveNotice(time.Now().Add(30*time.Second), 1, 2, 3)
 		time.Sleep(30 * time.Second)
-		knownbug.ExpectFailure(t, "last-copy-behind-second-copies", func(t testing.TB) { c.checkCopyAtDeadline(t, 4, 5) })
+		c.checkCopyAtDeadline(t, 4, 5)
+		c.crashHosts(1, 2, 3, 6, 7, 8)
+		c.startHost(9)
+		c.startHost(10)
+		c.requireBlock(c.attachDisk(4, 2), testBlockCount-1, 1)
+		c.requireBlock(c.hosts[4].store.Attach(2, testSizeBytes, 2), testBlockCount-1, 2)
 	})
 }
 
@@ -122,19 +113,39 @@ func TestLastCopyKeepsItsSlotBesideEarlierOnes(t *testing.T) {
 		c.giveNotice(time.Now().Add(3*lastCopyLinkTime), 1, 2, 3)
 		c.giveNotice(time.Now().Add(5*lastCopyLinkTime), 4, 5, 6)
 		c.startHost(7)
-		c.waitUntil("three last copies have a slot", func() bool {
-			copies := c.hosts[7].store.listLastCopies()
-			return len(copies) == 3 && !slices.ContainsFunc(copies, func(listed lastCopy) bool { return !listed.worker.hasSlot.Load() })
-		})
+		c.waitUntil("three last copies have a slot", func() bool { return c.countRunningCopies(7) == 3 })
 	})
 }
 
-func TestQueueOfLastCopiesYieldsOnlyIfAllCanEndInTime(t *testing.T) {
-	copies := lastCopyList{{&replicaWorker{}, 28 * time.Second, 23 * time.Second, 23 * time.Second}}
-	for range 8 {
-		copies = append(copies, lastCopy{&replicaWorker{}, 44 * time.Second, 0, 4 * time.Second})
-	}
-	if worker := copies[1].worker; len(copies.listEarlier(worker)) != 0 || len(copies[:2].listEarlier(worker)) != 1 {
-		t.Error("expected a copy to yield alone, but not beside seven others with its deadline")
-	}
+// The drain of hosts 1 to 3 can wait for other capacity.
+func TestDrainDisplacesNoSecondCopy(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true, capacityBytes: testSizeBytes}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(1, 1), 1)
+		c.createDisk(2, 4, 5)
+		c.writeBlock(c.hosts[4].store.Attach(2, testSizeBytes, 1), 0, 2)
+		c.giveNotice(time.Time{}, 1, 2, 3)
+		time.Sleep(time.Minute)
+		if record, err := c.getObserver().readRecord(t.Context(), 2); err != nil || record.SetVersion != 1 {
+			t.Errorf("disk 2 has record %+v with error %v, expected its first replicas", record, err)
+		}
+	})
+}
+
+// Both hosts that stay are asked at once, and each has a copy of disk 2 that relies on the other.
+func TestConcurrentDisplacementsLeaveOneCopy(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 8, pinsGroups: true, capacityBytes: testSizeBytes}, func(t *testing.T, c *testCluster) {
+		c.createDisk(3, 6, 7, 8)
+		c.createDisk(2, 4, 5)
+		c.writeBlock(c.hosts[4].store.Attach(2, testSizeBytes, 1), 0, 2)
+		var preparations sync.WaitGroup
+		for host, disk := range map[hostNumber]ids.VMID{4: testDisk, 5: 3} {
+			preparations.Go(func() {
+				_, _ = c.hosts[host].store.handlePrepare(t.Context(), 0, prepareRequest{Disk: disk, SizeBytes: testSizeBytes}) // One is refused.
+			})
+		}
+		preparations.Wait()
+		if holders := filterHosts([]hostNumber{4, 5}, func(host hostNumber) bool { return slices.Contains(c.hosts[host].store.GetUsage().Replicas, 2) }); len(holders) != 1 {
+			t.Errorf("hosts %v have files of disk 2, expected one", holders)
+		}
+	})
 }

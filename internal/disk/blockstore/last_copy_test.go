@@ -69,23 +69,6 @@ func TestLateLastCopyMovesToFasterHost(t *testing.T) {
 	})
 }
 
-func TestLastCopyExcludesCopiesThatCanWait(t *testing.T) {
-	for name, test := range map[string]struct {
-		limiter         *copyLimiter
-		minExcludedRank int
-	}{"receiver": {new(newIncomingLimiter()), 1}, "sender": {new(newOutgoingLimiter()), 2}} {
-		running, _, _ := test.limiter.tryAcquire(t.Context(), test.minExcludedRank)
-		_, release, _ := test.limiter.tryAcquire(t.Context(), 0)
-		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank); ok || running.Err() == nil {
-			t.Errorf("%s: beside a last copy, a new copy is admitted: %t, and a running one has error %v", name, ok, running.Err())
-		}
-		release()
-		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank); !ok {
-			t.Errorf("%s: a copy of rank %d was refused after the last copy had ended", name, test.minExcludedRank)
-		}
-	}
-}
-
 func TestCopyThatWaitsForUplinkKeepsItsExtentsInFlight(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: lastCopyLinkRate}, func(t *testing.T, c *testCluster) {
 		c.fillDisk(c.attachDisk(2, 1), 1)

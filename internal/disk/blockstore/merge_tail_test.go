@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"evac/internal/cluster/placement/copyrank"
 )
 
 // Host 4 is prepared again while it has a batch that host 2 never receives. No later batch arrives.
@@ -238,7 +240,7 @@ func TestTailsLeaveBeforeMergesOntoTheirLeavingHolder(t *testing.T) {
 				for _, host := range receivers {
 					c.startHost(host)
 				}
-				time.Sleep(urgencyMargin + 2*c.getObserver().estimateLinkTime(diskCount*testSizeBytes/extentBytes*int64(len(tail))))
+				time.Sleep(copyrank.DeadlineMargin + 2*c.getObserver().estimateLinkTime(diskCount*testSizeBytes/extentBytes*int64(len(tail))))
 				c.crashHost(4)
 				c.startHost(7)
 				for disk := testDisk; disk < testDisk+diskCount; disk++ {

@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
 )
@@ -34,8 +35,7 @@ func (c *testCluster) waitUntilComplete(host hostNumber) {
 
 // blockRebuilds stops the second and third copies on host until release is called.
 func (c *testCluster) blockRebuilds(host hostNumber) (release func()) {
-	limiter := &c.hosts[host].store.incomingCopies
-	_, releaseFirst, _ := limiter.tryAcquire(c.t.Context(), 0)
+	_, releaseFirst, _ := c.hosts[host].store.incomingCopies.TryAcquire(c.t.Context(), copyrank.First, 0)
 	return releaseFirst
 }
 

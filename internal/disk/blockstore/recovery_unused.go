@@ -12,6 +12,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -48,7 +49,7 @@ func (s *Store) initializeReplica(ctx context.Context, disk ids.VMID) error {
 	hosts := slices.Concat(slices.Sorted(maps.Keys(statuses)), s.config.RankHosts(ctx, placement.DiskRequest{Disk: disk, SizeBytes: record.SizeBytes}))
 	for _, host := range subtractHosts(hosts, record.ListCompleteHosts()...) {
 		if !record.HasReplica(host) {
-			request := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: []ids.HostID{s.host}, IsUrgent: true}
+			request := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: []ids.HostID{s.host}, Demand: copyrank.Demand{Rank: copyrank.Second}}
 			if s.prepareHost(ctx, record, host, request) != nil {
 				continue
 			}

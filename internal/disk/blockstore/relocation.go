@@ -12,6 +12,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -27,11 +28,14 @@ const (
 	relocationSampleSize = 8
 )
 
+// optionalDemand is that of a replica which only speeds a copy up. It displaces nothing.
+var optionalDemand = copyrank.Demand{Rank: copyrank.Surplus}
+
 var errHostBusy = errors.New("host has a rebuild of the same or a lower rank")
 
 type backlogRequest struct {
-	Disk ids.VMID `cbor:"1,keyasint,omitempty"`
-	Rank int      `cbor:"2,keyasint,omitempty"`
+	Disk ids.VMID      `cbor:"1,keyasint,omitempty"`
+	Rank copyrank.Rank `cbor:"2,keyasint,omitempty"`
 	// QueueLimit is the number of rebuilds that may precede a new one.
 	QueueLimit int `cbor:"3,keyasint,omitempty"`
 }
@@ -53,7 +57,7 @@ var (
 // pendingRebuild is the state of a local rebuilding replica.
 type pendingRebuild struct {
 	disk           ids.VMID
-	rank           int
+	rank           copyrank.Rank
 	since          time.Time
 	copiedBytes    int64
 	sizeBytes      int64
@@ -87,7 +91,7 @@ func (r backlogRequest) validateRequest() error {
 
 // buildLease stands for the rebuild until the record names it, and listLeases has its size.
 func (r backlogRequest) buildLease() linksched.Lease {
-	return linksched.Lease{VM: r.Disk, Class: linksched.ClassRepair, Rank: r.Rank, Bytes: extentBytes}
+	return linksched.Lease{VM: r.Disk, Class: linksched.ClassRepair, Rank: int(r.Rank), Bytes: extentBytes}
 }
 
 func (r backlogRequest) isAcceptable(offer linksched.Offer) bool {
@@ -173,7 +177,7 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 		if _, err := callHost(ctx, s, claimMethod, candidate, request); err != nil {
 			continue
 		}
-		prepare := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts}
+		prepare := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts, Demand: optionalDemand}
 		if !record.HasReplica(candidate) && s.prepareHost(ctx, record, candidate, prepare) != nil {
 			continue
 		}
@@ -188,16 +192,16 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 // sampleRelocationHosts returns hosts that could replace host, best placement first. A disk with
 // fewer than two lasting copies accepts a worse spread over zones, which is corrected later.
 // The hosts of later rebuilds come last. They only take their turn before host.
-func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID, rank int, holdsLastTail bool) []ids.HostID {
+func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID, rank copyrank.Rank, holdsLastTail bool) []ids.HostID {
 	kept := slices.Clip(subtractHosts(filterHosts(record.ListHosts(), s.isStable), host))
 	scores := map[ids.HostID]int{}
-	currentScore := s.scorePlacement(append(kept, host))
+	currentScore := s.scoreSpread(append(kept, host))
 	var equal, worse []ids.HostID
 	isRemovable := !holdsLastTail && len(record.SelectRemovableHosts([]ids.HostID{host})) > 0
 	members := s.listUsableMembers(record)
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, member := range members {
-		switch score := s.scorePlacement(append(kept, member.ID)); {
+		switch score := s.scoreSpread(append(kept, member.ID)); {
 		case record.HasReplica(member.ID), !isRemovable, hoststate.FromGossip(member).IsAvoided() && rank > 0:
 		case score >= currentScore && len(equal) < relocationSampleSize:
 			equal, scores[member.ID] = append(equal, member.ID), score

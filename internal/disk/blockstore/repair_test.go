@@ -137,22 +137,6 @@ func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
 	})
 }
 
-func TestCopyLimiterPreemptsHigherRank(t *testing.T) {
-	limiter := copyLimiter{limit: 2, maxRankBesideLastCopy: 3}
-	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2)
-	newer, _, _ := limiter.tryAcquire(t.Context(), 2)
-	if _, _, ok := limiter.tryAcquire(t.Context(), 2); ok {
-		t.Fatal("a third copy of equal rank was admitted")
-	}
-	if _, _, ok := limiter.tryAcquire(t.Context(), 0); !ok || older.Err() != nil || newer.Err() == nil {
-		t.Fatalf("admitted is %t, older copy has error %v, newer has %v", ok, older.Err(), newer.Err())
-	}
-	releaseOlder()
-	if _, _, ok := limiter.tryAcquire(t.Context(), 3); !ok {
-		t.Fatal("a released slot was not reused")
-	}
-}
-
 func FuzzReadFrame(f *testing.F) {
 	message := replicastore.EncodeMessage(replicastore.Inventory{Extent: 1}, []replicastore.Block{{Index: 128, Corrupt: true}})
 	f.Add(append(binary.LittleEndian.AppendUint32(nil, uint32(len(message))), message...))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
@@ -22,6 +23,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
@@ -94,7 +96,7 @@ type Config struct {
 type Usage struct {
 	// UsedBytes counts every replica at its full size, and every reservation.
 	CapacityBytes, UsedBytes int64
-	// DemandedBytes is the size of the first and second copies that reservations have lately kept from this host.
+	// DemandedBytes is the size of the replicas that reservations have lately kept from this host.
 	DemandedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order. It omits unneeded files that the storage fails to delete.
 	Replicas []ids.VMID
@@ -129,7 +131,7 @@ type Store struct {
 	goroutines    sync.WaitGroup
 	subscriptions []func()
 
-	incomingCopies, outgoingCopies copyLimiter
+	incomingCopies, outgoingCopies *copyrank.Limiter
 	slowness                       slownessMeter
 	admission                      admission
 	announcedDisks                 announcedDisks
@@ -161,7 +163,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		demanded: workqueue.NewSignal(),
 		config:   config, host: config.Transport.GetHost(), engine: engine,
-		incomingCopies: newIncomingLimiter(), outgoingCopies: newOutgoingLimiter(),
+		incomingCopies: copyrank.NewIncomingLimiter(), outgoingCopies: copyrank.NewOutgoingLimiter(),
 		damage:      damageMonitor{scrubLock: make(chan struct{}, 1)},
 		devices:     make(map[*Device]struct{}),
 		workers:     make(map[ids.VMID]*replicaWorker),
@@ -169,6 +171,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.checkpoints.wake, s.checkpoints.verificationLock = workqueue.NewSignal(), make(chan struct{}, 1)
+	s.checkpoints.verificationSlots, s.admission.demands = semaphore.NewWeighted(maxVerificationCount), map[ids.VMID]*pendingReplica{}
 	s.startWitness()
 	s.goroutines.Go(s.runCheckpointScheduler)
 	s.goroutines.Go(s.runScrub)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement/copyrank"
 )
 
 // Host 3 is revoked, and host 4 replaces it. Host 1 then crashes for good, and host 2 restarts.
@@ -95,7 +96,7 @@ func TestWaitingResyncExposesARolledBackReplica(t *testing.T) {
 		c.waitUntilReplicasAre(1, 2)
 		time.Sleep(time.Second) // The writer learns of the removal, so no delayed request has the next batch.
 		c.writeBlock(device, 0, 2)
-		c.hosts[3].store.incomingCopies.tryAcquire(t.Context(), 0) // A last copy delays the resync.
+		c.hosts[3].store.incomingCopies.TryAcquire(t.Context(), copyrank.First, 0) // A last copy delays the resync.
 		c.network.Heal()
 		c.waitUntil("host 3 is in the set again", func() bool { return c.readRecord().HasReplica(3) })
 		c.crashHosts(1, 2)
@@ -147,7 +148,7 @@ func TestWaitingRebuildConfirmsRestartedReplicaUnlessItIsOld(t *testing.T) {
 					rebuilding = 3
 					c.crashHosts(3, 4)
 				} else {
-					c.hosts[4].store.incomingCopies.tryAcquire(t.Context(), 0) // A last copy delays the rebuild.
+					c.hosts[4].store.incomingCopies.TryAcquire(t.Context(), copyrank.First, 0) // A last copy delays the rebuild.
 					c.setLeaving(3, true)
 				}
 				c.waitUntil("host 3 is removed", func() bool { return !c.readRecord().HasReplica(3) })
@@ -157,7 +158,7 @@ func TestWaitingRebuildConfirmsRestartedReplicaUnlessItIsOld(t *testing.T) {
 				}
 				if test.isResync {
 					c.startHost(3)
-					c.hosts[3].store.incomingCopies.tryAcquire(t.Context(), 0)
+					c.hosts[3].store.incomingCopies.TryAcquire(t.Context(), copyrank.First, 0)
 				}
 				c.waitUntil("a rebuild is recorded", func() bool { return c.readRecord().HasReplica(rebuilding) })
 				time.Sleep(time.Second)

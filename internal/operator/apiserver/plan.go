@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/supervisor"
 	"evac/internal/operator/clusterstate"
@@ -42,40 +45,57 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 		statusRequest.RevokedHosts = append(statusRequest.RevokedHosts, member.ID)
 	}
 	reports := s.Cluster.FetchHosts(ctx, selected, statusRequest)
-	receiveTime := estimateReceiveTime(reports, fleet)
+	completionTimes, hasTime := projectLastCopies(reports, fleet), map[ids.VMID]bool{}
 	for _, report := range reports {
 		if !report.IsReachable {
 			return nil, newError(connect.CodeUnavailable, "host %s does not answer", report.Member.Name)
 		}
-		status := report.Status
-		if delay := receiveTime - status.ProjectedTime; status.LastCopyTime > 0 && delay > 0 {
-			status.ProjectedTime, status.Slack = receiveTime, status.Slack-delay
+		status, notice := report.Status, request.Notice.AsDuration()
+		if status.Revoked {
+			notice = min(notice, status.TimeToDeadline)
+		}
+		for _, disk := range status.LastCopies {
+			status.ProjectedTime = max(status.ProjectedTime, completionTimes[disk.ID])
+			hasTime[disk.ID] = hasTime[disk.ID] || completionTimes[disk.ID] <= notice
 		}
 		response.Hosts = append(response.Hosts, &evacv1.HostPlan{
 			Host: report.Member.Name, VmCount: int32(status.VMCount), TransferBytes: status.TransferBytes,
-			ProjectedEvacuationTime: durationpb.New(status.ProjectedTime), Slack: durationpb.New(status.Slack), VmsAtRisk: status.VMsAtRisk,
+			ProjectedEvacuationTime: durationpb.New(status.ProjectedTime), Slack: durationpb.New(min(status.Slack, notice-status.ProjectedTime)), VmsAtRisk: status.VMsAtRisk,
 		})
 	}
 	addRisks(response, selected, fleet, entries)
+	for _, entry := range entries {
+		if isInTime, isCopied := hasTime[entry.Record.ID]; isCopied && !isInTime {
+			response.DisksShortOfTime = append(response.DisksShortOfTime, entry.Record.Spec.Name)
+		}
+	}
 	response.GroupsLosingMajority = listGroupsLosingMajority(selected, entries)
 	return response, nil
 }
 
-// estimateReceiveTime returns how long the links of the hosts that stay need together for the last copies of selected.
-func estimateReceiveTime(selected, fleet []clusterstate.Host) time.Duration {
-	var copyBytes, stayingRate float64
+// projectLastCopies returns when each disk that has no copy outside selected would have one.
+func projectLastCopies(selected, fleet []clusterstate.Host) map[ids.VMID]time.Duration {
+	wave, disks := diskrisk.Wave{Revoked: map[ids.HostID]bool{}, CopyCount: 1}, map[ids.VMID]diskrisk.Disk{}
 	for _, report := range selected {
-		copyBytes += report.Status.LastCopyTime.Seconds() * float64(report.Status.Load.LinkBytesPerSecond)
-	}
-	for _, report := range fleet {
-		if report.IsStaying() && !slices.ContainsFunc(selected, func(other clusterstate.Host) bool { return other.Member.ID == report.Member.ID }) {
-			stayingRate += float64(report.Status.Load.LinkBytesPerSecond)
+		wave.Revoked[report.Member.ID] = true
+		for _, disk := range report.Status.LastCopies {
+			if disk.Bytes >= disks[disk.ID].Bytes {
+				disks[disk.ID] = disk
+			}
 		}
 	}
-	if stayingRate == 0 {
-		return 0
+	return clusterstate.BuildFleet(fleet).ProjectWave(wave, slices.Collect(maps.Values(disks))).CompletionTimes
+}
+
+// addVMWithoutCapacity also lists the VM in the row of its host, if that is selected.
+func addVMWithoutCapacity(response *evacv1.PlanEvacuationResponse, record vmrecord.Record) {
+	response.MissingMemoryBytes += record.Spec.MemoryBytes
+	response.VmsWithoutCapacity = append(response.VmsWithoutCapacity, record.Spec.Name)
+	for _, row := range response.Hosts {
+		if row.Host == record.Owner.Name && !slices.Contains(row.VmsAtRisk, record.Spec.Name) {
+			row.VmsAtRisk, row.Slack = append(row.VmsAtRisk, record.Spec.Name), durationpb.New(min(row.Slack.AsDuration(), 0))
+		}
 	}
-	return time.Duration(copyBytes / stayingRate * float64(time.Second))
 }
 
 func (s *Server) selectAgents(names, zones []string) ([]membership.Member, error) {
@@ -168,8 +188,7 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		if index >= 0 && targets[index].Memory.GetAvailableBytes(true) >= spec.MemoryBytes {
 			targets[index].Memory.UsedBytes += spec.MemoryBytes
 		} else if !hasNoDeadline[entry.Record.Owner.Host] {
-			response.MissingMemoryBytes += spec.MemoryBytes
-			response.VmsWithoutCapacity = append(response.VmsWithoutCapacity, spec.Name)
+			addVMWithoutCapacity(response, entry.Record)
 		}
 	}
 }

@@ -7,10 +7,8 @@ import (
 	"strings"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
-	"evac/internal/cluster/placement"
 	"evac/internal/operator/clusterstate"
 	"evac/internal/operator/problems"
 )
@@ -40,8 +38,14 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 			status.DegradedCatalogShardCount++
 		}
 	}
+	fleet, disks := clusterstate.BuildFleet(snapshot.Hosts), snapshot.ListExposedDisks()
+	atRisk := fleet.FindDisksAtRisk(disks)
+	status.SingleCopyRiskDiskCount = int32(len(fleet.FindDisksShortOfSecondCopy(disks)))
 	for vm := range snapshot.ListVMs() {
-		s.addVM(status, snapshot, vm)
+		addVM(status, snapshot, vm)
+		if atRisk[vm.Record.ID].IsAtRisk() {
+			status.AtRiskDisks = append(status.AtRiskDisks, vm.Record.Spec.Name)
+		}
 	}
 	for _, names := range [][]string{status.DegradedDisks, status.AtRiskDisks, status.ConflictedVms, status.DegradedGroups} {
 		slices.Sort(names)
@@ -73,6 +77,9 @@ func addHost(status *evacv1.GetStatusResponse, host clusterstate.Host) {
 	if count := host.Status.QuarantinedReplicaCount; count > 0 {
 		status.QuarantinedReplicaCounts[host.Member.Name] = int32(count)
 	}
+	if host.Member.LacksNoticeSource && host.IsReachable {
+		status.HostsWithoutNoticeSource = append(status.HostsWithoutNoticeSource, host.Member.Name)
+	}
 	status.HostConditions = append(status.HostConditions, convertConditions(host)...)
 	load := host.Status.Load
 	status.MemoryBytes += load.Memory.CapacityBytes
@@ -81,14 +88,7 @@ func addHost(status *evacv1.GetStatusResponse, host clusterstate.Host) {
 	status.DiskUsedBytes += load.DiskUsedBytes
 }
 
-func (s *Server) hasWorkingCheckpoints(snapshot *clusterstate.Snapshot, disk ids.VMID) bool {
-	return s.Provisioner.Disks.HasObjectStore() &&
-		!slices.ContainsFunc(snapshot.Hosts, func(host clusterstate.Host) bool {
-			return slices.Contains(host.Status.Checkpoints.FailingDisks, disk) || slices.Contains(host.Status.Checkpoints.LaggingDisks, disk)
-		})
-}
-
-func (s *Server) addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.Snapshot, vm *catalog.Summary) {
+func addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.Snapshot, vm *catalog.Summary) {
 	name, completeHosts := vm.Record.Spec.Name, vm.ListCompleteHosts()
 	status.VmCounts[formatState(clusterstate.GetVMState(vm, snapshot.Outages[vm.Record.ID]).String(), "VM_STATE_")]++
 	if vm.Record.Conflict != "" {
@@ -102,12 +102,5 @@ func (s *Server) addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.
 	}
 	if !slices.ContainsFunc(snapshot.SelectStaying(completeHosts), func(member membership.Member) bool { return member.OnDemand }) {
 		status.SpotOnlyDiskCount++
-		spotHosts := slices.DeleteFunc(completeHosts, func(host ids.HostID) bool {
-			member, _ := s.Members.GetMember(host)
-			return member.OnDemand // It is leaving or does not answer.
-		})
-		if _, isAtRisk := placement.AssessDiskRisk(s.Members, spotHosts, vm.Record.Spec.DiskBytes); isAtRisk && !s.hasWorkingCheckpoints(snapshot, vm.Record.ID) {
-			status.AtRiskDisks = append(status.AtRiskDisks, name)
-		}
 	}
 }

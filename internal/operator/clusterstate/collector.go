@@ -30,6 +30,8 @@ type Config struct {
 	Groups       *multiraft.Node
 	Catalog      *catalog.Client
 	GetGroupSize func() (size int, isKnown bool)
+	// HasObjectStore and IsDiskRiskAccepted return the fields of Snapshot. They must not block.
+	HasObjectStore, IsDiskRiskAccepted func() bool
 }
 
 // Collector is safe for concurrent use.
@@ -57,6 +59,7 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 	s := &Snapshot{Members: c.Members, Observer: membership.GetName(c.Members, c.Transport.GetHost()), Time: time.Now()}
 	s.GroupSize, _ = c.GetGroupSize()
 	s.Tokens, s.AddressPools = c.Transport.GetAuthority().ListTokens(), c.Catalog.GetAddressPools()
+	s.HasObjectStore, s.IsDiskRiskAccepted = c.HasObjectStore(), c.IsDiskRiskAccepted()
 	s.MissingVMs = c.Catalog.GetCachedMissingVMs().ListUndismissed()
 	var reads sync.WaitGroup
 	reads.Go(func() {

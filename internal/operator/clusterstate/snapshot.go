@@ -26,6 +26,8 @@ type Snapshot struct {
 	AddressPools addresspool.Set
 	// MissingVMs are those that a recovery has reported, and no operator has dismissed. Some may be listed again.
 	MissingVMs catalog.MissingVMs
+	// HasObjectStore and IsDiskRiskAccepted are the settings that the observer knows.
+	HasObjectStore, IsDiskRiskAccepted bool
 	// HasSilentAgent is set if an agent that gossip lists, and that other hosts may thus reach, missed a call.
 	HasSilentAgent bool
 	// ReadyCount counts the agents that accept new VMs and replicas without restriction.

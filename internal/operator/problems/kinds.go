@@ -40,6 +40,7 @@ const (
 	KindDisksReadOnly        Kind = "disks_read_only"
 	KindCheckpointsFailing   Kind = "checkpoints_failing"
 	KindDiskShortOfCopies    Kind = "disk_short_of_copies"
+	KindDiskAtRisk           Kind = "disk_at_risk"
 	KindDiskInOneZone        Kind = "disk_in_one_zone"
 	KindGroupShortOfVoters   Kind = "group_short_of_voters"
 	KindAntiAffinityViolated Kind = "anti_affinity_violated"
@@ -129,6 +130,7 @@ var Definitions = []Definition{
 	{KindDiskDamaged, SeverityWarning, "other replicas repair the damage; if it stays or returns, drain the host"},
 	{KindCheckpointsFailing, SeverityWarning, "restore the hosts' access to the object store; until then, do not drain the hosts with full disk replicas"},
 	{KindDiskShortOfCopies, SeverityWarning, "the disk is repaired as soon as a host has room"},
+	{KindDiskAtRisk, SeverityWarning, "add hosts, to which replicas then move, or an object store; or accept the risk with evac cluster set --accept-disk-risk"},
 	{KindDiskInOneZone, SeverityWarning, "add or uncordon hosts in another zone"},
 	{KindGroupShortOfVoters, SeverityWarning, "the group is repaired while it has a majority"},
 	{KindAntiAffinityViolated, SeverityWarning, "the VMs are separated as soon as another host has room"},

@@ -46,6 +46,7 @@ func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
 		f.checkHost(&f.Hosts[index])
 	}
 	f.checkCatalog()
+	f.checkDiskRisk()
 	for group, host := range f.ListColocatedGroups() {
 		f.addProblem(KindAntiAffinityViolated, SubjectAntiAffinityGroup, group, "two of its VMs run on %s", host)
 	}

@@ -41,7 +41,7 @@ func (e *episode) planRecovery() {
 		e.restoreHosts()
 		e.deleteConflictedVMs()
 		for _, host := range added {
-			e.addAction(func() { e.revokeAndTerminate(host) })
+			e.addAction(func() { e.revokeAndTerminate(host, waveNotice) })
 		}
 		e.runActions(time.Second)
 	}

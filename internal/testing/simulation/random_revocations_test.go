@@ -83,17 +83,26 @@ func (e *episode) claimLoss(id ids.HostID) bool {
 }
 
 // planWave gives most or all hosts a long notice. Each is terminated at its release or its deadline, and has a
-// late replacement.
+// late replacement. The other hosts may drain meanwhile. planLastCopies has the waves without free capacity.
 func (e *episode) planWave() {
 	hosts := e.drawHostOrder()
 	revokedCount := len(hosts) - e.random.IntN((len(hosts)+1)/2)
 	minDelay, maxDelay := time.Duration(0), maxOutage
-	switch variant, hasSurvivor := e.random.IntN(4), revokedCount < len(hosts); {
+	switch variant, hasSurvivor := e.random.IntN(5), revokedCount < len(hosts); {
 	case variant == 0:
 		e.planDamageOfRunningHost()
 	case variant == 1 && hasSurvivor && e.options.DiskBytes >= nameCount*DefaultDiskBytes:
 		// The survivors have room for every disk, so the replacements may come after the deadline.
 		minDelay, maxDelay = waveNotice-maxWindow, waveNotice+maxOutage
+	case variant == 2 && hasSurvivor:
+		for _, host := range hosts[revokedCount:] {
+			e.addAction(func() { e.drainAndTerminate(host) })
+			delay := e.drawDuration(maxOutage)
+			e.addAction(func() {
+				time.Sleep(delay)
+				e.AddHostInZone(host.Zone)
+			})
+		}
 	case hasSurvivor:
 		crashed, delay, outage := hosts[revokedCount], e.drawDuration(maxOutage/2), e.drawDuration(maxOutage/2)
 		e.addAction(func() {
@@ -104,7 +113,7 @@ func (e *episode) planWave() {
 		})
 	}
 	for _, host := range hosts[:revokedCount] {
-		e.addAction(func() { e.revokeAndTerminate(host) })
+		e.addAction(func() { e.revokeAndTerminate(host, waveNotice) })
 		delay := minDelay + e.drawDuration(maxDelay-minDelay)
 		e.addAction(func() {
 			time.Sleep(delay)
@@ -113,12 +122,25 @@ func (e *episode) planWave() {
 	}
 }
 
-func (e *episode) revokeAndTerminate(host *Host) {
-	deadline := time.Now().Add(waveNotice)
-	e.revokeHost(host, waveNotice)
+func (e *episode) revokeAndTerminate(host *Host, notice time.Duration) {
+	deadline := time.Now().Add(notice)
+	e.revokeHost(host, notice)
 	for time.Now().Before(deadline) && !isReleased(host) {
 		time.Sleep(min(releasePollInterval, time.Until(deadline)))
 	}
 	e.Logf("terminate %s, released: %t", host.Name, isReleased(host))
+	host.Terminate()
+}
+
+// drainAndTerminate terminates host at the moment of its release.
+func (e *episode) drainAndTerminate(host *Host) {
+	e.Logf("drain %s", host.Name)
+	drainHost(host)
+	for start := time.Now(); !isReleased(host); time.Sleep(releasePollInterval) {
+		if time.Since(start) > ConvergenceTimeout {
+			e.reportViolation("the draining host %s is not released after %v", host.Name, ConvergenceTimeout)
+			return
+		}
+	}
 	host.Terminate()
 }

@@ -66,7 +66,7 @@ func TestReplayableSeed(t *testing.T) {
 	})
 }
 
-// runRandomFaults runs one cluster, or two for a quarter of the seeds, and passes their logs to handleLog, also after a failure.
+// runRandomFaults runs one cluster, and for some seeds up to two more, and passes their logs to handleLog, also after a failure.
 // EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of the seed.
 func runRandomFaults(t *testing.T, seed uint64, handleLog func([]byte)) {
 	var log []byte
@@ -98,6 +98,9 @@ func runRandomFaults(t *testing.T, seed uint64, handleLog func([]byte)) {
 	runEpisodes(drawOptions(seed, groupSize), func(c *Cluster) { createVMs(c, initialVMCount) }, 0, mixed, mixed, mixed, mixed, (*episode).planPartialFaults)
 	if selection != "" || rand.New(rand.NewPCG(seed, 1<<35)).IntN(4) == 0 {
 		runEpisodes(drawSlowCopyOptions(seed, groupSize), createMultiExtentVMs, 5, aimed, aimed, aimed)
+	}
+	if selection != "" || rand.New(rand.NewPCG(seed, 1<<37)).IntN(3) == 0 {
+		runEpisodes(drawFullFleetOptions(seed, groupSize), createVMsUntilRefusal, 8, (*episode).planLastCopies)
 	}
 }
 

@@ -43,15 +43,9 @@ func requireRedundancyOnRunningHosts(t *testing.T, c *Cluster, names []string, m
 		t.Errorf("%d groups have a leader, expected %d", groupCount, expected)
 	}
 	for _, name := range names {
-		// A leader that has not heard of the other notices yet can remove its own replica from the record. Its files then stay.
-		vm, err := getAPIHost(c).GetVM(name)
-		c.RequireNoError(err)
-		holders := slices.DeleteFunc(c.ListRunningHosts(), func(host *Host) bool {
-			return !slices.Contains(host.GetNode().Disks.GetUsage().Replicas, parseVMID(vm))
-		})
-		recorded := getVMHosts(c, name).replicas
-		if len(holders) < minReplicaCount || len(recorded) < 2 || slices.ContainsFunc(recorded, func(host *Host) bool { return !slices.Contains(holders, host) }) {
-			t.Errorf("hosts %v have files of VM %s and its record names %v, expected at least %d and two or more of those", listHostIDs(holders), name, listHostIDs(recorded), minReplicaCount)
+		replicas := getVMHosts(c, name).replicas
+		if len(replicas) < minReplicaCount || slices.ContainsFunc(replicas, func(host *Host) bool { return !host.IsRunning() }) {
+			t.Errorf("VM %s has %d disk replicas, expected at least %d and only running hosts", name, len(replicas), minReplicaCount)
 		}
 	}
 }

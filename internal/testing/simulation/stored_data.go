@@ -171,14 +171,27 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 		return
 	}
 	c.Logf("%s", description)
-	if err := p.checkRemainingCopies(vm); err != nil {
+	requiredCount := remainingCopyCount
+	if displacement, isDisplacement := evidence.(removal.Displacement); isDisplacement {
+		if requiredCount = 1; !c.hasRevokedReplicaHost(displacement.Beneficiary) {
+			c.reportViolation("%s, although no host of that disk has a deadline", description)
+		}
+	}
+	if err := p.checkRemainingCopies(vm, requiredCount); err != nil {
 		c.reportViolation("%s: VM %s: %v", description, name, err)
 	}
 }
 
-// checkRemainingCopies requires other copies of each write that the local replica of disk holds. From then
+func (c *Cluster) hasRevokedReplicaHost(disk ids.VMID) bool {
+	return slices.ContainsFunc(c.ListHosts(), func(host *Host) bool {
+		p := host.process.Load()
+		return p != nil && host.hasReplicaFiles(disk) && !p.node.Controller.GetState().Deadline.IsZero()
+	})
+}
+
+// checkRemainingCopies requires requiredCount other copies of each write that the local replica of disk holds. From then
 // on that replica counts as removed, so that concurrent removals cannot rely on each other.
-func (p *process) checkRemainingCopies(disk ids.VMID) error {
+func (p *process) checkRemainingCopies(disk ids.VMID, requiredCount int) error {
 	o := p.cluster.oracle
 	disks := o.copyDisks(func(id ids.VMID) bool { return id == disk && o.retained[id] != "" })
 	removed := p.host.readStoredCopies(disks)[disk]
@@ -190,7 +203,7 @@ func (p *process) checkRemainingCopies(disk ids.VMID) error {
 	}
 	otherHosts := slices.DeleteFunc(p.cluster.ListHosts(), func(host *Host) bool { return host == p.host })
 	remaining := listStoredCopies(otherHosts, disks)[disk]
-	requiredCount := max(1, remainingCopyCount-o.countFaultyHolders(disk, p.host))
+	requiredCount = max(1, requiredCount-o.countFaultyHolders(disk, p.host))
 	for block, hasValue := range removed.hasValue {
 		value := disks[disk].blocks[block].current
 		if count := countCopiesOfBlock(remaining, block); hasValue && value != (blockValue{}) && count < requiredCount {

@@ -8,7 +8,11 @@
 //   - Link time: SelectPriority gives a stream one priority, which applies on the links of both ends.
 package copyrank
 
-import "time"
+import (
+	"time"
+
+	"evac/internal/cluster/hoststate"
+)
 
 // Rank is the number of copies of the same disk that precede a copy and outlive the current notices.
 type Rank int
@@ -40,6 +44,19 @@ type Demand struct {
 	TimeToDeadline time.Duration `cbor:"2,keyasint,omitempty"`
 	// NeededTime is the link time of the copy, or zero if that is unknown.
 	NeededTime time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// AdjustToHost returns the demand on a host with the given remaining lifetime. A copy is no first one there if another lasts as long.
+func (d Demand) AdjustToHost(lifetime time.Duration) Demand {
+	if d.Rank == First && !Outlasts(lifetime, d.TimeToDeadline) {
+		d.Rank = Second
+	}
+	return d
+}
+
+// Outlasts reports whether a copy on a host with the remaining lifetime precedes one on a host with otherLifetime.
+func Outlasts(lifetime, otherLifetime time.Duration) bool {
+	return lifetime > otherLifetime && (lifetime >= hoststate.DrainLifetime || lifetime-otherLifetime > DeadlineMargin)
 }
 
 // MayDisplace reports whether a copy of another disk, which has victim as its rank, must yield its space.

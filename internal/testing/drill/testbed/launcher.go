@@ -95,7 +95,7 @@ func NewLocalLauncher(testbed Testbed, config ClusterConfig) (*LocalLauncher, er
 // AddHost implements Launcher.
 func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 	arguments := []string{
-		"agent", "--zone", host.Zone, "--allow-overcommit",
+		"agent", "--zone", host.Zone, "--allow-overcommit", "--notice-source", "none",
 		"--memory", strconv.FormatInt(host.MemoryBytes, 10),
 		"--disk", strconv.FormatInt(host.DiskBytes, 10),
 		"--link", fmt.Sprintf("%dbit", host.LinkBytesPerSecond*8),

@@ -1,0 +1,98 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// If too few hosts stay, a leaving host takes the copies and the votes of hosts that end before it. An operator may terminate
+// a released host at any moment, so the host must first promise to delay its release. From then on, the copy or the vote delays it.
+// See journal/disks/last-copy-without-a-host.md.
+
+const (
+	// minLifetimeGain is the least time by which a host must outlast another to take its place.
+	minLifetimeGain = 10 * time.Second
+	// RetentionTime spans the addition of a disk replica or a voter.
+	RetentionTime = 10 * time.Second
+	// outlastingSampleSize bounds the leaving hosts that one search asks.
+	outlastingSampleSize = 16
+)
+
+// RetentionRequest asks a host whether it can be relied on for MinLifetime.
+type RetentionRequest struct {
+	MinLifetime time.Duration `cbor:"1,keyasint,omitempty"`
+	// IsQuery is false if the host must also delay its release for RetentionTime.
+	IsQuery bool `cbor:"2,keyasint,omitempty"`
+}
+
+// RetentionMethod returns the remaining lifetime of the called host. That is zero if the host is released, or its agent is exiting.
+// The host delays its release only if the result is at least RetentionRequest.MinLifetime.
+var RetentionMethod = transport.Method[RetentionRequest, time.Duration]{Name: "placement.retention", Class: linksched.ClassControl}
+
+// ComputeMinLifetime takes the remaining lifetimes of the hosts that a disk or a group has, of which it needs requiredCount. It returns the
+// lifetime that a leaving host needs to improve on them, or zero if none can.
+func ComputeMinLifetime(lifetimes []time.Duration, requiredCount int) time.Duration {
+	lifetimes = slices.DeleteFunc(slices.Sorted(slices.Values(lifetimes)), func(lifetime time.Duration) bool { return lifetime <= 0 })
+	if len(lifetimes) == 0 {
+		return 0
+	}
+	switch shortest := lifetimes[max(len(lifetimes)-requiredCount, 0)]; {
+	case shortest < hoststate.DrainLifetime:
+		return shortest + minLifetimeGain
+	case len(lifetimes) < requiredCount:
+		return hoststate.DrainLifetime
+	}
+	return 0
+}
+
+// RetainHost returns nil if host has a remaining lifetime of minLifetime, and will not be released for RetentionTime.
+func RetainHost(ctx context.Context, t *transport.Transport, host ids.HostID, minLifetime time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	lifetime, err := RetentionMethod.Call(ctx, t, host, RetentionRequest{MinLifetime: minLifetime})
+	if err == nil && lifetime < minLifetime {
+		return fmt.Errorf("host %s has a remaining lifetime of %v, expected at least %v", host, lifetime, minLifetime)
+	}
+	return err
+}
+
+// OutlastingHost is a leaving host that is not released.
+type OutlastingHost struct {
+	membership.Member
+	Lifetime time.Duration
+}
+
+// ListOutlastingHosts returns leaving hosts that report a remaining lifetime of at least minLifetime, longest first. It asks those of preferred and
+// a random sample of the others, and returns none if minLifetime is zero.
+func (p *Placer) ListOutlastingHosts(ctx context.Context, minLifetime time.Duration, preferred, excluded []ids.HostID) []OutlastingHost {
+	if minLifetime == 0 {
+		return nil
+	}
+	hosts := hoststate.ListGossipedMembers(p.Members, func(state hoststate.State) bool { return state.IsRunningAgent() && state.IsLeaving() })
+	hosts = slices.DeleteFunc(hosts, func(member membership.Member) bool { return slices.Contains(excluded, member.ID) })
+	comparePreference := func(a, b ids.HostID) int {
+		return preferTrue(slices.Contains(preferred, a), slices.Contains(preferred, b))
+	}
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	slices.SortStableFunc(hosts, func(a, b membership.Member) int { return comparePreference(a.ID, b.ID) })
+	isOutlasting := func(host OutlastingHost) bool { return host.Lifetime >= minLifetime }
+	answers := fetchAnswers(ctx, hosts[:min(len(hosts), outlastingSampleSize)], func(ctx context.Context, host membership.Member) (OutlastingHost, error) {
+		lifetime, err := RetentionMethod.Call(ctx, p.Transport, host.ID, RetentionRequest{IsQuery: true})
+		return OutlastingHost{host, lifetime}, err
+	}, isOutlasting)
+	answers = slices.DeleteFunc(answers, func(host OutlastingHost) bool { return !isOutlasting(host) })
+	slices.SortFunc(answers, func(a, b OutlastingHost) int {
+		return cmp.Or(cmp.Compare(b.Lifetime, a.Lifetime), comparePreference(a.ID, b.ID))
+	})
+	return answers
+}
