@@ -17,27 +17,35 @@ import (
 // AddressPools is the cluster's setting of its pools.
 var AddressPools = Setting[addresspool.Set]{Name: "address-pools"}
 
+// PrivateNetworks is the cluster's setting of the networks whose packets are not translated. Zero selects the default.
+var PrivateNetworks = Setting[addresspool.Networks]{Name: "private-networks"}
+
 // GetAddressPools does not block. It returns none until the host has learned the cluster's settings.
 func (c *Client) GetAddressPools() addresspool.Set {
-	return c.getPoolCopy().Pools
+	return c.GetPoolCopy().Pools
 }
 
-// PoolCopy is one revision of AddressPools.
+// PoolCopy is one state of AddressPools and PrivateNetworks.
 type PoolCopy struct {
+	// Revision is the sum of those of the two settings.
 	Revision uint64          `cbor:"1,keyasint,omitempty"`
 	Pools    addresspool.Set `cbor:"2,keyasint,omitempty"`
+	// PrivateNetworks includes the VM network.
+	PrivateNetworks addresspool.Networks `cbor:"3,keyasint,omitempty"`
 }
 
-// getPoolCopy decodes each revision once.
-func (c *Client) getPoolCopy() PoolCopy {
+// GetPoolCopy is GetAddressPools with the private networks. It decodes each revision once.
+func (c *Client) GetPoolCopy() PoolCopy {
 	values := c.settings.getValues()
-	revision := values[AddressPools.Name].Revision
+	revision := values[AddressPools.Name].Revision + values[PrivateNetworks.Name].Revision
 	if decoded := c.pools.Load(); decoded != nil && decoded.Revision == revision {
 		return *decoded
 	}
 	pools, _ := AddressPools.decodeValue(values) // Without pools every VM still runs and is reachable.
-	c.pools.Store(&PoolCopy{revision, pools})
-	return PoolCopy{revision, pools}
+	networks, _ := PrivateNetworks.decodeValue(values)
+	decoded := PoolCopy{revision, pools, append(slices.Clip(networks.OrDefault()), c.Network)}
+	c.pools.Store(&decoded)
+	return decoded
 }
 
 // poolsMethod returns the zero value unless the agent has a later revision than the request.
@@ -45,7 +53,7 @@ var poolsMethod = transport.Method[uint64, PoolCopy]{Name: "catalog.address-pool
 
 func (c *Client) servePools() {
 	poolsMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, knownRevision uint64) (PoolCopy, error) {
-		if current := c.getPoolCopy(); current.Revision > knownRevision {
+		if current := c.GetPoolCopy(); current.Revision > knownRevision {
 			return current, nil
 		}
 		return PoolCopy{}, nil
@@ -69,8 +77,11 @@ type AddressScope struct {
 }
 
 func (s AddressScope) isExcluded(address netip.Addr) bool {
-	_, isExcluded := slices.BinarySearchFunc(s.ExcludedPools, addresspool.GetPrefix(address), netip.Prefix.Compare)
-	return isExcluded
+	prefixes := addresspool.ListPossiblePrefixes(address)
+	return slices.ContainsFunc(prefixes[:], func(prefix netip.Prefix) bool {
+		_, isExcluded := slices.BinarySearchFunc(s.ExcludedPools, prefix, netip.Prefix.Compare)
+		return isExcluded
+	})
 }
 
 // ClaimFreeAddress gives entry an address of the first of scopes that has one, and returns the updated entry. It

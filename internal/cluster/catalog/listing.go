@@ -25,7 +25,8 @@ type ListedVM struct {
 	Address netip.Addr        `cbor:"2,keyasint"`
 	Labels  map[string]string `cbor:"3,keyasint,omitempty"`
 	// IsRunning is true if the VM has booted and should run.
-	IsRunning bool `cbor:"4,keyasint,omitempty"`
+	IsRunning bool                     `cbor:"4,keyasint,omitempty"`
+	Published []vmrecord.PublishedPort `cbor:"5,keyasint,omitempty"`
 }
 
 // Listing holds the active VMs of one shard.
@@ -103,8 +104,11 @@ func listEntry(data []byte) (Listing, error) {
 	if err != nil || entry.State != EntryActive || entry.IsUnconfirmed || !record.Address.Is4() {
 		return Listing{IsPartial: entry.State == EntryActive && entry.IsUnconfirmed}, err
 	}
-	vm := ListedVM{record.Spec.Name, record.Address, record.Spec.Labels, record.Booted && record.Intent == vmrecord.IntentRunning}
+	vm := ListedVM{record.Spec.Name, record.Address, record.Spec.Labels, record.Booted && record.Intent == vmrecord.IntentRunning, record.Spec.Published}
 	text := fmt.Appendf(nil, "%s %s %t", vm.Name, vm.Address, vm.IsRunning)
+	for _, port := range vm.Published {
+		text = fmt.Appendf(text, " %s=%d", port, port.Slot)
+	}
 	for _, key := range slices.Sorted(maps.Keys(vm.Labels)) {
 		text = fmt.Appendf(text, " %q=%q", key, vm.Labels[key])
 	}

@@ -13,6 +13,7 @@ import (
 	"evac/internal/format/wire"
 	"evac/internal/memory/migration"
 	"evac/internal/route/firewall"
+	"evac/internal/route/firewall/nat"
 )
 
 // An agent that finds guests of an earlier one continues as the same vmrecord.Owner, so an adoption needs no new epoch.
@@ -54,7 +55,9 @@ const (
 	// wordExpectedShutdownEnd is in Unix nanoseconds.
 	wordExpectedShutdownEnd = iota
 	wordStartedProbeHash
-	trailingWordCount
+	// The flows of the translator start at wordOutboundFlows.
+	wordOutboundFlows
+	trailingWordCount = wordOutboundFlows + nat.WordCount
 )
 
 func getTrailingOffset(record vmrecord.Record) int {

@@ -23,7 +23,7 @@ func (i *instance) sendPackets(packets [][]byte) {
 	defer i.requests.EndRequest(i.requests.BeginRequest())
 	if packets = i.prober.FilterOutput(packets); i.waitForPacketShare(packets) {
 		i.firewall.RecordOutput(packets)
-		i.port.SendPackets(packets)
+		i.sendToOverlay(packets)
 	}
 }
 

@@ -231,6 +231,7 @@ type fakePort struct{}
 func (fakePort) SendPackets([][]byte)                                 {}
 func (fakePort) Deliver(func([][]byte))                               {}
 func (fakePort) ShortenPermits(context.Context) error                 { return nil }
+func (fakePort) SendPublicPackets([][]byte)                           {}
 func (fakePort) RevokePermits()                                       {}
 func (fakePort) Hold()                                                {}
 func (fakePort) Forward(context.Context, ids.HostID, ids.Epoch) error { return nil }

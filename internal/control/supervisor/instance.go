@@ -15,6 +15,7 @@ import (
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
 	"evac/internal/route/firewall"
+	"evac/internal/route/firewall/nat"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
 )
@@ -48,6 +49,7 @@ type instance struct {
 	incoming                     *incomingMigration
 	prober                       *guestcheck.Prober
 	firewall                     firewall.Firewall
+	translator                   nat.Translator
 	ingressChanged               workqueue.Signal
 	requests                     guestcheck.RequestTracker
 	sentPacketCount, packetBytes atomic.Int64

@@ -13,14 +13,17 @@ import (
 	"evac/internal/network/transport"
 	"evac/internal/route/directory"
 	"evac/internal/route/firewall"
+	"evac/internal/route/firewall/nat"
 )
 
-// networkState is what the agent knows about a paused guest's traffic. It travels beside the handoff, which does not
-// wait for it. Without it, UDP replies are dropped until the guest sends again, and requests await their retransmission.
+// networkState is what the agent knows about a paused guest's traffic. It travels beside the handoff, which waits
+// for it only if it has OutboundFlows. Without the rest, UDP replies are dropped until the guest sends again, and requests await their retransmission.
 type networkState struct {
 	Key             migration.Key            `cbor:"1,keyasint"`
 	Flows           map[firewall.Flow]uint16 `cbor:"2,keyasint,omitempty"`
 	WarningRequests [][]byte                 `cbor:"3,keyasint,omitempty"`
+	// OutboundFlows is a result of nat.Translator.ExportFlows.
+	OutboundFlows []uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 var networkStateMethod = transport.Method[networkState, struct{}]{Name: "supervisor.network-state", Class: linksched.ClassControl}
@@ -36,7 +39,7 @@ type ingress struct {
 // deliverPackets passes on the overlay's packets that the VM's rules admit.
 func (i *instance) deliverPackets(packets [][]byte) {
 	i.countWireBytes(packets)
-	if packets = i.firewall.FilterInput(packets); len(packets) > 0 {
+	if packets = i.firewall.FilterInput(i.translator.TranslateInput(packets)); len(packets) > 0 {
 		i.guest.DeliverPackets(packets)
 	}
 }
@@ -57,8 +60,12 @@ func (i *instance) startFirewall() {
 	if offset := getFlowsOffset(i.record); i.kept != nil && len(i.kept.GetWords()) >= offset+firewall.FlowTableWordCount {
 		i.firewall.Flows = i.kept.GetWords()[offset:][:firewall.FlowTableWordCount]
 	}
+	if offset := getTrailingOffset(i.record) + wordOutboundFlows; i.kept != nil && len(i.kept.GetWords()) >= offset+nat.WordCount {
+		i.translator.SetMemory(i.kept.GetWords()[offset:][:nat.WordCount])
+	}
 	i.mu.Unlock()
 	current := &ingress{}
+	i.applyTranslation()
 	i.applyIngress(current, true)
 	i.watchers.Go(func() {
 		for {
@@ -69,6 +76,7 @@ func (i *instance) startFirewall() {
 			if !i.ingressChanged.Wait(i.ctx, delay) {
 				return
 			}
+			i.applyTranslation()
 			i.applyIngress(current, false)
 		}
 	})
@@ -111,22 +119,36 @@ func (i *instance) ensureFlowTableLocked() {
 }
 
 // sendNetworkState follows the guest's last packet. It sends nothing if there is no state. Flows outlast the rules, which may return.
-func (o *outgoingMigration) sendNetworkState() {
-	state := networkState{Key: o.targetKey, WarningRequests: o.prober.Warnings.ExportRequests()}
+// The guest must not resume on the target unless waitForOutboundFlows has returned nil, or its connections would get other public ports.
+func (o *outgoingMigration) sendNetworkState() (waitForOutboundFlows func() error) {
+	state := networkState{Key: o.targetKey, WarningRequests: o.prober.Warnings.ExportRequests(), OutboundFlows: o.translator.ExportFlows()}
+	hasOutboundFlows, result := len(state.OutboundFlows) > 0, make(chan error, 1)
 	o.operations.Go(func() {
 		o.mu.Lock()
 		flows := o.firewall.Flows
 		o.mu.Unlock()
-		if state.Flows = flows.ExportFlows(); len(state.Flows)+len(state.WarningRequests) == 0 {
+		if state.Flows = flows.ExportFlows(); len(state.Flows)+len(state.WarningRequests) == 0 && !hasOutboundFlows {
 			return
 		}
 		// The call outlives the instance, which can end one round trip after the commit.
 		o.group.Go(func() {
 			ctx, cancel := context.WithTimeout(o.Supervisor.ctx, attemptTimeout)
 			defer cancel()
-			_, _ = networkStateMethod.Call(ctx, o.Transport, o.request.Target.Host, state)
+			_, err := networkStateMethod.Call(ctx, o.Transport, o.request.Target.Host, state)
+			result <- err
 		})
 	})
+	return func() error {
+		if !hasOutboundFlows {
+			return nil
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-o.handoffCtx.Done():
+			return context.Cause(o.handoffCtx)
+		}
+	}
 }
 
 func (s *Supervisor) handleNetworkState(_ context.Context, _ ids.HostID, state networkState) (struct{}, error) {
@@ -141,6 +163,9 @@ func (s *Supervisor) handleNetworkState(_ context.Context, _ ids.HostID, state n
 	if i.ctx.Err() == nil && len(state.Flows) > 0 {
 		i.ensureFlowTableLocked()
 		i.firewall.Flows.ImportFlows(state.Flows)
+	}
+	if i.ctx.Err() == nil && len(state.OutboundFlows) > 0 {
+		i.translator.ImportFlows(state.OutboundFlows)
 	}
 	return struct{}{}, nil
 }

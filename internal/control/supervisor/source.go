@@ -29,10 +29,12 @@ const (
 // outgoingMigration executes the effects of one migration from its instance.
 type outgoingMigration struct {
 	*instance
-	request   MigrationRequest
-	targetKey migration.Key
-	bootID    ids.BootID
-	startTime time.Time
+	// waitForOutboundFlows is set when the guest is paused.
+	waitForOutboundFlows func() error
+	request              MigrationRequest
+	targetKey            migration.Key
+	bootID               ids.BootID
+	startTime            time.Time
 	// migrationCtx ends with the migration. handoffCtx ends when it has failed or committed.
 	migrationCtx, handoffCtx context.Context
 	endMigration             context.CancelFunc
@@ -170,7 +172,7 @@ func (o *outgoingMigration) pauseGuest(result *lifecycle.Event) (err error) {
 	ctx, cancel := context.WithTimeout(o.ctx, pauseTimeout)
 	defer cancel()
 	o.deviceState, err = o.guest.Pause(ctx)
-	o.sendNetworkState()
+	o.waitForOutboundFlows = o.sendNetworkState()
 	o.port.RevokePermits()
 	if linkRate := o.Transport.GetScheduler().GetRate(); linkRate > 0 {
 		result.TransferTime = time.Duration(len(o.deviceState)) * time.Second / time.Duration(linkRate)
@@ -182,6 +184,9 @@ func (o *outgoingMigration) sendHandoff(result *lifecycle.Event) error {
 	o.holdAt(o.handoffCtx, failpoint.Cutover)
 	if err := context.Cause(o.handoffCtx); err != nil {
 		return err
+	}
+	if err := o.waitForOutboundFlows(); err != nil {
+		return fmt.Errorf("send the outbound flows: %w", err)
 	}
 	err := o.sender.Finalize(o.handoffCtx, o.deviceState)
 	result.IsPostcopy = o.sender.GetProgress().Postcopy

@@ -26,6 +26,7 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -55,6 +56,7 @@ var (
 // Port is a guest's attachment to the overlay; see overlay.Port.
 type Port interface {
 	SendPackets(packets [][]byte)
+	SendPublicPackets(packets [][]byte)
 	Deliver(deliver func(packets [][]byte))
 	Hold()
 	ShortenPermits(ctx context.Context) error
@@ -98,6 +100,8 @@ type Config struct {
 // Supervisor is safe for concurrent use.
 type Supervisor struct {
 	Config
+	// pools is nil before SetAddressPools.
+	pools     atomic.Pointer[catalog.PoolCopy]
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	group     sync.WaitGroup

@@ -70,6 +70,7 @@ func (i *instance) serveWarnings() {
 		i.mu.Lock()
 		defer i.mu.Unlock()
 		warning := guestcheck.Warning{State: guestcheck.StateRunning, RestartTime: i.warning.RestartTime.UTC(), VM: i.name, Host: i.Local.Name, Epoch: i.key.Epoch}
+		i.describeEndpointsLocked(&warning)
 		switch {
 		case !warning.RestartTime.IsZero():
 			warning.State = guestcheck.StateRestartExpected

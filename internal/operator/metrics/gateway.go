@@ -44,6 +44,7 @@ func (g Gateway) Collect(samples chan<- prometheus.Metric) {
 	for reason, count := range map[string]int64{
 		"unroutable": stats.UnroutablePackets, "invalid_packet": stats.InvalidPackets,
 		"invalid_datagram": stats.InvalidDatagrams, "send_failure": stats.SendFailures, "overload": stats.OverloadPackets,
+		"public_rate": stats.PublicPacketsLimited,
 	} {
 		sendDroppedPackets(samples, reason, count)
 	}

@@ -19,6 +19,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/network/linksched"
@@ -61,6 +62,7 @@ var changesMethod = transport.Method[digests, map[catalog.Shard]catalog.Listing]
 // Directory is safe for concurrent use. The zero value knows no shard.
 type Directory struct {
 	shards [catalog.ShardCount]atomic.Pointer[shardIndex]
+	pools  atomic.Pointer[addresspool.Set]
 	// leaderTimes holds the start of each shard's latest poll that found a leader, or nil.
 	leaderTimes [catalog.ShardCount]atomic.Pointer[time.Time]
 }
@@ -73,6 +75,8 @@ type shardIndex struct {
 	// byName holds the address of each VM under its exact name.
 	byName  map[string]netip.Addr
 	byLabel map[vmrecord.Label][]*catalog.ListedVM
+	// byServiceDomain holds the published ports of the names in byDomain that have SRV records.
+	byServiceDomain map[string][]service
 }
 
 func (d *Directory) getShard(shard catalog.Shard) *shardIndex {
@@ -90,7 +94,7 @@ func (d *Directory) getDigests() (current digests) {
 }
 
 func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
-	index := &shardIndex{listing, map[string][]netip.Addr{}, map[string]netip.Addr{}, map[vmrecord.Label][]*catalog.ListedVM{}}
+	index := &shardIndex{listing, map[string][]netip.Addr{}, map[string]netip.Addr{}, map[vmrecord.Label][]*catalog.ListedVM{}, map[string][]service{}}
 	addDomain := func(domain string, addresses ...netip.Addr) {
 		domain = strings.ToLower(domain)
 		index.byDomain[domain] = append(index.byDomain[domain], addresses...)
@@ -100,13 +104,23 @@ func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
 			}
 		}
 	}
+	addServices := func(domain string, vm *catalog.ListedVM, isIncluded bool) {
+		for _, port := range vm.Published {
+			serviceDomain := getServiceDomain(port, domain)
+			if addDomain(serviceDomain); isIncluded {
+				index.byServiceDomain[serviceDomain] = append(index.byServiceDomain[serviceDomain], service{vm, port})
+			}
+		}
+	}
 	for position := range listing.VMs {
 		vm := &listing.VMs[position]
 		addDomain(vm.Name+vmSuffix, vm.Address)
+		addServices(vm.Name+vmSuffix, vm, true)
 		index.byName[vm.Name] = vm.Address
 		for key, value := range vm.Labels {
 			label := vmrecord.Label{Key: key, Value: value}
 			index.byLabel[label] = append(index.byLabel[label], vm)
+			addServices(value+"."+key+".label", vm, vm.IsRunning)
 			if vm.IsRunning {
 				addDomain(value+"."+key+".label", vm.Address)
 			} else {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// Zone holds NAME.vm for each VM, and VALUE.KEY.label for the running VMs with a label.
+	// Zone holds NAME.vm for each VM, and VALUE.KEY.label for the running VMs with a label. Below each,
+	// _PORT._PROTOCOL has the SRV records of a published port.
 	Zone       = "evac.internal."
 	vmSuffix   = ".vm"
 	ttlSeconds = 5
@@ -142,6 +143,14 @@ func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 			reply.Answer[0].Header().Ttl = 0
 		}
 	}
+	if question.Qtype == dns.TypeSRV {
+		isComplete = d.addServiceRecords(question, labels, reply) && isComplete
+	}
+	if address, isPublic := d.findPublicAddress(domain); isPublic || domain == publicDomain {
+		if exists = true; isPublic && question.Qtype == dns.TypeA {
+			reply.Answer = []dns.RR{&dns.A{Hdr: newHeader(question.Name, dns.TypeA), A: address.AsSlice()}}
+		}
+	}
 	rand.Shuffle(len(reply.Answer), func(a, b int) { reply.Answer[a], reply.Answer[b] = reply.Answer[b], reply.Answer[a] })
 	// The SOA record limits the caching of a negative answer (RFC 2308).
 	authority := []dns.RR{&dns.SOA{Hdr: newHeader(Zone, dns.TypeSOA), Ns: Zone, Mbox: Zone, Serial: 1, Minttl: ttlSeconds}}
@@ -149,7 +158,7 @@ func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 	case len(reply.Answer) > 0:
 	case domain == "" && question.Qtype == dns.TypeSOA:
 		reply.Answer = authority
-	case !isComplete && (!exists || question.Qtype == dns.TypeA):
+	case !isComplete && (!exists || question.Qtype == dns.TypeA || question.Qtype == dns.TypeSRV):
 		reply.Rcode = dns.RcodeServerFailure
 	case exists:
 		reply.Ns = authority

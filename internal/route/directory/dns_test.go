@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/miekg/dns"
 
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
@@ -153,5 +155,50 @@ func BenchmarkLookup(b *testing.B) {
 	exchange := startServer(b, "127.53.0.4", &Server{Directory: newDirectory()})
 	for b.Loop() {
 		exchange("udp", "g7.group.label."+Zone, dns.TypeA)
+	}
+}
+
+func TestPublishedPortsHaveServiceRecords(t *testing.T) {
+	pools, _ := addresspool.SplitPrefix(netip.MustParsePrefix("10.9.0.64/26"), "a")
+	pools[0].PublicAddress = netip.MustParseAddr("203.0.113.7")
+	var listings [catalog.ShardCount]catalog.Listing
+	for index, name := range []string{"lobby", "stopped", "db", "DB"} {
+		listing := &listings[catalog.GetShard(name)]
+		listing.VMs = append(listing.VMs, catalog.ListedVM{
+			Name: name, Address: addresspool.AddOffset(pools[0].Prefix.Addr(), 1+index), Labels: map[string]string{"app": "game"},
+			IsRunning: index == 0, Published: []vmrecord.PublishedPort{{Port: 443, Slot: 2}},
+		})
+	}
+	d := &Directory{}
+	for shard, listing := range listings {
+		listing.Digest = 1
+		d.storeListing(catalog.Shard(shard), listing)
+	}
+	d.SetPools(pools)
+	const target = " 203-0-113-7.public." + Zone
+	for _, test := range []struct {
+		name       string
+		recordType uint16
+		expected   string
+	}{
+		{"_443._TCP.lobby.vm", dns.TypeSRV, "NOERROR 0 0 1026" + target},
+		{"_443._tcp.stopped.vm", dns.TypeSRV, "NOERROR 0 0 2050" + target},
+		{"_443._tcp.game.app.label", dns.TypeSRV, "NOERROR 0 0 1026" + target},
+		{"_443._tcp.DB.vm", dns.TypeSRV, "NOERROR 0 0 4098" + target},
+		{"_443._tcp.Db.vm", dns.TypeSRV, "SERVFAIL"},
+		{"_443._udp.lobby.vm", dns.TypeSRV, "NXDOMAIN"},
+		{"_443._tcp.lobby.vm", dns.TypeA, "NOERROR"},
+		{"203-0-113-7.public", dns.TypeA, "NOERROR 203.0.113.7"},
+		{"203-0-113-8.public", dns.TypeA, "NXDOMAIN"},
+	} {
+		reply := &dns.Msg{}
+		d.answerQuestion(dns.Question{Name: test.name + "." + Zone, Qtype: test.recordType}, reply)
+		answer := dns.RcodeToString[reply.Rcode]
+		for _, record := range reply.Answer {
+			answer += " " + strings.TrimPrefix(record.String(), record.Header().String())
+		}
+		if answer != test.expected {
+			t.Errorf("%s has the answer %q, expected %q", test.name, answer, test.expected)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/transport"
 	"evac/internal/route/directory"
@@ -13,6 +14,10 @@ import (
 func (f *forwarder) newPoolClaimer(config Config, peers *transport.Transport, members membership.Directory, names *directory.Directory, logger *slog.Logger) *poolclaim.Claimer {
 	claims := poolclaim.Config{
 		Transport: peers, Members: members, OnRound: f.leases.SetPools, Logger: logger,
+		OnPoolChange: func(pools catalog.PoolCopy) {
+			f.path.public.setPools(pools)
+			names.SetPools(pools.Pools)
+		},
 		IsForwarding: func() bool { return f.path.getFailure() == "" },
 		// The leases do not depend on the catalog, and the catalog covers a cluster without VMs.
 		HasReachedMajority: func(maxAge time.Duration) bool {

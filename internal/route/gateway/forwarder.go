@@ -99,6 +99,7 @@ func (f *forwarder) getStats() Stats {
 		ForwardedPackets:           packetCount,
 		ForwardedBytes:             byteCount,
 		OverloadPackets:            overloadCount,
+		PublicPacketsLimited:       f.path.public.limitedCount.Load(),
 		UnroutablePackets:          droppedCount,
 		InvalidPackets:             f.invalidCount.Load(),
 		InvalidDatagrams:           f.socket.GetInvalidDatagramCount() + f.fenceSocket.GetInvalidDatagramCount(),

@@ -8,6 +8,8 @@
 // A packet with a stale epoch is dropped, counted and reported to its sender. Packets between VMs
 // pass the same checks without entering the kernel.
 //
+// A packet to or from the public address of a pool passes unchanged. Its port selects the VM (package nat).
+//
 // There is a shard for each processor. Under overload it serves its VMs in round robin.
 //
 // A live migration does not wait for the route leases. A guest's packet therefore also needs a permit of its
@@ -70,6 +72,8 @@ type Config struct {
 	DNSUpstream netip.AddrPort
 	// PoolHook is the command that routes an address pool to the gateway, or empty. See package poolclaim.
 	PoolHook string
+	// PublicPacketRate limits the packets per second from public networks to one VM. Zero selects the default.
+	PublicPacketRate int
 	// Drain is closed to make the gateway hand its traffic to the others and return. It forwards for at
 	// least ShutdownDelay more.
 	Drain         <-chan struct{}
@@ -92,6 +96,8 @@ type Stats struct {
 	UnroutablePackets int64
 	// OverloadPackets were dropped because their VM sent more than its share of an overloaded shard.
 	OverloadPackets int64
+	// PublicPacketsLimited were dropped because they exceeded Config.PublicPacketRate.
+	PublicPacketsLimited int64 `cbor:",omitempty"`
 	// InvalidPackets were malformed, had another VM's source address, or were for a node or a link-local address.
 	InvalidPackets int64
 	// InvalidDatagrams were malformed, replayed or not authentic.
@@ -133,7 +139,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer device.close()
-	path, err := configureKernelPath(device, vmNetwork)
+	path, err := configureKernelPath(device, vmNetwork, newPublicAddresses(cmp.Or(config.PublicPacketRate, DefaultPublicPacketRate)))
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,11 @@ func (s *shard) handleDeviceBatch(packets [][]byte) {
 	defer s.inboundMu.Unlock()
 	for _, packet := range packets {
 		// The kernel also sends IPv6 neighbor discovery to the device.
-		if source, destination, ok := tunnel.ParseAddresses(packet); ok && s.path.recordInput(source, destination) {
+		source, destination, isForVM := tunnel.ParseAddresses(packet)
+		if isForVM && !s.path.network.Contains(destination) {
+			destination, isForVM = s.path.public.admitInput(packet, source, destination)
+		}
+		if isForVM && s.path.recordInput(source, destination) {
 			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}})
 		}
 	}

@@ -45,6 +45,7 @@ type kernelPath struct {
 	queueCount int
 	network    netip.Prefix
 	dnsAddress netip.Addr
+	public     *publicAddresses
 
 	hasTestPassed, hasInput atomic.Bool
 	repairCount             atomic.Int64
@@ -55,8 +56,8 @@ type kernelPath struct {
 }
 
 // configureKernelPath brings the device up and routes network to it.
-func configureKernelPath(device tunDevice, network netip.Prefix) (*kernelPath, error) {
-	path := &kernelPath{queue: device[0], queueCount: len(device), network: network.Masked(), dnsAddress: directory.GetServerAddress(network)}
+func configureKernelPath(device tunDevice, network netip.Prefix, public *publicAddresses) (*kernelPath, error) {
+	path := &kernelPath{queue: device[0], queueCount: len(device), network: network.Masked(), dnsAddress: directory.GetServerAddress(network), public: public}
 	link, err := netlink.LinkByName(path.queue.name)
 	if err == nil {
 		path.linkIndex, err = link.Attrs().Index, path.configureLink(link)
@@ -139,6 +140,9 @@ func (p *kernelPath) checkPath() (hasRepaired bool, err error) {
 		if hasRepaired, err = true, p.configureLink(link); err == nil {
 			routedIndex, err = p.findRoutedLink()
 		}
+	}
+	if err == nil && routedIndex == p.linkIndex {
+		err = p.public.routeToDevice(link)
 	}
 	if err != nil {
 		return false, err

@@ -82,7 +82,8 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	case verdict == routelease.VerdictStale:
 		s.staleCount.Add(1)
 		s.reportStaleLocked(message.From, route)
-	case source != route.Address, isForDNS && !guestfilter.IsForDNSPort(message.Payload),
+	case source != route.Address && !s.path.public.isOutputOf(route.Address, message.Payload, destination),
+		isForDNS && !guestfilter.IsForDNSPort(message.Payload),
 		!isForDNS && !isForGuest && !s.guestFilter.AllowsPacket(message.Payload):
 		s.invalidCount.Add(1)
 	case !s.isPermittedLocked(message):

@@ -147,16 +147,16 @@ func (s *gatewaySet) finishPingLocked(contact *gatewayContact) {
 }
 
 // appendUsable appends the gateways for guest output: the live ones with the best state, without the
-// slow ones if others remain. If all are silent, as after a local freeze, it appends the one that was
+// slow ones unless acceptsSlow is set or no others remain. If all are silent, as after a local freeze, it appends the one that was
 // heard last. The first preferredCount of them have the highest affinity to address.
-func (s *gatewaySet) appendUsable(gateways []ids.HostID, address netip.Addr) (usable []ids.HostID, preferredCount int) {
+func (s *gatewaySet) appendUsable(gateways []ids.HostID, address netip.Addr, acceptsSlow bool) (usable []ids.HostID, preferredCount int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	now, initialCount, bestRank, bestAffinity := time.Now(), len(gateways), math.MaxInt, 0
 	for i := range s.contacts {
 		contact := &s.contacts[i]
 		rank := 2 * int(contact.state)
-		if now.Before(contact.slowUntil) {
+		if now.Before(contact.slowUntil) && !acceptsSlow {
 			rank++
 		}
 		if rank > bestRank || i < len(s.contacts)-1 && now.Sub(contact.lastHeartbeat) >= gatewayTimeout {

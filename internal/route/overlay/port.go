@@ -63,7 +63,13 @@ type Port struct {
 
 // SendPackets passes guest output to the kernel before it returns, whether or not the port holds
 // its input. It drops packets with another source address.
-func (p *Port) SendPackets(packets [][]byte) {
+func (p *Port) SendPackets(packets [][]byte) { p.sendOutput(packets, false) }
+
+// SendPublicPackets is SendPackets for output with the public address of the VM's pool, which only the gateways check.
+// A cloud passes it only from the gateway that has that address, so it does not avoid a slow one.
+func (p *Port) SendPublicPackets(packets [][]byte) { p.sendOutput(packets, true) }
+
+func (p *Port) sendOutput(packets [][]byte, isPublic bool) {
 	if p.closed.Load() {
 		return
 	}
@@ -71,7 +77,7 @@ func (p *Port) SendPackets(packets [][]byte) {
 	if now := time.Now().Unix(); e.lastOutputTime.Load() != now {
 		e.lastOutputTime.Store(now)
 	}
-	gateways, preferredCount := e.gateways.appendUsable(make([]ids.HostID, 0, typicalGatewayCount), p.address)
+	gateways, preferredCount := e.gateways.appendUsable(make([]ids.HostID, 0, typicalGatewayCount), p.address, isPublic)
 	if len(gateways) == 0 {
 		e.unroutableCount.Add(int64(len(packets)))
 		return
@@ -80,7 +86,7 @@ func (p *Port) SendPackets(packets [][]byte) {
 	defer writer.Release()
 	usedGateways := make([]ids.HostID, 0, typicalGatewayCount)
 	for _, packet := range packets {
-		if source, _, ok := tunnel.ParseAddresses(packet); !ok || source != p.address {
+		if source, _, ok := tunnel.ParseAddresses(packet); !ok || source != p.address && !isPublic {
 			e.invalidPacketCount.Add(1)
 			continue
 		}

@@ -45,7 +45,7 @@ func TestSilentGatewayIsUsedOnlyAsLastResort(t *testing.T) {
 		set.recordHeartbeat(2, routelease.GatewayReady, false, nil)
 		expectUsable := func(expected ...ids.HostID) {
 			t.Helper()
-			if usable, _ := set.appendUsable(nil, netip.Addr{}); !slices.Equal(usable, expected) {
+			if usable, _ := set.appendUsable(nil, netip.Addr{}, false); !slices.Equal(usable, expected) {
 				t.Errorf("usable gateways are %v, expected %v", usable, expected)
 			}
 		}
@@ -135,7 +135,7 @@ func TestOutputUsesGatewaysWithBestState(t *testing.T) {
 			{1, routelease.GatewayFailed, []ids.HostID{2}},
 		} {
 			set.recordHeartbeat(step.gateway, step.state, false, nil)
-			if usable, _ := set.appendUsable(nil, netip.Addr{}); !slices.Equal(usable, step.expected) {
+			if usable, _ := set.appendUsable(nil, netip.Addr{}, false); !slices.Equal(usable, step.expected) {
 				t.Errorf("after heartbeat %d the gateways are %v, expected %v", index, usable, step.expected)
 			}
 		}
@@ -163,7 +163,7 @@ func TestOutputPrefersResponsiveGatewaysOfLocalZone(t *testing.T) {
 			time.Sleep(slowGatewayDuration * 2 / 5)
 			set.recordHeartbeat(1, routelease.GatewayReady, true, nil)
 			set.recordHeartbeat(2, routelease.GatewayReady, false, nil)
-			gateways, preferredCount := set.appendUsable(nil, netip.Addr{})
+			gateways, preferredCount := set.appendUsable(nil, netip.Addr{}, false)
 			for port := range uint16(20) {
 				if selected := flows.selectReturnGateway(gateways, preferredCount, buildTCPPacket(port)); selected != step.expected {
 					t.Fatalf("step %d selected gateway %d, expected %d", index, selected, step.expected)
@@ -180,7 +180,7 @@ func TestOutputPrefersTheGatewayOfItsPool(t *testing.T) {
 	set.recordHeartbeat(2, routelease.GatewayReady, false, pools.MergeRanges())
 	set.recordHeartbeat(3, routelease.GatewayReady, true, nil)
 	for address, expected := range map[string][]ids.HostID{"10.200.0.63": {2}, "10.200.0.64": {1, 3}} {
-		if gateways, preferredCount := set.appendUsable(nil, netip.MustParseAddr(address)); len(gateways) != 3 || !slices.Equal(gateways[:preferredCount], expected) {
+		if gateways, preferredCount := set.appendUsable(nil, netip.MustParseAddr(address), false); len(gateways) != 3 || !slices.Equal(gateways[:preferredCount], expected) {
 			t.Errorf("%s prefers the first %d of %v, expected %v", address, preferredCount, gateways, expected)
 		}
 	}

@@ -103,6 +103,8 @@ func (p *port) SendPackets(packets [][]byte) {
 	p.sendToGateways(func(verdict routelease.Verdict) { p.process.cluster.oracle.recordPacket(p.vm, p.epoch, verdict) })
 }
 
+func (p *port) SendPublicPackets(packets [][]byte) { p.SendPackets(packets) }
+
 func (p *port) Deliver(func([][]byte)) {
 	p.process.recordStep("Port.Deliver")
 	p.isDelivering.Store(true)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -45,6 +46,9 @@ type Warning struct {
 	VM          string    `json:"vm"`
 	Host        string    `json:"host"`
 	Epoch       ids.Epoch `json:"epoch"`
+	// PublicPorts holds the public port of each published one, such as "tcp/443", at PublicAddress.
+	PublicAddress netip.Addr        `json:"public_address,omitzero"`
+	PublicPorts   map[string]uint16 `json:"public_ports,omitempty"`
 }
 
 // WarningServer answers "GET /v1/state[?after=VERSION]" on the address of the guest's router. It delays the
@@ -152,6 +156,9 @@ func isRequestStart(payload []byte) bool {
 
 func (s *WarningServer) answerWaiters(warning Warning) (responses [][]byte, hasWaiters bool) {
 	warning.Version = fmt.Sprintf("%d-%s", warning.Epoch, warning.State)
+	if warning.PublicAddress.IsValid() {
+		warning.Version += fmt.Sprintf("-%x", crc32.ChecksumIEEE(fmt.Append(nil, warning.PublicAddress, warning.PublicPorts)))
+	}
 	if !warning.RestartTime.IsZero() {
 		warning.Version += fmt.Sprint("-", warning.RestartTime.Unix())
 		warning.SecondsLeft = new(max(time.Until(warning.RestartTime), 0).Round(time.Millisecond).Seconds())

@@ -3,6 +3,9 @@
 // A pool is a /26 of the VM network with a home zone. The network routes it to one gateway of that zone, and the VMs
 // with its addresses prefer the hosts there, so their packets cross no zone. Pools affect cost and latency, never
 // safety: any gateway may carry any VM, and any host may run it.
+//
+// A pool may have a public address, whose ports are divided among its VMs by their offsets (public.go). A pool of one
+// address, a /32, gives its VM all ports.
 package addresspool
 
 import (
@@ -16,7 +19,7 @@ import (
 )
 
 const (
-	// PrefixLength is that of every pool.
+	// PrefixLength is that of every pool with more than one address.
 	PrefixLength = 26
 	// AddressCount is the size of a pool. Its first address goes to no new VM.
 	AddressCount = 1 << (32 - PrefixLength)
@@ -35,6 +38,10 @@ var (
 type Pool struct {
 	Prefix netip.Prefix `cbor:"1,keyasint"`
 	Zone   string       `cbor:"2,keyasint"`
+	// PublicAddress is what clients see, and GatewayAddress what their packets have at a gateway. The two differ
+	// behind a cloud's one-to-one NAT. Both are zero in a pool without a public address.
+	PublicAddress  netip.Addr `cbor:"3,keyasint,omitzero"`
+	GatewayAddress netip.Addr `cbor:"4,keyasint,omitzero"`
 }
 
 // Set holds disjoint pools in order of address. No method modifies it.
@@ -48,8 +55,8 @@ func ParsePrefix(text string, network netip.Prefix) (netip.Prefix, error) {
 		return prefix, fmt.Errorf("%w: prefix %.60q is not an IPv4 prefix such as %s", ErrInvalid, text, netip.PrefixFrom(network.Addr(), PrefixLength))
 	case prefix != prefix.Masked():
 		return prefix, fmt.Errorf("%w: prefix %s has host bits; the prefix is %s", ErrInvalid, prefix, prefix.Masked())
-	case prefix.Bits() > PrefixLength:
-		return prefix, fmt.Errorf("%w: prefix %s is smaller than one pool, which is a /%d", ErrInvalid, prefix, PrefixLength)
+	case prefix.Bits() > PrefixLength && !prefix.IsSingleIP():
+		return prefix, fmt.Errorf("%w: prefix %s is smaller than one pool, which is a /%d, or a /32 for one VM", ErrInvalid, prefix, PrefixLength)
 	case prefix.Bits() < network.Bits() || !network.Contains(prefix.Addr()):
 		return prefix, fmt.Errorf("%w: prefix %s is not inside the VM network %s", ErrInvalid, prefix, network)
 	}
@@ -58,6 +65,9 @@ func ParsePrefix(text string, network netip.Prefix) (netip.Prefix, error) {
 
 // SplitPrefix returns the pools of zone that make up a result of ParsePrefix.
 func SplitPrefix(prefix netip.Prefix, zone string) (Set, error) {
+	if prefix.IsSingleIP() {
+		return Set{{Prefix: prefix, Zone: zone}}, nil
+	}
 	poolCount := 1 << (PrefixLength - prefix.Bits())
 	if poolCount > MaxPoolCount {
 		return nil, fmt.Errorf("%w: prefix %s has %d pools, but a cluster has at most %d", ErrInvalid, prefix, poolCount, MaxPoolCount)
@@ -76,20 +86,21 @@ func AddOffset(address netip.Addr, offset int) netip.Addr {
 	return netip.AddrFrom4(octets)
 }
 
-// GetPrefix returns the prefix that a pool with the IPv4 address would have.
-func GetPrefix(address netip.Addr) netip.Prefix {
-	return netip.PrefixFrom(address, PrefixLength).Masked()
+// ListPossiblePrefixes returns the prefixes that a pool with the IPv4 address can have.
+func ListPossiblePrefixes(address netip.Addr) [2]netip.Prefix {
+	return [...]netip.Prefix{netip.PrefixFrom(address, PrefixLength).Masked(), netip.PrefixFrom(address, address.BitLen())}
 }
 
 func comparePool(pool Pool, prefix netip.Prefix) int { return pool.Prefix.Compare(prefix) }
 
 // FindPool returns the pool that contains address.
 func (s Set) FindPool(address netip.Addr) (pool Pool, isFound bool) {
-	index, isFound := slices.BinarySearchFunc(s, GetPrefix(address), comparePool)
-	if !isFound {
-		return Pool{}, false
+	for _, prefix := range ListPossiblePrefixes(address) {
+		if index, isFound := slices.BinarySearchFunc(s, prefix, comparePool); isFound {
+			return s[index], true
+		}
 	}
-	return s[index], true
+	return Pool{}, false
 }
 
 // GetHomeZone returns the zone of the pool that contains address, or "".
@@ -101,6 +112,11 @@ func (s Set) GetHomeZone(address netip.Addr) string {
 // SelectZone returns the pools whose home is zone.
 func (s Set) SelectZone(zone string) Set {
 	return slices.DeleteFunc(slices.Clone(s), func(pool Pool) bool { return pool.Zone != zone })
+}
+
+// SelectShared returns the pools of more than one address. A VM gets the others only by requesting their address.
+func (s Set) SelectShared() Set {
+	return slices.DeleteFunc(slices.Clone(s), func(pool Pool) bool { return pool.Prefix.IsSingleIP() })
 }
 
 // ListZones returns the home zones in order.
@@ -122,16 +138,25 @@ func (s Set) ListPrefixes() []netip.Prefix {
 	return prefixes
 }
 
-// AddPools returns the union of s and added. A pool that is in both must be equal in both.
+// AddPools returns the union of s and added. A pool that is in both must be equal in both, but may gain a public address.
 func (s Set) AddPools(added Set) (Set, error) {
 	union := slices.Clone(s)
 	for _, pool := range added {
-		index, exists := slices.BinarySearchFunc(union, pool.Prefix, comparePool)
-		if !exists {
+		index := slices.IndexFunc(union, func(other Pool) bool { return other.Prefix.Overlaps(pool.Prefix) })
+		switch {
+		case index < 0:
+			index, _ = slices.BinarySearchFunc(union, pool.Prefix, comparePool)
 			union = slices.Insert(union, index, pool)
-		} else if union[index] != pool {
-			return nil, fmt.Errorf("%w: %s is already a pool of zone %s; delete it first", ErrOverlap, pool.Prefix, union[index].Zone)
+		case union[index] == pool, union[index] == Pool{Prefix: pool.Prefix, Zone: pool.Zone}:
+			union[index] = pool
+		case union[index].PublicAddress.IsValid():
+			return nil, fmt.Errorf("%w: %s is already a pool of zone %s with the public address %s; delete it first", ErrOverlap, union[index].Prefix, union[index].Zone, union[index].PublicAddress)
+		default:
+			return nil, fmt.Errorf("%w: %s is already a pool of zone %s; delete it first", ErrOverlap, union[index].Prefix, union[index].Zone)
 		}
+	}
+	if err := union.validateUniquePublicAddresses(); err != nil {
+		return nil, err
 	}
 	if len(union) > MaxPoolCount {
 		return nil, fmt.Errorf("%w: the cluster would have %d pools, but it has at most %d", ErrInvalid, len(union), MaxPoolCount)
@@ -142,7 +167,7 @@ func (s Set) AddPools(added Set) (Set, error) {
 // RemovePools returns the pools outside and inside a result of ParsePrefix, which must contain one.
 func (s Set) RemovePools(prefix netip.Prefix) (remaining, removed Set, err error) {
 	for _, pool := range s {
-		if prefix.Contains(pool.Prefix.Addr()) {
+		if prefix.Contains(pool.Prefix.Addr()) && prefix.Bits() <= pool.Prefix.Bits() {
 			removed = append(removed, pool)
 		} else {
 			remaining = append(remaining, pool)
@@ -170,7 +195,7 @@ func (s Set) MergeRanges() (ranges Ranges) {
 		if len(ranges) == 0 || ranges[len(ranges)-1].Last.Next() != first {
 			ranges = append(ranges, Range{First: first})
 		}
-		ranges[len(ranges)-1].Last = AddOffset(first, AddressCount-1)
+		ranges[len(ranges)-1].Last = AddOffset(first, 1<<(first.BitLen()-pool.Prefix.Bits())-1)
 	}
 	return ranges
 }

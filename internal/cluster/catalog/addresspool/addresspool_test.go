@@ -37,6 +37,8 @@ func TestAddedPrefixIsSplitOrRefusedWithItsCause(t *testing.T) {
 		{"10.200.0.0/23", "a", 8, nil, ""},
 		{"10.200.0.128/25", "b", 0, ErrOverlap, "10.200.0.128/26 is already a pool of zone a"},
 		{"10.200.0.0/16", "b", 0, ErrOverlap, "10.200.0.0/26 is already"},
+		{"10.200.1.7/32", "b", 5, nil, ""},
+		{"10.200.0.7/32", "a", 0, ErrOverlap, "10.200.0.0/26 is already"},
 		{"10.200.1.0", "b", 0, ErrInvalid, "not an IPv4 prefix"},
 		{"", "b", 0, ErrInvalid, "not an IPv4 prefix"},
 		{"::ffff:10.200.1.0/120", "b", 0, ErrInvalid, "not an IPv4 prefix"},
@@ -59,7 +61,7 @@ func TestLookupsAgreeWithALinearSearchAfterRandomChanges(t *testing.T) {
 	random, base := rand.New(rand.NewPCG(seed, 0)), netip.MustParseAddr("10.200.0.0")
 	var pools Set
 	for range 2000 {
-		prefix := netip.PrefixFrom(AddOffset(base, random.IntN(4096)), 23+random.IntN(4)).Masked()
+		prefix := netip.PrefixFrom(AddOffset(base, random.IntN(4096)), []int{23, 25, 26, 32}[random.IntN(4)]).Masked()
 		if random.IntN(3) == 0 {
 			if remaining, _, err := pools.RemovePools(prefix); err == nil {
 				pools = remaining
@@ -67,7 +69,7 @@ func TestLookupsAgreeWithALinearSearchAfterRandomChanges(t *testing.T) {
 		} else if union, err := addPrefix(pools, prefix.String(), string(rune('a'+random.IntN(3)))); err == nil {
 			pools = union
 		}
-		address, expectedZone := AddOffset(base, random.IntN(4096)), ""
+		address, expectedZone := AddOffset(prefix.Addr(), random.IntN(2)*random.IntN(256)), ""
 		if index := slices.IndexFunc(pools, func(pool Pool) bool { return pool.Prefix.Contains(address) }); index >= 0 {
 			expectedZone = pools[index].Zone
 		}
@@ -77,5 +79,34 @@ func TestLookupsAgreeWithALinearSearchAfterRandomChanges(t *testing.T) {
 	}
 	if zone := pools.GetHomeZone(netip.Addr{}); zone != "" {
 		t.Errorf("the zero address has zone %q", zone)
+	}
+}
+
+func TestPublicAddressesAreValidatedAndDividedAmongTheVMs(t *testing.T) {
+	shared, _ := addPrefix(nil, "10.200.0.0/25", "a")
+	for _, test := range []struct {
+		texts         []string
+		expectedCause string
+	}{
+		{[]string{"203.0.113.1"}, "needs as many public addresses, not 1"},
+		{[]string{"203.0.113.1", "203.0.113.2=203.0.113.1"}, "would both have the public address 203.0.113.1"},
+		{[]string{"203.0.113.1", "10.0.0.1"}, "outside the VM network"},
+		{[]string{"203.0.113.1", "127.0.0.1"}, "unicast IPv4"},
+		{[]string{"203.0.113.1", "203.0.113.2="}, "unicast IPv4"},
+	} {
+		added, err := shared.WithPublicAddresses(test.texts, testNetwork)
+		if err == nil {
+			_, err = shared.AddPools(added)
+		}
+		if err == nil || !strings.Contains(err.Error(), test.expectedCause) {
+			t.Errorf("%q gives %v, expected %q", test.texts, err, test.expectedCause)
+		}
+	}
+	pools, _ := shared.WithPublicAddresses([]string{"203.0.113.1", " 203.0.113.2 = 192.0.2.2"}, testNetwork)
+	for port := range 1 << 16 {
+		block, hasBlock := pools.GetPortBlock(pools[1].GetPortOwner(uint16(port)))
+		if hasBlock != (port >= 1024) || hasBlock && (!block.ContainsPort(uint16(port)) || block.LastPort-block.FirstPort != 1023 || block.GatewayAddress.String() != "192.0.2.2") {
+			t.Fatalf("the owner of port %d has the block %+v", port, block)
+		}
 	}
 }

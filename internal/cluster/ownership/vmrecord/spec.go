@@ -51,6 +51,10 @@ type Spec struct {
 	Address string `cbor:"262,keyasint,omitempty"`
 	// Zone is the requested home zone of Record.Address, or empty.
 	Zone string `cbor:"420,keyasint,omitempty"`
+	// Published is a result of ParsePublished.
+	Published []PublishedPort `cbor:"421,keyasint,omitempty"`
+	// HasOutboundNAT gives the guest's own connections to public networks the public address of its pool.
+	HasOutboundNAT bool `cbor:"422,keyasint,omitempty"`
 }
 
 // GetFailoverTimeout returns the silence of its owner after which the VM is evicted.
@@ -127,6 +131,6 @@ func (s Spec) HasEqualResources(other Spec) bool {
 // Equal reports whether all fields are equal.
 func (s Spec) Equal(other Spec) bool {
 	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe && s.SnapshotSchedule == other.SnapshotSchedule && s.FailoverTimeout == other.FailoverTimeout &&
-		slices.Equal(s.Ingress, other.Ingress) && s.Address == other.Address && s.Zone == other.Zone &&
+		slices.Equal(s.Ingress, other.Ingress) && s.Address == other.Address && s.Zone == other.Zone && s.hasEqualPublicAccess(other) &&
 		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
 }

@@ -58,6 +58,8 @@ type Config struct {
 	IsForwarding func() bool
 	// HasReachedMajority reports whether most of the cluster has answered the gateway within maxAge.
 	HasReachedMajority func(maxAge time.Duration) bool
+	// OnPoolChange receives each new revision, before any hook runs for it.
+	OnPoolChange func(catalog.PoolCopy)
 	// OnRound receives the pools that the gateway serves.
 	OnRound func(served addresspool.Ranges)
 	Logger  *slog.Logger
@@ -89,9 +91,11 @@ type Claimer struct {
 	changeTime    time.Time
 
 	// mu guards the fields below.
-	mu        sync.Mutex
-	claims    map[netip.Prefix]claim
-	isRunning map[netip.Prefix]bool
+	mu sync.Mutex
+	// claimedPools holds what each of claims has routed, which a change of the pool outdates.
+	claimedPools map[netip.Prefix]addresspool.Pool
+	claims       map[netip.Prefix]claim
+	isRunning    map[netip.Prefix]bool
 	// queue holds the due pools of the latest round whose hooks have not started.
 	queue      addresspool.Set
 	isStopping bool
@@ -104,7 +108,8 @@ type Claimer struct {
 func New(config Config) *Claimer {
 	c := &Claimer{
 		config: config, roundEnded: workqueue.NewSignal(),
-		peers: map[ids.HostID]*peer{}, claims: map[netip.Prefix]claim{}, isRunning: map[netip.Prefix]bool{},
+		peers: map[ids.HostID]*peer{}, claimedPools: map[netip.Prefix]addresspool.Pool{},
+		claims: map[netip.Prefix]claim{}, isRunning: map[netip.Prefix]bool{},
 	}
 	reportMethod.Handle(config.Transport, func(context.Context, ids.HostID, struct{}) (report, error) {
 		c.mu.Lock()
@@ -152,8 +157,10 @@ func (c *Claimer) Run(ctx context.Context) {
 			c.pollPeers(roundCtx)
 		}
 		c.finishRound(ctx)
-		fetch.Wait()
-		c.pools = fetched
+		if fetch.Wait(); fetched.Revision != c.pools.Revision {
+			c.pools = fetched
+			c.config.OnPoolChange(fetched)
+		}
 		<-roundCtx.Done()
 		cancel()
 	}
@@ -224,8 +231,8 @@ func (c *Claimer) finishRound(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.claims, func(prefix netip.Prefix, _ claim) bool {
-		_, exists := c.pools.Pools.FindPool(prefix.Addr())
-		return !exists
+		pool, _ := c.pools.Pools.FindPool(prefix.Addr())
+		return pool != c.claimedPools[prefix]
 	})
 	s, isComplete := c.takeSnapshotLocked()
 	served := s.selectServedPools(s.local)
@@ -269,7 +276,7 @@ func (c *Claimer) claimPool(ctx context.Context, pool addresspool.Pool) {
 	} else if !c.status.Served.Contains(pool.Prefix.Addr()) {
 		c.config.Logger.Info("pool claimed", "pool", pool.Prefix, "zone", pool.Zone, "duration", time.Since(startTime))
 	}
-	c.claims[pool.Prefix] = result
+	c.claims[pool.Prefix], c.claimedPools[pool.Prefix] = result, pool
 	delete(c.isRunning, pool.Prefix)
 	c.startHooksLocked(ctx)
 }

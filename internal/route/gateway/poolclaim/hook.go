@@ -43,7 +43,10 @@ func (o *outputSuffix) Write(data []byte) (int, error) {
 func (h Hook) RunCommand(ctx context.Context, pool addresspool.Pool) error {
 	var output outputSuffix
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", h.Command)
-	command.Env = append(os.Environ(), "PREFIX="+pool.Prefix.String(), "ZONE="+pool.Zone, "GATEWAY_ADDRESS="+h.GatewayAddress.String())
+	command.Env = append(os.Environ(), "PUBLIC_ADDRESS=", "ROUTED_ADDRESS=", "PREFIX="+pool.Prefix.String(), "ZONE="+pool.Zone, "GATEWAY_ADDRESS="+h.GatewayAddress.String())
+	if pool.PublicAddress.IsValid() {
+		command.Env = append(command.Env, "PUBLIC_ADDRESS="+pool.PublicAddress.String(), "ROUTED_ADDRESS="+pool.GatewayAddress.String())
+	}
 	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, outputTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
