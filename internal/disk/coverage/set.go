@@ -71,6 +71,27 @@ func (s Set) GetStamps(block int64) Intervals {
 	return nil
 }
 
+// FindBlock returns the first block from first on that has a pair, or EndOfDisk.
+func (s Set) FindBlock(first int64) int64 {
+	if index := s.findRegion(first); index < len(s) {
+		return max(s[index].First, first)
+	}
+	return EndOfDisk
+}
+
+// GetBounds returns the smallest interval that has every stamp of s.
+func (s Set) GetBounds() (bounds Interval) {
+	for index, region := range s {
+		if after := region.Stamps[0].After; index == 0 || after.IsBefore(bounds.After) {
+			bounds.After = after
+		}
+		if through := region.Stamps[len(region.Stamps)-1].Through; bounds.Through.IsBefore(through) {
+			bounds.Through = through
+		}
+	}
+	return bounds
+}
+
 // findRegion returns the index of the first region that ends after block.
 func (s Set) findRegion(block int64) int {
 	return sort.Search(len(s), func(index int) bool { return s[index].End > block })

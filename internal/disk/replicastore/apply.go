@@ -10,6 +10,9 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 	if err := r.applyGrowthLocked(c.GrownBytes); err != nil {
 		return nil, err
 	}
+	if c.Copy != nil {
+		return nil, r.enableCopy().applyRecordLocked(c)
+	}
 	if c.State.Base != r.state.Base && !c.State.Base.IsZero() {
 		r.tail = tailMeter{} // The batches in the gap were not counted.
 	} else if c.State.Progress != r.state.Progress {

@@ -93,6 +93,7 @@ func (r *Replica) storeTable() (*tableSnapshot, error) {
 		r.describedNumber = number
 	}
 	snapshot.description.Undo = snapshot.undo.encryptBatches(r.files)
+	snapshot.description.Copy.encryptPending(r.files)
 	return snapshot, syncFiles(r.files.listFiles())
 }
 
@@ -104,6 +105,7 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 	}
 	snapshot := &tableSnapshot{description: manifestReplica{Identity: r.identity, State: r.state, RecordNumber: r.recordNumber, GrownBytes: r.recordedBytes}, retiredSlots: r.retiredSlots}
 	snapshot.undo, r.retiredSlots = r.undo, nil
+	snapshot.description.Copy = r.copy.Load().takeSnapshotLocked()
 	for extent, cached := range r.pages {
 		if cached.isDirty {
 			value := r.table.getRow(extent)

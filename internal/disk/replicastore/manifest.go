@@ -45,6 +45,8 @@ type manifestReplica struct {
 	GrownBytes int64 `cbor:"6,keyasint,omitempty"`
 	// Undo is omitted from the description in the index file.
 	Undo []undoBatch `cbor:"7,keyasint,omitempty"`
+	// Copy is set for the files of a Copy.
+	Copy *storedCopy `cbor:"8,keyasint,omitempty"`
 }
 
 func newReplicaIdentity(id fileID, disk ids.VMID, sizeBytes int64) replicaIdentity {

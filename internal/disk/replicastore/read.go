@@ -209,12 +209,4 @@ func (b *Batch) addChangedBlocks(blocks []Block, policy LossPolicy) error {
 	return nil
 }
 
-func (b *Batch) addRange(added BlockRange) {
-	if len(b.Ranges) > 0 {
-		if last := &b.Ranges[len(b.Ranges)-1]; last.First+last.Count == added.First && last.Stamp == added.Stamp && last.Corrupt == added.Corrupt {
-			last.Count += added.Count
-			return
-		}
-	}
-	b.Ranges = append(b.Ranges, added)
-}
+func (b *Batch) addRange(added BlockRange) { b.Ranges = appendRange(b.Ranges, added) }

@@ -35,6 +35,8 @@ type record struct {
 	AmendsUndo bool `cbor:"13,keyasint,omitempty"`
 	// CopiedUndoStart is set by narrowGap. The undo log has no outdated value for the batches from that stamp on.
 	CopiedUndoStart OptionalStamp `cbor:"14,keyasint,omitzero"`
+	// Copy is set in every record of a Copy, apart from its deletion. State and IsConditional then have no meaning.
+	Copy *copyChange `cbor:"15,keyasint,omitempty"`
 
 	// data is the body of the record: the ciphertext of those Blocks that have data, and then of UndoIndexes.
 	data []byte
@@ -107,7 +109,7 @@ func (c *record) validateRecord(blockCount int64) error {
 		slices.ContainsFunc(c.Blocks, func(change blockChange) bool { return !isRangeValid(change.Index, 1, blockCount) }) {
 		return fmt.Errorf("record %d changes blocks outside a disk of %d blocks: %w", c.Number, blockCount, ErrInvalidArgument)
 	}
-	return nil
+	return c.Copy.validateChange()
 }
 
 func isRangeValid(first, count, limit int64) bool {

@@ -235,7 +235,7 @@ func (r *Replica) loadTable(description manifestReplica) error {
 		// A lost chunk keeps its reference until it changes, so it is valid again if the file is restored.
 		r.table.chunks[reference.Index].reference, r.table.chunks[reference.Index].isDirty = reference, false
 	}
-	return errors.Join(r.loadUndoLog(description.Undo), r.inspectTable(description.FileLengths))
+	return errors.Join(r.loadUndoLog(description.Undo), r.loadCopy(description.Copy), r.inspectTable(description.FileLengths))
 }
 
 // inspectTable reserves the used slots, and reports the extents that are damaged or reach beyond the

@@ -127,7 +127,9 @@ func (r *recovery) replayJournal(log *journalLog) error {
 			return fmt.Errorf("replay journal of disk %s: %w", replica.GetDisk(), err)
 		}
 		hasLostRecords, mayLackRecords := log.hasLostFrames && (hasGap || log.hasInvalidFrame[id]), hasUnattributedLoss && !log.hasFrameAfterLoss[id]
-		if mayLackRecords && !hasLostRecords {
+		if c := replica.copy.Load(); c != nil {
+			c.reportReplay(hasLostRecords || mayLackRecords)
+		} else if mayLackRecords && !hasLostRecords {
 			r.config.Logger.Error("replica may have lost its last journal records", "disk", replica.GetDisk(), "progress", replica.state.Progress)
 			replica.state.MayLackRecords = true
 		} else if hasLostRecords || mayLackRecords {

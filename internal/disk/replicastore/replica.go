@@ -24,6 +24,8 @@ type Replica struct {
 	files    *replicaFiles
 	slots    slotAllocator
 	health   extentHealth
+	// copy is set once, by the first record of a Copy or by its element of the manifest.
+	copy atomic.Pointer[Copy]
 	// formerImageLock is held while a frame is appended to the former image. It is a channel because a wait for a
 	// sync.Mutex during file I/O would stop the clock of package synctest.
 	formerImageLock chan struct{}

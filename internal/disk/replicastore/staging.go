@@ -16,24 +16,28 @@ func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error 
 	if err := r.waitUntilCreated(ctx); err != nil {
 		return err
 	}
-	for _, changed := range batch.Ranges {
+	return r.stageRecord(ctx, c, r.splitChanges(c, batch.Ranges, batch.Blocks))
+}
+
+// splitChanges returns the whole extents of written that go to free slots, and adds ranges and the other blocks to c.
+func (r *Replica) splitChanges(c *record, ranges []BlockRange, written []Block) (images []slotImage) {
+	for _, changed := range ranges {
 		c.Ranges = append(c.Ranges, rangeChange{First: changed.First, Count: changed.Count, Entry: newEntry(Block{Stamp: changed.Stamp, Corrupt: changed.Corrupt})})
 	}
-	usesSlots := len(batch.Blocks) >= ExtentBlockCount && r.hasSpareSlots()
-	var images []slotImage
-	for blocks := range splitByExtent(batch.Blocks, func(block Block) int64 { return block.Index }) {
+	usesSlots := len(written) >= ExtentBlockCount && r.hasSpareSlots()
+	for blocks := range splitByExtent(written, func(block Block) int64 { return block.Index }) {
 		if usesSlots && len(blocks) == ExtentBlockCount {
 			images = append(images, newSlotImage(acquireSlotBuffer(), blocks))
 			continue
 		}
 		if c.Blocks == nil {
-			c.reserveBlocks(len(batch.Blocks) - len(images)*ExtentBlockCount)
+			c.reserveBlocks(len(written) - len(images)*ExtentBlockCount)
 		}
 		for _, block := range blocks {
 			c.addBlock(block, diskrecord.Stamp{})
 		}
 	}
-	return r.stageRecord(ctx, c, images)
+	return images
 }
 
 // stageRecord completes the record of a batch, whose rows are those of images.

@@ -1,0 +1,118 @@
+package replicastore
+
+import (
+	"context"
+	"fmt"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+)
+
+// Copy is a replica that applies writes only after their commit. Package diskprotocol has the protocol, and package
+// coverage the meaning of holes. A Copy is safe for concurrent use, and keeps these invariants across a crash:
+//
+//  1. A log entry is first pending: it is in the journal, the manifest or free slots, and changes no block.
+//  2. A pending entry is applied by the record that has its commit point, so a replay applies the same entries.
+//  3. Entries and fills replace a block only by one with the same or a later stamp, or by one that is proven up to
+//     the bound of a lost value. Their order therefore does not matter.
+//  4. The blocks of a fill and the holes that they close are in one record.
+//
+// After a deletion or an I/O error its methods fail, and Engine.GetCopy returns its successor, if any.
+type Copy struct {
+	replica     *Replica
+	incarnation ids.Incarnation
+
+	// The replica's submitMu guards these fields, which last only as long as the incarnation.
+	fence diskrecord.Writer
+	// submittedCommitPoint is the latest one in a record that may not be durable yet.
+	submittedCommitPoint diskrecord.Stamp
+
+	// The replica's mu guards the remaining fields. The slices are replaced, but never modified.
+	coverage coverage.Coverage
+	// pending is in ascending order of stamp.
+	pending        []*pendingEntry
+	mayLackEntries bool
+}
+
+// CreateCopy returns the copy of disk, which it creates empty if there is none, and grows to at least sizeBytes.
+func (e *Engine) CreateCopy(ctx context.Context, disk ids.VMID, sizeBytes int64) (*Copy, error) {
+	if err := ValidateSize(sizeBytes); err != nil {
+		return nil, err
+	}
+	if existing, err := e.GetCopy(disk); err == nil {
+		existing.Grow(sizeBytes)
+		return existing, e.GetWriteError()
+	}
+	replica, err := e.createReplica(ctx, disk, sizeBytes, State{}, record{Copy: &copyChange{}})
+	if err != nil {
+		return nil, err
+	}
+	if c := replica.copy.Load(); c != nil {
+		return c, nil
+	}
+	return nil, fmt.Errorf("disk %s has a replica that has not been converted: %w", disk, ErrInvalidArgument)
+}
+
+// GetCopy returns the copy of disk, ErrNotFound or ErrStorageFailed. The copy may be read-only.
+func (e *Engine) GetCopy(disk ids.VMID) (*Copy, error) {
+	replica, err := e.GetReplica(disk)
+	if err != nil {
+		return nil, err
+	}
+	if c := replica.copy.Load(); c != nil {
+		return c, nil
+	}
+	return nil, fmt.Errorf("disk %s: %w", disk, ErrNotFound)
+}
+
+// ListCopies returns all copies in ascending order of disk.
+func (e *Engine) ListCopies() (copies []*Copy) {
+	for _, replica := range e.ListReplicas() {
+		if c := replica.copy.Load(); c != nil {
+			copies = append(copies, c)
+		}
+	}
+	return copies
+}
+
+// enableCopy requires r.mu.
+func (r *Replica) enableCopy() *Copy {
+	if r.copy.Load() == nil {
+		r.copy.Store(&Copy{replica: r, incarnation: ids.New[ids.Incarnation]()})
+	}
+	return r.copy.Load()
+}
+
+// GetDisk returns the ID of the disk.
+func (c *Copy) GetDisk() ids.VMID { return c.replica.GetDisk() }
+
+// GetIncarnation returns CopyStatus.Incarnation.
+func (c *Copy) GetIncarnation() ids.Incarnation { return c.incarnation }
+
+// GetSizeBytes returns the size of the disk.
+func (c *Copy) GetSizeBytes() int64 { return c.replica.GetSizeBytes() }
+
+// Grow raises the size to sizeBytes, which the disk's record has had, whatever the free capacity. It writes nothing.
+func (c *Copy) Grow(sizeBytes int64) { c.replica.Grow(sizeBytes) }
+
+// GetStatus returns the status after the durable changes.
+func (c *Copy) GetStatus() (CopyStatus, error) {
+	r := c.replica
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	status := CopyStatus{
+		Incarnation: c.incarnation, Coverage: c.coverage, SizeBytes: r.GetSizeBytes(), StoredBytes: r.table.dataBlockCount * BlockSize,
+		DamagedExtentCount: r.GetDamagedExtentCount(), IsReadOnly: r.journal.isReadOnly, MayLackEntries: c.mayLackEntries,
+	}
+	for _, pending := range c.pending {
+		status.Pending = append(status.Pending, pending.Interval)
+	}
+	return status, r.getError()
+}
+
+// Delete deletes the copy under a permit for a disk replica.
+func (c *Copy) Delete(ctx context.Context, permit removal.Permit) error {
+	return c.replica.Delete(ctx, func(Status) (removal.Permit, error) { return permit, nil })
+}

@@ -1,0 +1,102 @@
+package replicastore
+
+import (
+	"context"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+)
+
+// maxInspectedExtentCount bounds the entry pages that one call of CloseOverwrittenHoles reads.
+const maxInspectedExtentCount = 1024
+
+// VerifyExtent reads every block of extent, and updates whether it counts as damaged. It returns the lost blocks, each with
+// the stamps up to its bound.
+func (c *Copy) VerifyExtent(extent int64) (lost coverage.Set, err error) {
+	r, buffer := c.replica, acquireSlotBuffer()
+	defer buffer.releaseBuffer()
+	if err := r.validateExtent(extent); err != nil {
+		return nil, err
+	}
+	blocks, _, hasDamage, err := r.readExtent(extent, buffer, selectAllBlocks)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range blocks {
+		if !block.IsIntact() {
+			lost = lost.Union(coverage.NewSet(block.Index, block.Index+1, coverage.Interval{Through: block.Stamp}))
+		}
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	// A later change may have found damage that this read has not seen.
+	if !hasDamage && r.table.getRow(extent).State != stateDamaged {
+		r.health.markIntact(extent)
+	}
+	return lost, nil
+}
+
+// ListLostBlocks verifies the extents from first up to end that are known to be damaged, and returns the union of the results.
+func (c *Copy) ListLostBlocks(first, end int64) (lost coverage.Set, err error) {
+	for _, extent := range c.replica.ListDamagedExtents() {
+		if extent < first || extent >= end {
+			continue
+		}
+		regions, err := c.VerifyExtent(extent)
+		if err != nil {
+			return nil, err
+		}
+		for _, region := range regions {
+			lost = lost.AppendRegion(region.First, region.End, region.Stamps)
+		}
+	}
+	return lost, nil
+}
+
+// FindStoredExtent returns the first extent from first on that has a slot, and the size of its data. It reads no file.
+func (c *Copy) FindStoredExtent(first int64) (extent, dataBytes int64, isFound bool) {
+	extent, value := committedView{replica: c.replica}.findRow(first, coverage.EndOfDisk, func(_ int64, value row) bool { return value.Slot != noSlot })
+	return extent, int64(value.DataBlockCount) * BlockSize, extent != coverage.EndOfDisk
+}
+
+// VerifyIndex is Replica.VerifyIndex.
+func (c *Copy) VerifyIndex() error { return c.replica.VerifyIndex() }
+
+// CloseOverwrittenHoles closes the holes that no longer matter, because all their blocks in an extent have later values. Such
+// a hole otherwise outlasts the last copy that could fill it.
+func (c *Copy) CloseOverwrittenHoles(ctx context.Context) error {
+	view := c.getCommittedView(diskrecord.Stamp{})
+	holes := view.coverage.Holes
+	mayBeOverwritten := func(extent int64, value row) bool {
+		return slices.ContainsFunc(holes.SelectBlocks(extent*ExtentBlockCount, (extent+1)*ExtentBlockCount), func(region coverage.Region) bool {
+			return !value.Stamp.IsBefore(region.Stamps[0].Through)
+		})
+	}
+	var closed coverage.Set
+	for extent, inspectedCount := int64(0), 0; inspectedCount < maxInspectedExtentCount; extent, inspectedCount = extent+1, inspectedCount+1 {
+		if extent, _ = view.findRow(extent, coverage.EndOfDisk, mayBeOverwritten); extent == coverage.EndOfDisk {
+			break
+		}
+		var stamps [ExtentBlockCount]diskrecord.Stamp
+		if _, err := view.readExtent(extent, nil, func(block Block) bool {
+			if stamps[block.Index%ExtentBlockCount] = block.Stamp; !block.IsIntact() {
+				stamps[block.Index%ExtentBlockCount] = diskrecord.Stamp{}
+			}
+			return false
+		}); err != nil {
+			return err
+		}
+		first := extent * ExtentBlockCount
+		for _, region := range holes.SelectBlocks(first, first+ExtentBlockCount) {
+			earliest := slices.MinFunc(stamps[region.First-first:region.End-first], diskrecord.Stamp.Compare)
+			closed = closed.AppendRegion(region.First, region.End, slices.DeleteFunc(slices.Clone(region.Stamps), func(hole coverage.Interval) bool {
+				return earliest.IsBefore(hole.Through)
+			}))
+		}
+	}
+	if len(closed) == 0 {
+		return nil
+	}
+	return c.storeChange(ctx, copyChange{Filled: closed})
+}

@@ -1,0 +1,164 @@
+package replicastore
+
+import (
+	"fmt"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+	"evac/internal/format/wire"
+)
+
+// maxDescribedCoverageBytes is the part of descriptionBaseBytes that the holes may take.
+const maxDescribedCoverageBytes = 512
+
+// pendingEntry is a log entry that is stored and not applied. It is immutable, and owns the slots of Rows.
+type pendingEntry struct {
+	Interval coverage.Interval `cbor:"1,keyasint"`
+	// The changes are those of the entry's record.
+	Ranges []rangeChange `cbor:"2,keyasint,omitempty"`
+	Rows   []rowChange   `cbor:"3,keyasint,omitempty"`
+	Blocks []blockChange `cbor:"4,keyasint,omitempty"`
+	// Data has the content of Blocks. In the manifest it is encrypted under Nonce.
+	Data  []byte `cbor:"5,keyasint,omitempty"`
+	Nonce []byte `cbor:"6,keyasint,omitempty"`
+}
+
+// storedCopy is the part of the manifest that carries a Copy across a table commit, after which its records are overwritten.
+type storedCopy struct {
+	Coverage       coverage.Coverage `cbor:"1,keyasint,omitzero"`
+	Pending        []pendingEntry    `cbor:"2,keyasint,omitempty"`
+	MayLackEntries bool              `cbor:"3,keyasint,omitempty"`
+}
+
+func (p *pendingEntry) getRecord() *record {
+	return &record{Ranges: p.Ranges, Rows: p.Rows, Blocks: p.Blocks, data: p.Data, Nonce: p.Nonce}
+}
+
+// readBlocks returns the blocks that the entry writes to the extents from first up to end, in ascending order. Once the entry is no
+// longer pending, those in its slots may read as corrupt. The caller has acquired the files of r.
+func (p *pendingEntry) readBlocks(r *Replica, first, end int64) (blocks []Block) {
+	isSelected := func(extent int64) bool { return first <= extent && extent < end }
+	data := p.Data
+	for _, change := range p.Blocks {
+		block := change.Entry.describeBlock(change.Index)
+		if change.Entry.hasData() {
+			block.Data, data = data[:BlockSize:BlockSize], data[BlockSize:]
+		}
+		if !isSelected(change.Index / ExtentBlockCount) {
+			continue
+		}
+		if newEntry(block) != change.Entry { // The journal key was lost.
+			block.Data, block.Corrupt = nil, true
+		}
+		blocks = append(blocks, block)
+	}
+	for _, change := range p.Rows {
+		if isSelected(change.Extent) {
+			buffer := acquireSlotBuffer()
+			stored, _ := r.readView(extentView{extent: change.Extent, row: change.Row}, buffer, selectAllBlocks)
+			blocks = appendBlockCopies(blocks, stored)
+			buffer.releaseBuffer()
+		}
+	}
+	slices.SortFunc(blocks, compareIndexes)
+	return blocks
+}
+
+// findExtent returns the first extent from first on that the entry changes, or coverage.EndOfDisk.
+func (p *pendingEntry) findExtent(first int64) int64 {
+	result := int64(coverage.EndOfDisk)
+	include := func(start, end int64) {
+		if first < end {
+			result = min(result, max(start, first))
+		}
+	}
+	for _, change := range p.Ranges {
+		include(change.First/ExtentBlockCount, countExtents(change.First+change.Count))
+	}
+	for _, change := range p.Rows {
+		include(change.Extent, change.Extent+1)
+	}
+	for _, change := range p.Blocks {
+		include(change.Index/ExtentBlockCount, change.Index/ExtentBlockCount+1)
+	}
+	return result
+}
+
+func (c *Copy) findPendingLocked(stamp diskrecord.Stamp) (position int, isFound bool) {
+	return slices.BinarySearchFunc(c.pending, stamp, func(pending *pendingEntry, stamp diskrecord.Stamp) int {
+		return pending.Interval.Through.Compare(stamp)
+	})
+}
+
+// listCommittedEntriesLocked returns the pending entries whose commit one of commitPoints proves.
+func (c *Copy) listCommittedEntriesLocked(commitPoints ...diskrecord.Stamp) (entries []*pendingEntry) {
+	for _, pending := range c.pending {
+		if slices.ContainsFunc(commitPoints, func(point diskrecord.Stamp) bool { return point.ProvesCommitOf(pending.Interval.Through) }) {
+			entries = append(entries, pending)
+		}
+	}
+	return entries
+}
+
+// takeSnapshotLocked accepts a nil copy. The result shares the plaintext of the entries until encryptPending.
+func (c *Copy) takeSnapshotLocked() *storedCopy {
+	if c == nil {
+		return nil
+	}
+	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries}
+	for _, pending := range c.pending {
+		stored.Pending = append(stored.Pending, *pending)
+	}
+	return stored
+}
+
+// encryptPending accepts a nil receiver.
+func (s *storedCopy) encryptPending(files *replicaFiles) {
+	for index := 0; s != nil && index < len(s.Pending); index++ {
+		pending := &s.Pending[index]
+		pending.Data = slices.Clone(pending.Data)
+		pending.Nonce = files.encryptData(pending.Data)
+	}
+}
+
+// abbreviateForDescription fits s into the description, from which a salvage restores an older copy. It accepts a nil receiver.
+func (s *storedCopy) abbreviateForDescription() *storedCopy {
+	if s == nil {
+		return nil
+	}
+	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true}
+	if len(wire.Encode(s.Coverage)) > maxDescribedCoverageBytes {
+		holes := s.Coverage.Holes
+		abbreviated.Coverage.Holes = coverage.NewSet(holes[0].First, holes[len(holes)-1].End, holes.GetBounds())
+	}
+	return abbreviated
+}
+
+// loadCopy takes a replica's element of the manifest, which may be nil. No other goroutine has the replica.
+func (r *Replica) loadCopy(stored *storedCopy) error {
+	if stored == nil {
+		return nil
+	}
+	c := r.enableCopy()
+	c.coverage, c.mayLackEntries = stored.Coverage, stored.MayLackEntries
+	for _, pending := range stored.Pending {
+		if err := pending.getRecord().validateRecord(r.getBlockCount()); err != nil {
+			return fmt.Errorf("pending entry %s: %w", pending.Interval.Through, err)
+		}
+		r.files.applyKeystream(pending.Data, pending.Nonce)
+		for _, change := range pending.Rows {
+			r.slots.reserveSlot(change.Row.Slot)
+		}
+		c.pending = append(c.pending, &pending)
+	}
+	return stored.Coverage.Validate()
+}
+
+// reportReplay follows the replay of the journal. A copy that has lost records is an older copy with truthful holes.
+func (c *Copy) reportReplay(hasLostRecords bool) {
+	if hasLostRecords {
+		c.replica.engine.config.Logger.Error("replica may have lost journal records", "disk", c.GetDisk(), "applied", c.coverage.Applied)
+		c.mayLackEntries = true
+	}
+}

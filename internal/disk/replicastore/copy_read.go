@@ -1,0 +1,153 @@
+package replicastore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+)
+
+// committedView is a copy together with the pending entries that a commit point covers. Its coverage is taken before any block is
+// read. Blocks only advance, so it is true for whatever a later read returns.
+type committedView struct {
+	replica  *Replica
+	coverage coverage.Coverage
+	entries  []*pendingEntry
+}
+
+func (c *Copy) getCommittedView(commitPoint diskrecord.Stamp) committedView {
+	c.replica.mu.RLock()
+	defer c.replica.mu.RUnlock()
+	view := committedView{replica: c.replica, coverage: c.coverage, entries: c.listCommittedEntriesLocked(commitPoint)}
+	for _, pending := range view.entries {
+		view.coverage = view.coverage.AddEntry(pending.Interval)
+	}
+	return view
+}
+
+// readExtent returns the blocks of extent that isSelected accepts without their data. Their data may be in buffer.
+func (v committedView) readExtent(extent int64, buffer *slotBuffer, isSelected func(Block) bool) ([]Block, error) {
+	// An entry's slot is overwritten only after the entry has been applied, so the table is read last.
+	written, err := v.readEntries(extent)
+	if err != nil {
+		return nil, err
+	}
+	isSuperseded := func(stored Block) bool {
+		return written != nil && stored.Stamp.IsBefore(written[stored.Index%ExtentBlockCount].Stamp)
+	}
+	var overlaid map[int64]Block
+	blocks, _, _, err := v.replica.readExtent(extent, buffer, func(stored Block) blockSelection {
+		if !isSuperseded(stored) {
+			delete(overlaid, stored.Index) // The extent is read again after a concurrent change.
+			return selectValueIf(isSelected(stored))
+		}
+		if overlaid == nil {
+			overlaid = make(map[int64]Block)
+		}
+		overlaid[stored.Index] = written[stored.Index%ExtentBlockCount]
+		return selectNothing
+	})
+	for _, block := range overlaid {
+		if isSelected(block) {
+			blocks = append(blocks, block)
+		}
+	}
+	slices.SortFunc(blocks, compareIndexes)
+	return blocks, err
+}
+
+func compareIndexes(a, b Block) int { return cmp.Compare(a.Index, b.Index) }
+
+// readEntries returns the last value that the entries write to each block of extent, or nil if they write none.
+func (v committedView) readEntries(extent int64) (written *[ExtentBlockCount]Block, err error) {
+	if err := v.replica.acquireFiles(); err != nil {
+		return nil, err
+	}
+	defer v.replica.users.Done()
+	first, end := v.replica.getExtentBounds(extent)
+	for _, pending := range v.entries {
+		if pending.findExtent(extent) != extent {
+			continue
+		}
+		if written == nil {
+			written = new([ExtentBlockCount]Block)
+		}
+		for _, change := range pending.Ranges {
+			for index := max(first, change.First); index < min(end, change.First+change.Count); index++ {
+				written[index-first] = change.Entry.describeBlock(index)
+			}
+		}
+		for _, block := range pending.readBlocks(v.replica, extent, extent+1) {
+			written[block.Index-first] = block
+		}
+	}
+	return written, nil
+}
+
+// findEntryExtent returns the first extent from first on that one of the entries changes, or coverage.EndOfDisk.
+func (v committedView) findEntryExtent(first int64) int64 {
+	result := int64(coverage.EndOfDisk)
+	for _, pending := range v.entries {
+		result = min(result, pending.findExtent(first))
+	}
+	return result
+}
+
+// findRow returns the first extent from first up to end whose row isSelected accepts, or end. It skips zero rows.
+func (v committedView) findRow(first, end int64, isSelected func(extent int64, value row) bool) (int64, row) {
+	v.replica.mu.RLock()
+	defer v.replica.mu.RUnlock()
+	for extent, value := range v.replica.table.iterateRows(first, end) {
+		if isSelected(extent, value) {
+			return extent, value
+		}
+	}
+	return end, row{}
+}
+
+// ReadBlocks returns count blocks from first on, as of the committed stamp commitPoint or a later one. A block is
+// Unavailable if the copy cannot prove that it has the last write up to commitPoint.
+func (c *Copy) ReadBlocks(commitPoint diskrecord.Stamp, first, count int64) ([]Block, error) {
+	if count > MaxBlockCount || !isRangeValid(first, count, c.replica.getBlockCount()) {
+		return nil, fmt.Errorf("%d blocks from block %d exceed %d blocks or the disk size %d: %w",
+			count, first, MaxBlockCount, c.GetSizeBytes(), ErrInvalidArgument)
+	}
+	view, buffer := c.getCommittedView(commitPoint), acquireSlotBuffer()
+	defer buffer.releaseBuffer()
+	result := make([]Block, 0, count)
+	for start, end := range splitRange(first, count) {
+		blocks, err := view.readExtent(start/ExtentBlockCount, buffer, func(block Block) bool { return start <= block.Index && block.Index < end })
+		if err != nil {
+			return nil, err
+		}
+		for position, block := range blocks {
+			if !view.coverage.HasProof(block.Index, block.Stamp, commitPoint) {
+				blocks[position] = Block{Index: block.Index, Stamp: block.Stamp, Unavailable: true}
+			}
+		}
+		result = appendBlockCopies(result, blocks)
+	}
+	return result, nil
+}
+
+// ListAllocatedExtents returns, in ascending order, at most maxCount extents from first on that may have a non-zero byte as of
+// commitPoint. The list is complete up to listedEnd, which is at most end. It reads no file.
+func (c *Copy) ListAllocatedExtents(commitPoint diskrecord.Stamp, first, end int64, maxCount int) (extents []int64, listedEnd int64, err error) {
+	if first < 0 || first >= end || end > c.replica.GetExtentCount() {
+		return nil, 0, fmt.Errorf("extents %d up to %d are not within the disk's %d: %w", first, end, c.replica.GetExtentCount(), ErrInvalidArgument)
+	}
+	view := c.getCommittedView(commitPoint)
+	missing := view.coverage.GetMissing(commitPoint)
+	for next := first; next < end; next++ {
+		limit := min(end, view.findEntryExtent(next), missing.FindBlock(next*ExtentBlockCount)/ExtentBlockCount)
+		next, _ = view.findRow(next, limit, func(_ int64, value row) bool { return value.DataBlockCount > 0 || value.State != statePresent })
+		if next < end && len(extents) == maxCount {
+			end = next
+		} else if next < end {
+			extents = append(extents, next)
+		}
+	}
+	return extents, end, c.replica.getError()
+}
