@@ -1,0 +1,116 @@
+package diskprotocol
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"evac/internal/base/bufferpool"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// Limits that every writer keeps.
+const (
+	// MaxInFlightEntryCount bounds the entries of one disk after its commit point.
+	MaxInFlightEntryCount = 4
+	// MaxEntryBlockCount bounds the blocks and the discards of one entry.
+	MaxEntryBlockCount = 512
+	// MaxHoleCount is the number of holes with which a replica does not join the log.
+	MaxHoleCount = 8
+)
+
+const partLengthSize = 4
+
+// AppendMethod delivers entries and probes of any number of disks to one host. Its request is a concatenation of results
+// of EncodeAppend, each of which is the same for all members:
+//
+//	length of the rest (4, little-endian) | replicastore.EncodeMessage of an Append and its blocks
+//
+// Its response is an encoded AppendResponse. Requests may arrive in any order, and more than once.
+var AppendMethod = transport.RawMethod{Name: "disk.v4.append", Class: linksched.ClassGuestIO}
+
+// Entry is one element of a disk's log. Its blocks and discards all have its stamp.
+type Entry struct {
+	Stamp    diskrecord.Stamp `cbor:"1,keyasint"`
+	Previous diskrecord.Stamp `cbor:"2,keyasint"`
+	// Discards take effect before Blocks.
+	Discards []replicastore.BlockRange `cbor:"3,keyasint,omitempty"`
+	// Blocks are in ascending order of index. They follow the header of a message.
+	Blocks []replicastore.Block `cbor:"-"`
+}
+
+// Append stores one entry, or is a probe.
+type Append struct {
+	Disk ids.VMID `cbor:"1,keyasint"`
+	// Version is that of the sender's record. The replica returns diskrecord.ErrStaleEpoch if its fence is a later writer,
+	// and otherwise raises its fence. During a takeover, Entry belongs to an earlier writer.
+	Version diskrecord.Version `cbor:"2,keyasint"`
+	// Committed is the sender's commit point.
+	Committed diskrecord.Stamp `cbor:"3,keyasint,omitzero"`
+	// SizeBytes is the size of the disk in the sender's record.
+	SizeBytes int64 `cbor:"4,keyasint,omitempty"`
+	// Entry is answered once it is durable, or at once if the replica knows it to be committed.
+	Entry Entry `cbor:"5,keyasint,omitzero"`
+}
+
+// IsProbe reports whether a only checks the fence and delivers the commit point. A probe waits for no sync.
+func (a Append) IsProbe() bool { return a.Entry.Stamp.IsZero() }
+
+// AppendResponse has one result for each part of the request, in its order.
+type AppendResponse struct {
+	Results []AppendResult `cbor:"1,keyasint"`
+}
+
+// AppendResult is the outcome of one Append.
+type AppendResult struct {
+	// Incarnation is the one in which the replica has checked its fence and stored the entry.
+	Incarnation ids.Incarnation `cbor:"1,keyasint,omitempty"`
+	Error       *wire.Error     `cbor:"2,keyasint,omitempty"`
+}
+
+// EncodeAppend returns a request of AppendMethod with one part. It copies the data of the blocks.
+func EncodeAppend(part Append) *bufferpool.Buffer {
+	header := replicastore.AppendHeader(nil, part)
+	length := len(header) + replicastore.ComputeBodyLength(part.Entry.Blocks)
+	buffer := bufferpool.Acquire(partLengthSize + length)
+	prefix := append(binary.LittleEndian.AppendUint32(buffer.Bytes[:0], uint32(length)), header...)
+	buffer.Bytes = replicastore.AppendBlocks(prefix, part.Entry.Blocks)
+	return buffer
+}
+
+// DecodeAppends returns the parts of a request of AppendMethod. The data of their blocks refers to request.
+func DecodeAppends(request []byte) (parts []Append, err error) {
+	for len(request) > 0 {
+		if len(request) < partLengthSize || int(binary.LittleEndian.Uint32(request)) > len(request)-partLengthSize {
+			return nil, fmt.Errorf("part %d exceeds the remaining %d bytes of the request: %w", len(parts), len(request), replicastore.ErrInvalidArgument)
+		}
+		end := partLengthSize + int(binary.LittleEndian.Uint32(request))
+		part, blocks, err := replicastore.DecodeMessage[Append](request[partLengthSize:end])
+		if err != nil {
+			return nil, fmt.Errorf("part %d: %w", len(parts), err)
+		}
+		part.Entry.Blocks = blocks
+		parts, request = append(parts, part), request[end:]
+	}
+	return parts, nil
+}
+
+// ValidateAppendResponse returns nil if the response to a request with one part acknowledges it in the expected incarnation.
+func ValidateAppendResponse(encodedResponse []byte, expected ids.Incarnation) error {
+	response, err := wire.Decode[AppendResponse](encodedResponse)
+	if err != nil {
+		return err
+	}
+	if len(response.Results) != 1 {
+		return fmt.Errorf("response has %d results, expected 1: %w", len(response.Results), replicastore.ErrInvalidArgument)
+	}
+	result := response.Results[0]
+	if result.Error == nil && result.Incarnation != expected {
+		return fmt.Errorf("replica has incarnation %s, expected %s", result.Incarnation, expected)
+	}
+	return result.Error.ToError()
+}

@@ -1,0 +1,63 @@
+package diskprotocol
+
+import (
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// RecordMessageName is the one-way message with an encoded RecordMessage. It only shortens delays.
+const RecordMessageName = "disk.v4.record"
+
+// The methods of a replica's host. Each is idempotent.
+var (
+	// PrepareMethod creates an empty replica, or keeps the existing one with all that it has. It returns
+	// replicastore.ErrNoCapacity if the host is full or leaving.
+	PrepareMethod = transport.Method[PrepareRequest, struct{}]{Name: "disk.v4.prepare", Class: linksched.ClassControl}
+	// DeleteMethod deletes the replica of a deleted disk, or of one whose creation has failed.
+	DeleteMethod = transport.Method[DeleteRequest, struct{}]{Name: "disk.v4.delete", Class: linksched.ClassControl}
+	// ReserveGrowthMethod reserves capacity for a while, or returns placement.ErrNoCapacity.
+	ReserveGrowthMethod = transport.Method[GrowthRequest, struct{}]{Name: "disk.v4.reserve_growth", Class: linksched.ClassControl}
+)
+
+// WriterMethod reports whether a device with the given attach ID runs on the called host.
+var WriterMethod = transport.Method[WriterRequest, bool]{Name: "disk.v4.writer", Class: linksched.ClassControl}
+
+// RecordMessage is a committed, possibly outdated record. The leader sends it to the owner and the replicas after each change.
+type RecordMessage struct {
+	Disk   ids.VMID          `cbor:"1,keyasint"`
+	Record diskrecord.Record `cbor:"2,keyasint"`
+}
+
+// PrepareRequest precedes the creation of a disk's group, or the addition of a replica to its record.
+type PrepareRequest struct {
+	Disk      ids.VMID `cbor:"1,keyasint"`
+	SizeBytes int64    `cbor:"2,keyasint"`
+	// Version is that of the record which the addition expects. It is zero for a new disk, which may not use the host's
+	// reserve of capacity, and for which a replica that has been used is ErrDiskExists.
+	Version diskrecord.Version `cbor:"3,keyasint,omitzero"`
+	// GroupHosts are the voters of the disk's group.
+	GroupHosts []ids.HostID `cbor:"4,keyasint,omitempty"`
+	// IsUrgent is set for one of the first two replicas on hosts that stay. It may displace third copies.
+	IsUrgent bool `cbor:"5,keyasint,omitempty"`
+}
+
+// DeleteRequest deletes a replica.
+type DeleteRequest struct {
+	Disk ids.VMID `cbor:"1,keyasint"`
+	// OnlyIfUnused keeps a replica that has data or a fence, and returns ErrDiskExists.
+	OnlyIfUnused bool `cbor:"2,keyasint,omitempty"`
+}
+
+// GrowthRequest replaces the disk's earlier reservation. A SizeBytes of zero only cancels that.
+type GrowthRequest struct {
+	Disk      ids.VMID `cbor:"1,keyasint"`
+	SizeBytes int64    `cbor:"2,keyasint,omitempty"`
+}
+
+// WriterRequest names a device.
+type WriterRequest struct {
+	Disk     ids.VMID `cbor:"1,keyasint"`
+	AttachID uint64   `cbor:"2,keyasint"`
+}

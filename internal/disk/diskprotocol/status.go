@@ -1,0 +1,55 @@
+package diskprotocol
+
+import (
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+var (
+	// StatusMethod describes a replica, or returns replicastore.ErrNotFound. It works on a full or read-only volume.
+	StatusMethod = transport.Method[StatusRequest, Status]{Name: "disk.v4.status", Class: linksched.ClassControl}
+	// EntryMethod takes a replicastore.EncodeMessage of an EntryRequest, and returns one of the Entry and its blocks. It
+	// returns an error unless the entry is pending and intact.
+	EntryMethod = transport.RawMethod{Name: "disk.v4.entry", Class: linksched.ClassGuestIO}
+)
+
+// StatusRequest reads the status of a replica, and may seal it.
+type StatusRequest struct {
+	Disk ids.VMID `cbor:"1,keyasint"`
+	// Version is that of the sender's record. It keeps the replica from being deleted on an earlier one.
+	Version diskrecord.Version `cbor:"2,keyasint,omitzero"`
+	// MustSeal first raises the fence to the writer of Version. The status then reflects every entry of an earlier writer
+	// that the replica has acknowledged or will ever acknowledge in this incarnation.
+	MustSeal bool `cbor:"3,keyasint,omitempty"`
+}
+
+// EntryRequest reads one pending entry.
+type EntryRequest struct {
+	Disk  ids.VMID         `cbor:"1,keyasint"`
+	Stamp diskrecord.Stamp `cbor:"2,keyasint"`
+}
+
+// Status describes one replica.
+type Status struct {
+	// Incarnation is random and not zero. It changes whenever the replica may have lost its fence or an entry that it has
+	// acknowledged: with each start of the agent, each replay of the journal and each creation of the files.
+	Incarnation ids.Incarnation `cbor:"1,keyasint"`
+	// Applied is the highest stamp that the replica knows to be committed.
+	Applied diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
+	// CompleteThrough is the highest stamp up to which the replica has durably applied every write, with no known damage.
+	CompleteThrough diskrecord.Stamp `cbor:"3,keyasint,omitzero"`
+	// HoleCount is the number of intervals of stamps up to Applied of which the replica lacks some writes.
+	HoleCount int `cbor:"4,keyasint,omitempty"`
+	// Pending has the stamps of the pending entries, in ascending order.
+	Pending []diskrecord.Stamp `cbor:"5,keyasint,omitempty"`
+	// MayLackEntries reports evidence of a rollback or of lost journal records. Such an answer cannot deny an entry.
+	MayLackEntries bool `cbor:"6,keyasint,omitempty"`
+	// IsReadOnly reports that the host cannot store entries.
+	IsReadOnly bool `cbor:"7,keyasint,omitempty"`
+	// IsFillBlocked reports a hole that none of the copies which answered the last attempt could reduce.
+	IsFillBlocked bool `cbor:"8,keyasint,omitempty"`
+	// StoredBytes is the size of the extents with data.
+	StoredBytes int64 `cbor:"9,keyasint,omitempty"`
+}
