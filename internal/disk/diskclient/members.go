@@ -1,0 +1,324 @@
+package diskclient
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/network/transport"
+)
+
+// minReturnDelay is how long a removed member stays out of the log. It doubles with each removal, so a replica that answers
+// polls but cannot keep up stalls the writes ever more rarely.
+const minReturnDelay = time.Second
+
+// memberManager follows the record for a pipeline, and changes the members of its log. Only the device's goroutine uses it.
+type memberManager struct {
+	ctx    context.Context
+	device *Device
+	node   diskpeers.Node
+	events *eventQueue
+	writer diskrecord.Writer
+	record diskrecord.Record
+	// required has the members of record and, while isProposing, the proposed ones.
+	required []diskrecord.Member
+	// isProposing means that a command which expects the version of record may still be applied.
+	isProposing bool
+	replicas    map[ids.HostID]*replicaState
+
+	isRefreshing bool
+	// refreshTime is when the record was last read, or nothing needed that.
+	refreshTime time.Time
+	// shortageReadCount is that of noticeObservation.
+	shortageReadCount int
+}
+
+// replicaState is the writer's memory of one replica.
+type replicaState struct {
+	// offer is the answer to a poll that no plan has used yet, or zero.
+	offer     diskprotocol.Status
+	isPolling bool
+	pollTime  time.Time
+	// returnDelay begins with the replica's last removal.
+	returnDelay diskpeers.Backoff
+	joinTime    time.Time
+	// hostIncarnation is the one that the host's heartbeats have last shown.
+	hostIncarnation ids.Incarnation
+	// isAbsent means that the replica should be a working member and is none. absenceReadCount is the time for which it has been so.
+	isAbsent         bool
+	absenceReadCount int
+}
+
+func newMemberManager(ctx context.Context, d *Device, events *eventQueue, writer diskrecord.Writer) *memberManager {
+	return &memberManager{
+		ctx: ctx, device: d, node: d.client.node, events: events, writer: writer,
+		replicas: make(map[ids.HostID]*replicaState), refreshTime: time.Now(),
+	}
+}
+
+// applyLatestRecord ends any proposal if the record has a new version, because the proposal can no longer be applied.
+func (m *memberManager) applyLatestRecord() error {
+	record := m.device.getRecord()
+	switch {
+	case record.GetVersion() == m.record.GetVersion():
+		return nil
+	case record.Deleted:
+		return diskprotocol.ErrDiskLost
+	case record.GetWriter() != m.writer || !record.IsLogWritable():
+		return errFenced
+	}
+	maps.DeleteFunc(m.replicas, func(host ids.HostID, _ *replicaState) bool { return !record.HasReplica(host) })
+	m.device.watches.SetHosts(m.node.Hosts.Liveness, record.ListHosts())
+	for _, replica := range record.Replicas {
+		state := m.replicas[replica.Host]
+		if state == nil {
+			state = &replicaState{hostIncarnation: m.node.Hosts.Liveness.GetStatus(replica.Host).Incarnation}
+			m.replicas[replica.Host] = state
+		}
+		switch wasMember, isMember := m.record.Log.HasMember(replica.Host), record.Log.HasMember(replica.Host); {
+		case isMember && !wasMember:
+			state.joinTime = time.Now()
+		case wasMember && !isMember:
+			state.returnDelay = state.returnDelay.Extend(minReturnDelay, time.Now())
+		}
+	}
+	m.record, m.required, m.isProposing = record, record.Log.Members, false
+	return nil
+}
+
+// hasMemberHostChanged reports whether the host of a member is suspect or may have restarted, which only a round can confirm.
+func (m *memberManager) hasMemberHostChanged() (hasChanged bool) {
+	for _, member := range m.record.Log.Members {
+		state, status := m.replicas[member.Host], m.node.Hosts.Liveness.GetStatus(member.Host)
+		hasChanged = hasChanged || status.Suspect || status.Incarnation != state.hostIncarnation
+		state.hostIncarnation = status.Incarnation
+	}
+	return hasChanged
+}
+
+// isSettled reports whether every replica that stays is a working member, and is known as such.
+func (m *memberManager) isSettled() bool {
+	return !m.record.Lost && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
+		return m.replicas[replica.Host].isAbsent || replica.IsLagging
+	})
+}
+
+// countAcknowledgements counts the required replicas that have r and whose hosts still answer.
+func (m *memberManager) countAcknowledgements(r *round) (count, stableCount int) {
+	for _, member := range m.record.Log.Members {
+		if state := r.deliveries[member]; state == nil || !state.isAcknowledged {
+			continue
+		}
+		if host := m.node.Hosts.GetState(member.Host); !host.IsSuspect() {
+			if count++; host.IsStable() {
+				stableCount++
+			}
+		}
+	}
+	return count, stableCount
+}
+
+func (m *memberManager) observeNotices() noticeObservation {
+	o := noticeObservation{stableHostCount: diskrecord.MinCopyCount, shortageReadCount: m.shortageReadCount}
+	for _, member := range m.record.Log.Members {
+		host := m.node.Hosts.GetState(member.Host)
+		if o.hasMemberWithoutDeadline = o.hasMemberWithoutDeadline || !host.HasDeadline(); host.IsStable() {
+			o.stableMemberCount++
+		}
+	}
+	if o.stableMemberCount < diskrecord.MinCopyCount {
+		o.stableHostCount = 0
+		for _, member := range m.node.Hosts.ListMembers(hoststate.State.IsStayingAgent) {
+			if m.record.HasReplica(member.ID) || m.node.Hosts.GetState(member.ID).CanHoldReplica() {
+				o.stableHostCount++
+			}
+		}
+	}
+	return o
+}
+
+// observeReplicas takes the oldest round, or nil.
+func (m *memberManager) observeReplicas(oldest *round) (replicas []replicaObservation) {
+	for _, replica := range m.record.Replicas {
+		member, _ := m.record.Log.GetMember(replica.Host)
+		offer := m.replicas[replica.Host].offer
+		o := replicaObservation{
+			host: replica.Host, memberIncarnation: member.Incarnation, offeredIncarnation: offer.Incarnation,
+			isLeaving: replica.IsLeaving || offer.HoleCount >= diskprotocol.MaxHoleCount,
+		}
+		if lag, isBehind := m.observeLag(oldest, member); isBehind {
+			o.isSilent, o.isRemovable = lag.isSilent(), lag.isRemovable()
+		}
+		replicas = append(replicas, o)
+	}
+	return replicas
+}
+
+func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o lagObservation, isBehind bool) {
+	if oldest == nil {
+		return o, false
+	}
+	state := oldest.deliveries[member]
+	if state == nil || state.isAcknowledged || state.err == nil && oldest.tick == 0 {
+		return o, false
+	}
+	// A slow host loses its connections to healthy ones, so a lost connection counts only like a missing answer.
+	hasRefused := state.err != nil && !errors.Is(state.err, transport.ErrUnreachable) && !errors.Is(state.err, transport.ErrConnectionLost)
+	monitor := m.node.Hosts.Liveness
+	o = lagObservation{
+		hasFailed: hasRefused || monitor.IsSilent(member.Host), waits: oldest.waits, localFactor: monitor.GetTimeoutFactor(),
+		lagAfterFirst: time.Duration(state.lagTickCounts[0]) * tickInterval, lagAfterSecond: time.Duration(state.lagTickCounts[1]) * tickInterval,
+	}
+	o.acknowledgementCount, o.stableAcknowledgementCount = m.countAcknowledgements(oldest)
+	return o, true
+}
+
+// maintainMembers starts the polls, the read and the proposal that are due. It takes the oldest round, or nil.
+func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stamp) {
+	replicas, workingCount := m.observeReplicas(oldest), 0
+	for _, replica := range replicas {
+		if replica.isWorkingMember() {
+			workingCount++
+		}
+	}
+	isShort := workingCount < m.record.GetMinMemberCount()
+	isBlocked := oldest != nil && oldest.tick >= int(refreshInterval/tickInterval)
+	for index, replica := range replicas {
+		state := m.replicas[replica.host]
+		if state.isAbsent = !replica.isWorkingMember() && (isShort || !m.record.Replicas[index].IsLeaving); !state.isAbsent {
+			state.absenceReadCount, state.offer = 0, diskprotocol.Status{}
+		} else if isShort || isBlocked && oldest.isAcknowledgedBy(m.required) || !state.returnDelay.IsActive(time.Now()) {
+			m.startPoll(replica.host, state, isShort)
+		}
+	}
+	if isBlocked || !m.isSettled() {
+		m.startRefresh(isBlocked)
+	} else {
+		m.refreshTime = time.Now()
+	}
+	if m.isProposing {
+		return
+	}
+	version, minCount := m.record.GetVersion(), m.record.GetMinMemberCount()
+	if members := planMembers(replicas, minCount); len(members) >= minCount && !hasSameMembers(members, m.record.Log.Members) {
+		m.node.Logger.Info("changing the members of a disk's log", "disk", m.device.disk, "from", listHosts(m.record.Log.Members), "to", listHosts(members))
+		m.startProposal(diskrecord.SetLog(version, committed, members), members)
+	} else if lagging := m.listLaggingHosts(isShort); !slices.Equal(lagging, listReportedHosts(m.record)) {
+		m.startProposal(diskrecord.ReportLagging(version, lagging), nil)
+	} else {
+		for _, state := range m.replicas {
+			state.offer = diskprotocol.Status{}
+		}
+	}
+}
+
+// listLaggingHosts keeps a report until the replica has been a working member for as long as it was last kept out.
+func (m *memberManager) listLaggingHosts(isShort bool) (hosts []ids.HostID) {
+	for _, replica := range m.record.Replicas {
+		state := m.replicas[replica.Host]
+		isOverdue := state.absenceReadCount >= replacementReadCount || isShort && state.absenceReadCount >= spareReadCount
+		isUnproven := state.isAbsent || time.Since(state.joinTime) < state.returnDelay.Delay
+		if isOverdue || replica.IsLagging && isUnproven {
+			hosts = append(hosts, replica.Host)
+		}
+	}
+	return hosts
+}
+
+// startProposal repeats command until its outcome is known. Until then a commit also needs proposed.
+func (m *memberManager) startProposal(command diskrecord.Command, proposed []diskrecord.Member) {
+	m.isProposing = true
+	for _, member := range proposed {
+		if !slices.Contains(m.required, member) {
+			m.required = append(slices.Clip(m.required), member)
+		}
+	}
+	go func() {
+		for m.device.getRecord().GetVersion() == command.Expected {
+			record, err := m.node.ProposeCommand(m.ctx, m.device.disk, command)
+			if m.device.observeRecord(record); err == nil || errors.Is(err, diskrecord.ErrVersionMismatch) {
+				return
+			}
+			if errors.Is(err, diskprotocol.ErrDiskLost) || multiraft.IsRejected(err) {
+				m.events.postEvent(func() error { return err })
+				return
+			}
+			if !workqueue.SleepWhileActive(m.ctx, retryInterval) {
+				return
+			}
+		}
+	}()
+}
+
+// startPoll asks a replica whether it can join. A suspect host is asked only if the log has too few working members.
+func (m *memberManager) startPoll(host ids.HostID, state *replicaState, isShort bool) {
+	interval := refreshInterval
+	if isShort {
+		interval = retryInterval
+	}
+	if state.isPolling || time.Since(state.pollTime) < interval || !isShort && m.node.Hosts.GetState(host).IsSuspect() {
+		return
+	}
+	state.isPolling, state.pollTime = true, time.Now()
+	request := diskprotocol.StatusRequest{Disk: m.device.disk, Version: m.record.GetVersion()}
+	go func() {
+		status, err := diskpeers.CallHost(m.ctx, m.node, diskprotocol.StatusMethod, host, request)
+		m.events.postEvent(func() error {
+			if state.isPolling, state.offer = false, status; err != nil || status.IsReadOnly {
+				state.offer = diskprotocol.Status{}
+			}
+			return nil
+		})
+	}()
+}
+
+// startRefresh reads the record, whose publication may have been lost. It ends the pipeline if the leader reports the disk
+// as lost, and the replicas confirm that.
+func (m *memberManager) startRefresh(isBlocked bool) {
+	interval := refreshInterval
+	isReported := !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
+		return m.replicas[replica.Host].isAbsent && !replica.IsLagging
+	})
+	if isReported && !isBlocked && !m.record.Lost {
+		interval = replacementReadCount * refreshInterval
+	}
+	if m.isRefreshing || time.Since(m.refreshTime) < interval {
+		return
+	}
+	m.isRefreshing, m.refreshTime = true, time.Now()
+	go func() {
+		record, err := m.node.ReadRecord(m.ctx, m.device.disk)
+		if m.device.observeRecord(record); err == nil && record.Lost {
+			if statuses, _ := m.node.PollReplicas(m.ctx, record, diskprotocol.StatusRequest{Disk: m.device.disk}, nil); statuses.IsHistoryMissing(record) {
+				err = describeLoss(record)
+			}
+		}
+		m.events.postEvent(func() error { return m.countRead(err) })
+	}()
+}
+
+func (m *memberManager) countRead(err error) error {
+	m.isRefreshing = false
+	if errors.Is(err, diskprotocol.ErrDiskLost) {
+		return err
+	}
+	isStable := m.observeNotices().stableMemberCount >= diskrecord.MinCopyCount
+	if m.shortageReadCount++; err != nil || isStable {
+		m.shortageReadCount = 0
+	}
+	for _, state := range m.replicas {
+		if state.absenceReadCount++; err != nil || !state.isAbsent {
+			state.absenceReadCount = 0
+		}
+	}
+	return nil
+}

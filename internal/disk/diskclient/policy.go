@@ -1,0 +1,126 @@
+package diskclient
+
+import (
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicalag"
+)
+
+// This file has the writer's decisions about members. None of them affects safety, which needs only the commit rule and
+// the record's compare-and-swap. journal/disks/log-members.md has the reasons for the values.
+const (
+	// minLagTimeout is how long a member may lack a round that two members on staying hosts have.
+	minLagTimeout = 100 * time.Millisecond
+	// minSilenceTimeout is how long a member may lack a round that any other member has.
+	minSilenceTimeout = 10 * time.Second
+
+	// These durations are counted in successful reads of the record, one per refreshInterval. Time during which the
+	// writer is frozen or partitioned from the group thus counts against no replica.
+	//
+	// spareReadCount is the time after which a writer with too few working members reports the others.
+	spareReadCount = 3
+	// replacementReadCount is the time after which a writer reports a replica that it does not need at once.
+	replacementReadCount = 20
+	// stableWaitReadCount is the time for which a commit waits for members on staying hosts.
+	stableWaitReadCount = 4
+)
+
+// lagObservation describes a member that lacks the oldest round.
+type lagObservation struct {
+	// hasFailed means that it has answered with an error, or that its host is silent.
+	hasFailed bool
+	// acknowledgementCount other members on responsive hosts have the round, stableAcknowledgementCount of them on staying hosts.
+	acknowledgementCount, stableAcknowledgementCount int
+	// lagAfterFirst and lagAfterSecond are the times since the first and the second of them have had it.
+	lagAfterFirst, lagAfterSecond time.Duration
+	// waits is how long the first and the second acknowledgement of this round and of recent ones have taken.
+	waits [diskrecord.MinCopyCount]time.Duration
+	// localFactor is the doubt about the writer's own host; see replicalag.ExtendTimeout.
+	localFactor int
+}
+
+// isSilent reports whether the member needs a replacement even if the log cannot continue without it.
+func (o lagObservation) isSilent() bool {
+	return o.hasFailed || o.lagAfterFirst >= replicalag.ExtendTimeout(minSilenceTimeout, o.waits[0], o.localFactor)
+}
+
+// isRemovable reports whether the member should leave the log. It is always compared with two members that have done the same
+// work, so a writer whose own host or link is slow or partitioned removes nobody.
+func (o lagObservation) isRemovable() bool {
+	isLagging := o.lagAfterSecond >= replicalag.ExtendTimeout(minLagTimeout, o.waits[1], o.localFactor)
+	return o.acknowledgementCount >= diskrecord.MinCopyCount && o.isSilent() || o.stableAcknowledgementCount >= diskrecord.MinCopyCount && isLagging
+}
+
+// replicaObservation is what the writer knows of one replica.
+type replicaObservation struct {
+	host ids.HostID
+	// memberIncarnation is zero outside the log.
+	memberIncarnation ids.Incarnation
+	// offeredIncarnation, unless zero, is one in which the replica has just answered and can store entries.
+	offeredIncarnation ids.Incarnation
+	// isSilent and isRemovable are those of a member's lagObservation.
+	isSilent, isRemovable bool
+	// isLeaving means that the replica is about to be deleted, or has too many holes to be a member by choice.
+	isLeaving bool
+}
+
+func (o replicaObservation) isWorkingMember() bool { return o.memberIncarnation != 0 && !o.isSilent }
+
+// planMembers returns the members that the log should have. A leaving replica joins only if too few others work, and
+// leaves once two others are working members.
+func planMembers(replicas []replicaObservation, minCount int) (members []diskrecord.Member) {
+	workingCount, stayingCount := 0, 0
+	for _, replica := range replicas {
+		if replica.isWorkingMember() && !replica.isRemovable {
+			if workingCount++; !replica.isLeaving {
+				stayingCount++
+			}
+		}
+	}
+	for _, replica := range replicas {
+		isNeeded := !replica.isLeaving || workingCount < minCount
+		switch {
+		case replica.offeredIncarnation != 0 && replica.offeredIncarnation != replica.memberIncarnation && isNeeded:
+			members = append(members, diskrecord.Member{Host: replica.host, Incarnation: replica.offeredIncarnation})
+		case replica.memberIncarnation == 0, replica.isRemovable, replica.isLeaving && stayingCount >= diskrecord.MinCopyCount:
+		default:
+			members = append(members, diskrecord.Member{Host: replica.host, Incarnation: replica.memberIncarnation})
+		}
+	}
+	return members
+}
+
+// noticeObservation describes the hosts of the members.
+type noticeObservation struct {
+	// stableMemberCount members are on staying hosts, of which the cluster has stableHostCount that could hold a replica.
+	stableMemberCount, stableHostCount int
+	hasMemberWithoutDeadline           bool
+	// shortageReadCount is the time for which stableMemberCount has been less than two.
+	shortageReadCount int
+}
+
+// mayCommit reports whether a write would outlive the current notices on two hosts, or waiting is unlikely to achieve that.
+func (o noticeObservation) mayCommit() bool {
+	return o.stableMemberCount >= min(diskrecord.MinCopyCount, o.stableHostCount) || o.hasMemberWithoutDeadline && o.shortageReadCount >= stableWaitReadCount
+}
+
+func listHosts(members []diskrecord.Member) (hosts []ids.HostID) {
+	for _, member := range members {
+		hosts = append(hosts, member.Host)
+	}
+	return hosts
+}
+
+func listReportedHosts(record diskrecord.Record) []ids.HostID {
+	return slices.DeleteFunc(record.ListHosts(), func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		return !replica.IsLagging
+	})
+}
+
+func hasSameMembers(a, b []diskrecord.Member) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(member diskrecord.Member) bool { return !slices.Contains(b, member) })
+}

@@ -1,0 +1,121 @@
+package diskclient
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+func TestMemberIsJudgedOnlyAgainstOthers(t *testing.T) {
+	const millisecond, second = time.Millisecond, time.Second
+	behind := func(count, stableCount int, lag time.Duration, change func(*lagObservation)) lagObservation {
+		o := lagObservation{acknowledgementCount: count, stableAcknowledgementCount: stableCount, localFactor: 1}
+		if count >= 1 {
+			o.lagAfterFirst = lag
+		}
+		if count >= 2 {
+			o.lagAfterSecond = lag
+		}
+		change(&o)
+		return o
+	}
+	keep, fail := func(*lagObservation) {}, func(o *lagObservation) { o.hasFailed = true }
+	for name, test := range map[string]struct {
+		observation           lagObservation
+		isSilent, isRemovable bool
+	}{
+		"just behind two":              {behind(2, 2, 75*millisecond, keep), false, false},
+		"far behind two":               {behind(2, 2, 100*millisecond, keep), false, true},
+		"behind a slow second":         {behind(2, 2, 900*millisecond, func(o *lagObservation) { o.waits[1] = 50 * millisecond }), false, false},
+		"behind two of a slow writer":  {behind(2, 2, 700*millisecond, func(o *lagObservation) { o.localFactor = 8 }), false, false},
+		"behind a leaving host":        {behind(2, 1, 9*second, keep), false, false},
+		"silent beside a leaving host": {behind(2, 1, 10*second, keep), true, true},
+		"behind one":                   {behind(1, 1, 9*second, keep), false, false},
+		"silent beside one":            {behind(1, 1, 10*second, keep), true, false},
+		"behind a slow first":          {behind(1, 1, 19*second, func(o *lagObservation) { o.waits[0] = second }), false, false},
+		"nobody has the round":         {behind(0, 0, time.Hour, keep), false, false},
+		"failed beside two":            {behind(2, 0, 0, fail), true, true},
+		"failed beside one":            {behind(1, 1, 0, fail), true, false},
+	} {
+		if o := test.observation; o.isSilent() != test.isSilent || o.isRemovable() != test.isRemovable {
+			t.Errorf("%s: isSilent is %t and isRemovable %t, expected %t and %t", name, o.isSilent(), o.isRemovable(), test.isSilent, test.isRemovable)
+		}
+	}
+}
+
+func TestPlannedMembers(t *testing.T) {
+	type o = replicaObservation
+	var (
+		working        = o{memberIncarnation: 1}
+		silent         = o{memberIncarnation: 1, isSilent: true}
+		removable      = o{memberIncarnation: 1, isRemovable: true}
+		restarted      = o{memberIncarnation: 1, isSilent: true, offeredIncarnation: 2}
+		leaving        = o{memberIncarnation: 1, isLeaving: true}
+		offered        = o{offeredIncarnation: 2}
+		offeredLeaving = o{offeredIncarnation: 2, isLeaving: true}
+	)
+	for name, test := range map[string]struct {
+		replicas []o
+		// expected has the incarnation of each replica in the log, or zero.
+		expected []ids.Incarnation
+	}{
+		"nothing to change":                     {[]o{working, working, working, {}}, []ids.Incarnation{1, 1, 1, 0}},
+		"a lagging member leaves":               {[]o{working, working, removable}, []ids.Incarnation{1, 1, 0}},
+		"a new replica joins":                   {[]o{working, working, offered}, []ids.Incarnation{1, 1, 2}},
+		"a restarted member joins again":        {[]o{working, restarted}, []ids.Incarnation{1, 2}},
+		"a spare joins before a removal":        {[]o{working, silent, offered}, []ids.Incarnation{1, 1, 2}},
+		"a leaving member leaves":               {[]o{working, working, leaving}, []ids.Incarnation{1, 1, 0}},
+		"it waits until its successor works":    {[]o{working, leaving, offered}, []ids.Incarnation{1, 1, 2}},
+		"it stays beside a silent member":       {[]o{working, silent, leaving}, []ids.Incarnation{1, 1, 1}},
+		"it stays while another is removed":     {[]o{working, removable, leaving}, []ids.Incarnation{1, 0, 1}},
+		"a leaving replica stays outside":       {[]o{working, working, offeredLeaving}, []ids.Incarnation{1, 1, 0}},
+		"unless the log has too few that work":  {[]o{working, silent, offeredLeaving}, []ids.Incarnation{1, 1, 2}},
+		"all members leave, so none is removed": {[]o{leaving, leaving, leaving}, []ids.Incarnation{1, 1, 1}},
+	} {
+		for index := range test.replicas {
+			test.replicas[index].host = ids.HostID(index)
+		}
+		actual := make([]ids.Incarnation, len(test.replicas))
+		for _, member := range planMembers(test.replicas, diskrecord.MinCopyCount) {
+			actual[member.Host] = member.Incarnation
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the incarnations are %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestCommitWaitsForStayingHosts(t *testing.T) {
+	for name, test := range map[string]struct {
+		observation noticeObservation
+		expected    bool
+	}{
+		"two staying members":        {noticeObservation{2, 5, true, 0}, true},
+		"one, just after the notice": {noticeObservation{1, 5, true, stableWaitReadCount - 1}, false},
+		"one, and none has joined":   {noticeObservation{1, 5, true, stableWaitReadCount}, true},
+		"the only staying host":      {noticeObservation{1, 1, true, 0}, true},
+		"all members have deadlines": {noticeObservation{0, 5, false, 100}, false},
+		"every host has a notice":    {noticeObservation{0, 0, false, 0}, true},
+	} {
+		if actual := test.observation.mayCommit(); actual != test.expected {
+			t.Errorf("%s: mayCommit is %t", name, actual)
+		}
+	}
+}
+
+func TestLastWriteOfABlockPrevailsInAnEntry(t *testing.T) {
+	makeData := func(value byte, blockCount int) []byte { return bytes.Repeat([]byte{value}, blockCount*blockSize) }
+	writes := slices.Concat(splitWrite(makeData(1, 3), 31), []queuedWrite{{first: 0, count: 1 << 30}}, splitWrite(makeData(2, 1), 32))
+	entry := buildEntry(writes, diskrecord.Stamp{Sequence: 2}, diskrecord.Stamp{Sequence: 1})
+	var values []int64
+	for _, block := range entry.Blocks {
+		values = append(values, block.Index, int64(block.Data[0]))
+	}
+	if expected := []int64{31, 1, 32, 2, 33, 1}; !slices.Equal(values, expected) || len(entry.Discards) != 1 || len(writes) != 4 {
+		t.Errorf("%d writes give the indexes and values %v and the discards %v, expected %v", len(writes), values, entry.Discards, expected)
+	}
+}

@@ -1,0 +1,61 @@
+package diskclient
+
+import (
+	"context"
+	"time"
+
+	"evac/internal/base/bufferpool"
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+// round delivers one entry or probe to all members. Its times are counted in ticks, so that a freeze of the local process
+// does not advance them.
+type round struct {
+	// ctx ends with the round.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// stamp is zero for a probe.
+	stamp   diskrecord.Stamp
+	payload *bufferpool.Buffer
+	writes  []queuedWrite
+	// weight is the sum of those of writes, and changeCount the number of blocks that they write or discard.
+	weight      int
+	changeCount int64
+	readers     []chan struct{}
+	startTime   time.Time
+	tick        int
+	// acknowledgementCount includes replicas that have left the log since.
+	acknowledgementCount int
+	// waits is that of lagObservation.
+	waits      [diskrecord.MinCopyCount]time.Duration
+	deliveries map[diskrecord.Member]*delivery
+}
+
+// delivery is the state of a round with respect to one member.
+type delivery struct {
+	isInFlight, isAcknowledged bool
+	// err is the result of the last request, which is repeated from retryTick on.
+	err       error
+	retryTick int
+	// lagTickCounts counts the ticks at which the member lacked the round while at least one, and at least two others had it.
+	lagTickCounts [diskrecord.MinCopyCount]int
+}
+
+func (r *round) isProbe() bool { return r.stamp.IsZero() }
+
+// isAcknowledgedBy is the commit rule.
+func (r *round) isAcknowledgedBy(members []diskrecord.Member) bool {
+	for _, member := range members {
+		if state := r.deliveries[member]; state == nil || !state.isAcknowledged {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *round) acknowledgeWrites() {
+	for _, write := range r.writes {
+		close(write.done)
+	}
+	r.writes = nil
+}

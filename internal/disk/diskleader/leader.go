@@ -1,0 +1,114 @@
+// Package diskleader maintains the replicas of the disks whose Raft groups the local host leads.
+//
+// A controller per disk adds replicas, reports which are complete and which are to leave, deletes those that invariant 7 of
+// package diskprotocol permits, trims the ends of earlier logs, closes the log of a dead writer and reports a lost disk.
+// It never chooses the members of an open log, and moves no blocks. Its decisions are the pure functions of plan.go. Each
+// command is a compare-and-swap, so a controller with an outdated record, or a second one, does no harm.
+package diskleader
+
+import (
+	"context"
+	"sync"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/disk/diskpeers"
+)
+
+// Config configures a Leader.
+type Config struct {
+	Node diskpeers.Node
+	// RankHosts returns usable hosts, best first, for one more replica of a disk. It may return none.
+	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
+}
+
+// Leader runs the controllers of one host. It is safe for concurrent use.
+type Leader struct {
+	config        Config
+	ctx           context.Context
+	cancel        context.CancelFunc
+	subscriptions []func()
+	goroutines    sync.WaitGroup
+
+	// mu guards controllers, and orders the start of goroutines before the wait in Close.
+	mu          sync.Mutex
+	controllers map[ids.VMID]*controller
+}
+
+// Start follows the local disk groups until Close.
+func Start(config Config) *Leader {
+	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller)}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.subscriptions = []func(){
+		config.Node.Groups.OnChange(ids.KindDisk, l.handleGroupChange), config.Node.Hosts.Liveness.Subscribe(l.handleHostChange),
+	}
+	for _, info := range config.Node.Groups.ListLocalGroups() {
+		if info.Group.Kind == ids.KindDisk {
+			l.handleGroupChange(info.Group)
+		}
+	}
+	return l
+}
+
+// Close stops all controllers.
+func (l *Leader) Close() {
+	for _, unsubscribe := range l.subscriptions {
+		unsubscribe()
+	}
+	l.mu.Lock()
+	l.cancel()
+	l.mu.Unlock()
+	l.goroutines.Wait()
+}
+
+func (l *Leader) handleGroupChange(group ids.GroupID) {
+	disk := ids.VMID(group.Key)
+	info, _ := l.config.Node.Groups.GetLocalInfo(group)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if running := l.controllers[disk]; running != nil {
+		running.wake.Notify()
+	} else if info.IsLeader && l.ctx.Err() == nil {
+		started := newController(l.config, disk)
+		l.controllers[disk] = started
+		l.goroutines.Go(func() { l.runController(started) })
+	}
+}
+
+func (l *Leader) handleHostChange(host ids.HostID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, running := range l.controllers {
+		if running.watches.HasHost(host) {
+			running.wake.Notify()
+		}
+	}
+}
+
+func (l *Leader) runController(c *controller) {
+	defer c.watches.SetHosts(l.config.Node.Hosts.Liveness, nil)
+	for {
+		record, info, _ := diskrecord.Type.GetLocal(l.config.Node.Groups, c.disk)
+		if !info.IsLeader || !record.Log.IsEnabled {
+			if l.removeIdleController(c) {
+				return
+			}
+		} else if !c.wake.Wait(l.ctx, c.maintainDisk(l.ctx, record, info.Voters)) {
+			return
+		}
+	}
+}
+
+// removeIdleController returns false if the group has changed again.
+func (l *Leader) removeIdleController(c *controller) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	select {
+	case <-c.wake:
+		return false
+	default:
+		delete(l.controllers, c.disk)
+		return true
+	}
+}

@@ -1,0 +1,208 @@
+package diskleader
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
+)
+
+const (
+	// minTrimmedEndCount ends are trimmed together, which spares most migrations a command.
+	minTrimmedEndCount = 4
+	// crowdedReplicaCount is the length of the list from which a silent replica is deleted beside only two complete ones.
+	crowdedReplicaCount = diskrecord.MaxReplicaCount / 2
+)
+
+// hostObservation is what the leader knows of a host without asking it.
+type hostObservation struct {
+	state      hoststate.State
+	zone       string
+	isOnDemand bool
+}
+
+// replicaObservation is what the leader knows of one replica.
+type replicaObservation struct {
+	diskrecord.Replica
+	hostObservation
+	// status is zero unless the replica has answered the poll. isMissing means that its host has denied having it.
+	status    diskprotocol.Status
+	isMissing bool
+}
+
+// observation is the input of all decisions. Its statuses were obtained after its record.
+type observation struct {
+	record   diskrecord.Record
+	replicas []replicaObservation
+}
+
+func (r replicaObservation) hasAnswered() bool { return r.status.Incarnation != 0 }
+
+// isUsable reports whether the replica is expected to stay, and to receive the writes.
+func (r replicaObservation) isUsable() bool {
+	return r.state.IsStable() && !r.IsLagging && !r.isMissing && !r.status.IsReadOnly
+}
+
+func (o observation) selectReplicas(isIncluded func(replicaObservation) bool) []replicaObservation {
+	return slices.DeleteFunc(slices.Clone(o.replicas), func(r replicaObservation) bool { return !isIncluded(r) })
+}
+
+func listHosts(replicas []replicaObservation) (hosts []ids.HostID) {
+	for _, r := range replicas {
+		hosts = append(hosts, r.Host)
+	}
+	return hosts
+}
+
+func (o observation) getStatuses() diskpeers.Statuses {
+	statuses := diskpeers.Statuses{}
+	for _, r := range o.selectReplicas(replicaObservation.hasAnswered) {
+		statuses[r.Host] = r.status
+	}
+	return statuses
+}
+
+// receivesWrites reports whether r has been sent every entry after Log.Start.
+func (o observation) receivesWrites(r replicaObservation) bool {
+	return !o.record.Log.IsOpen() || o.record.Log.HasMember(r.Host)
+}
+
+// isConfirmedComplete reports whether the answer of r shows that it is a whole, current copy.
+func (o observation) isConfirmedComplete(r replicaObservation) bool {
+	hasHistory := r.status.HoleCount == 0 && !r.status.CompleteThrough.IsBefore(o.record.Log.Start)
+	return r.hasAnswered() && hasHistory && o.receivesWrites(r)
+}
+
+// isComplete is the next value of Replica.Complete. A member that has not applied the latest Log.Start yet keeps its value.
+func (o observation) isComplete(r replicaObservation) bool {
+	isRefuted := r.isMissing || r.status.HoleCount > 0 || !o.receivesWrites(r)
+	return o.isConfirmedComplete(r) || r.Complete && !isRefuted
+}
+
+func (o observation) listLastingCopies() []replicaObservation {
+	return o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && o.isConfirmedComplete(r) })
+}
+
+// countMissingReplicas returns how many replicas to add. A suspect host gets no replacement before it has failed, unless the
+// writer needs a spare to continue without it.
+func (o observation) countMissingReplicas() int {
+	usable := o.selectReplicas(replicaObservation.isUsable)
+	responsive := o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && !r.state.IsSuspect() })
+	if o.record.Lost {
+		return 0
+	}
+	missingCount := max(diskrecord.TargetReplicaCount-len(usable), diskrecord.MinCopyCount-len(responsive), 0)
+	return min(missingCount, diskrecord.MaxReplicaCount-len(o.replicas))
+}
+
+// scorePlacement prefers more zones, and then an on-demand host.
+func scorePlacement(replicas []replicaObservation) (score int) {
+	for index, r := range replicas {
+		if !slices.ContainsFunc(replicas[:index], func(other replicaObservation) bool { return other.zone == r.zone }) {
+			score += 2
+		}
+	}
+	if slices.ContainsFunc(replicas, func(r replicaObservation) bool { return r.isOnDemand }) {
+		score++
+	}
+	return score
+}
+
+// selectBestReplicas returns the three of candidates with the best placement, or nil if there are fewer. Ties favor complete
+// replicas, and then earlier ones.
+func (o observation) selectBestReplicas(candidates []replicaObservation) (best []replicaObservation) {
+	bestScore, bestCompleteCount := 0, 0
+	for mask := range uint(1) << len(candidates) {
+		if bits.OnesCount(mask) != diskrecord.TargetReplicaCount {
+			continue
+		}
+		var subset []replicaObservation
+		completeCount := 0
+		for index, r := range candidates {
+			if mask&(1<<index) != 0 {
+				if subset = append(subset, r); o.isComplete(r) {
+					completeCount++
+				}
+			}
+		}
+		if score := scorePlacement(subset); cmp.Or(score-bestScore, completeCount-bestCompleteCount) > 0 {
+			best, bestScore, bestCompleteCount = subset, score, completeCount
+		}
+	}
+	return best
+}
+
+// listLeavingHosts returns the replicas on leaving hosts, and those that three lasting copies have made surplus. A
+// better placement that is still being filled is not surplus.
+func (o observation) listLeavingHosts() []ids.HostID {
+	lasting := o.selectBestReplicas(o.listLastingCopies())
+	kept := listHosts(slices.Concat(lasting, o.selectBestReplicas(o.selectReplicas(replicaObservation.isUsable))))
+	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
+		return r.state.IsLeaving() || lasting != nil && !slices.Contains(kept, r.Host)
+	}))
+}
+
+// listDeletableHosts keeps a silent replica until it has been replaced, because it needs only the missed blocks if it returns.
+func (o observation) listDeletableHosts() []ids.HostID {
+	isCrowded := len(o.replicas) >= crowdedReplicaCount
+	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
+		isUnneeded := r.IsLeaving || r.isMissing || isCrowded && !r.isUsable()
+		return isUnneeded && !o.record.Log.HasMember(r.Host)
+	}))
+}
+
+// listCopyReports returns the evidence of the replicas that stay.
+func (o observation) listCopyReports() (copies []diskrecord.CopyReport) {
+	for _, r := range o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && r.state.IsStable() && !r.IsLeaving }) {
+		copies = append(copies, diskrecord.CopyReport{Host: r.Host, CompleteThrough: r.status.CompleteThrough})
+	}
+	return copies
+}
+
+// planCommand returns the next report, deletion or trim.
+func (o observation) planCommand() (command diskrecord.Command, isNeeded bool) {
+	record, version, copies := o.record, o.record.GetVersion(), o.listCopyReports()
+	complete, leaving := listHosts(o.selectReplicas(o.isComplete)), o.listLeavingHosts()
+	recordedLeaving := listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.IsLeaving }))
+	if !slices.Equal(complete, record.ListCompleteHosts()) || !slices.Equal(leaving, recordedLeaving) {
+		return diskrecord.ReportReplicas(version, complete, leaving), true
+	}
+	// The record checks invariant 7.
+	if hosts := o.listDeletableHosts(); len(hosts) > 0 {
+		if command, trial := diskrecord.DeleteReplicas(version, copies, hosts...), record; diskrecord.Apply(&trial, command) == nil {
+			return command, true
+		}
+	}
+	if len(record.Ends) >= minTrimmedEndCount && record.HasCopiesThrough(record.Ends[0], copies) {
+		return diskrecord.TrimEnds(version, copies), true
+	}
+	return command, false
+}
+
+// needsMemberChange reports whether the log is open with other members than a live writer would keep.
+func (o observation) needsMemberChange() bool {
+	return o.record.Log.IsOpen() && slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
+		member, isMember := o.record.Log.GetMember(r.Host)
+		if !isMember {
+			return r.hasAnswered() && !r.IsLeaving
+		}
+		return r.IsLeaving || !r.isUsable() || r.hasAnswered() && r.status.Incarnation != member.Incarnation
+	})
+}
+
+// isSettled reports whether only a change of the record or of a host can give the controller work.
+func (o observation) isSettled() bool {
+	isAtFullStrength := len(o.replicas) == diskrecord.TargetReplicaCount && len(o.listLastingCopies()) == len(o.replicas)
+	return isAtFullStrength && !o.record.Lost && !o.needsMemberChange()
+}
+
+// isUnavailable reports whether the replicas that answer cannot serve the disk. A live writer knows the end of its log.
+func (o observation) isUnavailable(hasWriter bool) bool {
+	statuses := o.getStatuses()
+	return statuses.IsHistoryMissing(o.record) || !hasWriter && !statuses.CanDenyEntry(o.record.Log)
+}

@@ -1,0 +1,127 @@
+package diskleader
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskprotocol"
+)
+
+var testStart = diskrecord.Stamp{Epoch: 1, Sequence: 5}
+
+// makeObservation takes the traits of the replicas on hosts 1, 2 and so on. A replica without any is a complete member
+// in a zone of its own.
+func makeObservation(t *testing.T, descriptions ...string) observation {
+	o := observation{record: diskrecord.Record{Epoch: 1, AttachCount: 1, Log: diskrecord.Log{IsEnabled: true, Start: testStart}}}
+	for index, description := range descriptions {
+		r, isMember := replicaObservation{Replica: diskrecord.Replica{Host: ids.HostID(index + 1), Complete: true}}, true
+		r.zone, r.status = fmt.Sprint(index), diskprotocol.Status{Incarnation: 1, CompleteThrough: testStart}
+		for trait := range strings.FieldsSeq(description) {
+			applyTrait := map[string]func(){
+				"outside":    func() { isMember, r.Complete = false, false },
+				"filling":    func() { r.Complete, r.status.HoleCount, r.status.CompleteThrough = false, 1, diskrecord.Stamp{} },
+				"blocked":    func() { r.status.IsFillBlocked = true },
+				"behind":     func() { r.status.CompleteThrough = diskrecord.Stamp{} },
+				"unreported": func() { r.Complete = !r.Complete },
+				"notice":     func() { r.state.Departure = hoststate.Terminating },
+				"leaving":    func() { r.IsLeaving = true },
+				"lagging":    func() { r.IsLagging = true },
+				"restarted":  func() { r.status.Incarnation = 2 },
+				"suspect":    func() { r.state.Reachability, r.status = hoststate.Suspect, diskprotocol.Status{} },
+				"failed":     func() { r.state.Reachability, r.status = hoststate.Failed, diskprotocol.Status{} },
+				"missing":    func() { r.isMissing, r.status = true, diskprotocol.Status{} },
+				"first-zone": func() { r.zone = "0" },
+			}[trait]
+			if applyTrait == nil {
+				t.Fatalf("unknown trait %q", trait)
+			}
+			applyTrait()
+		}
+		if o.replicas, o.record.Replicas = append(o.replicas, r), append(o.record.Replicas, r.Replica); isMember {
+			o.record.Log.Members = append(o.record.Log.Members, diskrecord.Member{Host: r.Host, Incarnation: 1})
+		}
+	}
+	return o
+}
+
+func TestPlans(t *testing.T) {
+	type hosts = []ids.HostID
+	type plan struct {
+		// complete and leaving are those of a report.
+		complete, leaving, deleted hosts
+		missingCount               int
+		isSettled                  bool
+	}
+	for replicas, expected := range map[string]plan{
+		",,":                              {isSettled: true},
+		",,behind":                        {},
+		",,restarted":                     {},
+		",,unreported":                    {complete: hosts{1, 2, 3}, isSettled: true},
+		",,filling unreported":            {complete: hosts{1, 2}},
+		",,outside unreported":            {complete: hosts{1, 2}},
+		",,suspect":                       {},
+		",suspect,suspect":                {missingCount: 1},
+		",,outside failed":                {missingCount: 1},
+		",,outside lagging":               {missingCount: 1},
+		",,outside failed,filling":        {},
+		",,outside failed,":               {complete: hosts{1, 2, 4}, leaving: hosts{3}},
+		",,outside failed leaving,":       {deleted: hosts{3}},
+		",,outside missing":               {deleted: hosts{3}, missingCount: 1},
+		",,notice":                        {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 1},
+		",,notice leaving":                {missingCount: 1},
+		",,notice leaving outside":        {deleted: hosts{3}, missingCount: 1},
+		",behind,notice leaving outside":  {missingCount: 1},
+		",filling,notice leaving outside": {missingCount: 1},
+		",notice leaving,notice leaving":  {missingCount: 2},
+		",,outside leaving":               {complete: hosts{1, 2}},
+		",,,filling":                      {complete: hosts{1, 2, 3}, leaving: hosts{4}},
+		",,first-zone,filling":            {},
+		",,first-zone,":                   {complete: hosts{1, 2, 3, 4}, leaving: hosts{3}},
+		",,filling" + strings.Repeat(",outside failed", 3): {deleted: hosts{4, 5, 6}},
+	} {
+		o := makeObservation(t, strings.Split(replicas, ",")...)
+		actual := plan{missingCount: o.countMissingReplicas(), isSettled: o.isSettled()}
+		if command, isNeeded := o.planCommand(); isNeeded && command.Log.Copies == nil {
+			actual.complete, actual.leaving = command.Hosts, command.Log.LeavingHosts
+		} else if isNeeded {
+			actual.deleted = command.Hosts
+		}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the plan for %q is %+v, expected %+v", replicas, actual, expected)
+		}
+	}
+}
+
+func TestEndsAreTrimmedTogether(t *testing.T) {
+	o := makeObservation(t, "", "", "")
+	for endCount := 1; endCount <= minTrimmedEndCount; endCount++ {
+		o.record.Ends = append(o.record.Ends, diskrecord.Stamp{Sequence: uint64(endCount)})
+		command, isNeeded := o.planCommand()
+		if isNeeded != (endCount == minTrimmedEndCount) || isNeeded && (diskrecord.Apply(&o.record, command) != nil || len(o.record.Ends) > 0) {
+			t.Errorf("with %d ends, isNeeded is %t and the ends are then %v", endCount, isNeeded, o.record.Ends)
+		}
+	}
+}
+
+func TestUnavailability(t *testing.T) {
+	for replicas, expected := range map[string]struct{ withWriter, withoutWriter bool }{
+		",failed,failed":                        {false, false},
+		"restarted,failed,failed":               {false, true},
+		"restarted,restarted,failed":            {false, false},
+		"failed,failed,failed":                  {true, true},
+		"filling blocked,filling,failed":        {false, false},
+		"filling blocked,missing,failed":        {true, true},
+		"filling blocked,filling blocked":       {false, false},
+		"outside,outside,failed,failed,missing": {false, true},
+	} {
+		o := makeObservation(t, strings.Split(replicas, ",")...)
+		if o.isUnavailable(true) != expected.withWriter || o.isUnavailable(false) != expected.withoutWriter {
+			t.Errorf("%q is unavailable: %t with a writer and %t without, expected %+v", replicas, o.isUnavailable(true), o.isUnavailable(false), expected)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package diskpeers is how a disk's writer and the leader of its group reach the record and the replicas: calls with
+// timeouts, status polls of several hosts, and watches on those hosts.
+package diskpeers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/network/transport"
+)
+
+const (
+	// GroupTimeout bounds one read of, or proposal to, a disk group. It exceeds the time that multiraft needs to report
+	// ErrGroupUnknown.
+	GroupTimeout = 3 * time.Second
+	// CallTimeout bounds a control request to a replica.
+	CallTimeout = 3 * time.Second
+	// suspicionInterval is the period at which a call checks its host, and so the time that a suspect host has to answer.
+	suspicionInterval = 250 * time.Millisecond
+)
+
+// Node holds the services of the local host. It is safe for concurrent use.
+type Node struct {
+	Transport *transport.Transport
+	Groups    *multiraft.Node
+	Hosts     hoststate.View
+	Logger    *slog.Logger
+}
+
+// ReadRecord performs a linearizable read. It returns diskprotocol.ErrDiskLost for a deleted disk.
+func (n Node) ReadRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, GroupTimeout)
+	defer cancel()
+	return classifyDeletion(diskrecord.Type.Read(ctx, n.Groups, disk))
+}
+
+// ProposeCommand is diskrecord.Type.Propose with GroupTimeout. It returns diskprotocol.ErrDiskLost for a deleted disk.
+func (n Node) ProposeCommand(ctx context.Context, disk ids.VMID, command diskrecord.Command) (diskrecord.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, GroupTimeout)
+	defer cancel()
+	return classifyDeletion(diskrecord.Type.Propose(ctx, n.Groups, disk, command))
+}
+
+func classifyDeletion(record diskrecord.Record, err error) (diskrecord.Record, error) {
+	if record.Deleted || errors.Is(err, multiraft.ErrGroupNotFound) {
+		err = fmt.Errorf("%w: it has been deleted", diskprotocol.ErrDiskLost)
+	}
+	return record, err
+}
+
+// LimitCall returns the context of a call to host, which ends after timeout or when host is suspect.
+func (n Node) LimitCall(ctx context.Context, host ids.HostID, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	go func() {
+		defer cancel()
+		for workqueue.SleepWhileActive(ctx, suspicionInterval) && !n.Hosts.GetState(host).IsSuspect() {
+		}
+	}()
+	return ctx, cancel
+}
+
+// CallHost performs a control request under LimitCall.
+func CallHost[Request, Response any](ctx context.Context, n Node, method transport.Method[Request, Response], host ids.HostID, request Request) (Response, error) {
+	ctx, cancel := n.LimitCall(ctx, host, CallTimeout)
+	defer cancel()
+	response, err := method.Call(ctx, n.Transport, host, request)
+	if err != nil {
+		err = fmt.Errorf("%s on host %s: %w", method.Name, host, err)
+	}
+	return response, err
+}
+
+// EstimateLinkTime returns how long the local link needs for byteCount, or zero if its rate is unlimited.
+func (n Node) EstimateLinkTime(byteCount int64) time.Duration {
+	if rate := n.Transport.GetScheduler().GetRate(); rate > 0 {
+		return time.Duration(float64(byteCount) / float64(rate) * float64(time.Second))
+	}
+	return 0
+}

@@ -1,0 +1,100 @@
+package diskpeers
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskprotocol"
+)
+
+// minStragglerWait is the least time for which CollectResults waits for the remaining hosts once the results suffice.
+const minStragglerWait = 100 * time.Millisecond
+
+// Statuses has the status of each replica that has answered.
+type Statuses map[ids.HostID]diskprotocol.Status
+
+// CollectResults runs call for all hosts concurrently, and returns the results and the errors by host. Once isSufficient
+// holds, it waits for the other hosts only as long again as that took. The calls that it abandons are in neither map.
+func CollectResults[Result any](ctx context.Context, hosts []ids.HostID, call func(context.Context, ids.HostID) (Result, error),
+	isSufficient func(map[ids.HostID]Result) bool,
+) (map[ids.HostID]Result, map[ids.HostID]error) {
+	type outcome struct {
+		host   ids.HostID
+		result Result
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startTime, outcomes := time.Now(), make(chan outcome, len(hosts))
+	for _, host := range hosts {
+		go func() {
+			result, err := call(ctx, host)
+			outcomes <- outcome{host, result, err}
+		}()
+	}
+	results, errs := make(map[ids.HostID]Result), make(map[ids.HostID]error)
+	var expired <-chan time.Time
+	for range hosts {
+		select {
+		case ended := <-outcomes:
+			if ended.err != nil {
+				errs[ended.host] = ended.err
+			} else if results[ended.host] = ended.result; expired == nil && isSufficient(results) {
+				expired = time.After(max(time.Since(startTime), minStragglerWait))
+			}
+		case <-expired:
+			return results, errs
+		}
+	}
+	return results, errs
+}
+
+// PollReplicas sends request to all replicas of record; see CollectResults. A nil isSufficient waits for all of them.
+func (n Node) PollReplicas(ctx context.Context, record diskrecord.Record, request diskprotocol.StatusRequest, isSufficient func(Statuses) bool) (Statuses, map[ids.HostID]error) {
+	request.Version = record.GetVersion()
+	return CollectResults(ctx, record.ListHosts(), func(ctx context.Context, host ids.HostID) (diskprotocol.Status, error) {
+		return CallHost(ctx, n, diskprotocol.StatusMethod, host, request)
+	}, func(statuses map[ids.HostID]diskprotocol.Status) bool {
+		return isSufficient != nil && isSufficient(statuses)
+	})
+}
+
+// FindError returns an element of errs that matches target, or nil.
+func FindError(errs map[ids.HostID]error, target error) error {
+	for _, err := range errs {
+		if errors.Is(err, target) {
+			return err
+		}
+	}
+	return nil
+}
+
+// CanDenyEntry reports whether an entry of the open log is uncommitted if none of s has it. That takes one member in its
+// recorded incarnation, or two restarted ones, of which at most one can have been rolled back. A log of one member has
+// no second opinion.
+func (s Statuses) CanDenyEntry(log diskrecord.Log) bool {
+	answerCount := 0
+	for _, member := range log.Members {
+		status, hasAnswered := s[member.Host]
+		if !hasAnswered || status.MayLackEntries {
+			continue
+		}
+		if status.Incarnation == member.Incarnation {
+			return true
+		}
+		answerCount++
+	}
+	return answerCount >= min(len(log.Members), diskrecord.MinCopyCount)
+}
+
+// IsHistoryMissing reports whether some committed writes can only be on replicas of record that have not answered.
+func (s Statuses) IsHistoryMissing(record diskrecord.Record) bool {
+	return len(s) < len(record.Replicas) && !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+		status, hasAnswered := s[replica.Host]
+		return hasAnswered && !status.IsFillBlocked
+	})
+}
