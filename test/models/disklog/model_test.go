@@ -1,0 +1,103 @@
+//go:build cluster
+
+package disklog
+
+import (
+	"flag"
+	"testing"
+)
+
+var isLong = flag.Bool("long", false, "search with large bounds, and walk 100 times as often")
+
+var shortSearches = []model{
+	{name: "power-loss", hostCount: 3, requiresTakeover: true, budget: budget{writes: 1, attachments: 1, restarts: 3, losses: 1}},
+	{name: "takeover-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, restarts: 1, rollbacks: 1, copies: 1}},
+	{name: "change-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, rollbacks: 1}},
+	{name: "change-loss", hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1, losses: 1}},
+	{name: "two-takeovers-loss", hostCount: 3, budget: budget{writes: 1, attachments: 2, losses: 1, trims: 1}},
+	{name: "revocations", hostCount: 4, budget: budget{writes: 1, changes: 2, revocations: 2, losses: 1, copies: 2}},
+	{name: "damage-delayed-copies", hostCount: 3, hasDelayedCopies: true, budget: budget{writes: 1, attachments: 1, damages: 1, copies: 2}},
+}
+
+var longSearches = []model{
+	{name: "power-loss", hostCount: 3, requiresTakeover: true, budget: budget{writes: 2, attachments: 1, restarts: 3, losses: 1}},
+	{name: "takeover-rollback", hostCount: 3, budget: budget{writes: 2, attachments: 1, restarts: 1, rollbacks: 1, copies: 1}},
+	{name: "change-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, restarts: 1, rollbacks: 1}},
+	{name: "change-loss", hostCount: 4, budget: budget{writes: 2, attachments: 1, changes: 1, losses: 1}},
+	{name: "two-takeovers-loss", hostCount: 3, budget: budget{writes: 2, attachments: 2, losses: 1, trims: 1}},
+	{name: "two-takeovers-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 2, rollbacks: 1, trims: 1}},
+	{name: "revocations", hostCount: 4, budget: budget{writes: 2, changes: 2, revocations: 2, losses: 1, copies: 2}},
+	{name: "revocation-takeover", hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1, revocations: 2, losses: 1, copies: 1}},
+	{name: "damage-delayed-copies", hostCount: 3, hasDelayedCopies: true, budget: budget{writes: 2, attachments: 1, damages: 1, copies: 2}},
+	{name: "rollback-and-loss", hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1, rollbacks: 1, losses: 1}},
+	{name: "quorum", hostCount: 4, lagCount: 1, budget: budget{writes: 1, attachments: 1, changes: 1, rollbacks: 1}},
+}
+
+// mutations must each reach a violation.
+var mutations = []model{
+	{mutation: applyBeforeCommit, hostCount: 3, budget: budget{writes: 2, attachments: 1}},
+	{mutation: trustOneRestartedMember, hostCount: 3, budget: budget{writes: 1, attachments: 1, rollbacks: 1}},
+	{mutation: ignoreIncarnationInAck, hostCount: 3, budget: budget{writes: 1, attachments: 1, restarts: 1}},
+	{mutation: sealWithoutFence, hostCount: 3, budget: budget{writes: 1, attachments: 1}},
+	{mutation: openBeforeReplication, hostCount: 3, budget: budget{writes: 1, attachments: 1, losses: 1}},
+	{mutation: commitWithOldMembers, hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1}},
+	{mutation: commitWithProposedMembers, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1}},
+	{mutation: dropUndecidedEntries, hostCount: 3, budget: budget{writes: 2, attachments: 1, losses: 1}},
+	{mutation: trimEndWithoutCopies, hostCount: 3, budget: budget{writes: 1, attachments: 1, trims: 1}},
+	{mutation: applyEntryWithoutEnd, hostCount: 3, budget: budget{writes: 2, attachments: 2, trims: 1}},
+	{mutation: ignoreGapInCoverage, hostCount: 4, budget: budget{writes: 2, changes: 1}},
+	{mutation: copyOverwritesLaterStamp, hostCount: 4, budget: budget{writes: 2, changes: 1, copies: 1}},
+	{mutation: removeWithOneOtherCopy, hostCount: 4, budget: budget{writes: 1, changes: 1, revocations: 2, losses: 1}},
+	{mutation: removeWithoutVersionCheck, hostCount: 4, budget: budget{writes: 1, changes: 1, revocations: 2, losses: 1}},
+	{mutation: admitRemovedMember, hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1, revocations: 2, losses: 1}},
+	{mutation: probeOneMember, hostCount: 3, budget: budget{writes: 1, attachments: 1}},
+	{mutation: quorumWithOneAnswer, hostCount: 3, lagCount: 1, budget: budget{writes: 1, attachments: 1, rollbacks: 1}},
+}
+
+// limits have no mutation, and must each reach a violation: a fault beyond the design, and the cost of a quorum.
+var limits = []model{
+	{name: "two-rollbacks", hostCount: 3, budget: budget{writes: 1, attachments: 1, rollbacks: 2}},
+	{name: "quorum-power-loss", hostCount: 3, lagCount: 1, requiresTakeover: true, budget: budget{writes: 2, attachments: 1, restarts: 3, losses: 1}},
+}
+
+var randomWalks = []model{
+	{name: "random-one-loss", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, losses: 1, revocations: 3, copies: 12, trims: 2}},
+	{name: "random-one-rollback", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, revocations: 3, copies: 12, trims: 2}},
+	{name: "random-all-faults", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, losses: 2, damages: 2, revocations: 2, copies: 12, trims: 2}},
+}
+
+func checkResult(t *testing.T, outcome result, expectsViolation bool) {
+	t.Logf("%d states: %s", outcome.stateCount, outcome.violation)
+	for _, step := range outcome.trace {
+		t.Log(step)
+	}
+	if (outcome.violation != "") != expectsViolation || outcome.violation == violationTableFull {
+		t.Errorf("violation is %q, and expectsViolation is %t", outcome.violation, expectsViolation)
+	}
+}
+
+func TestEveryReachableStateKeepsTheInvariants(t *testing.T) {
+	searches, tableBits := shortSearches, 22
+	if *isLong {
+		searches, tableBits = longSearches, 28
+	}
+	for _, m := range searches {
+		t.Run(m.name, func(t *testing.T) { checkResult(t, m.searchStates(tableBits, !*isLong), false) })
+	}
+}
+
+func TestRandomWalksKeepTheInvariants(t *testing.T) {
+	walkCount := 10_000
+	if *isLong {
+		walkCount *= 100
+	}
+	for _, m := range randomWalks {
+		t.Run(m.name, func(t *testing.T) { checkResult(t, m.runRandomWalks(walkCount), false) })
+	}
+}
+
+func TestEveryMutationAndEveryLimitHasACounterexample(t *testing.T) {
+	for _, m := range append(mutations, limits...) {
+		t.Run(m.name+string(m.mutation), func(t *testing.T) { checkResult(t, m.searchStates(22, true), true) })
+	}
+}
