@@ -33,15 +33,8 @@ const partLengthSize = 4
 // Its response is an encoded AppendResponse. Requests may arrive in any order, and more than once.
 var AppendMethod = transport.RawMethod{Name: "disk.v4.append", Class: linksched.ClassGuestIO}
 
-// Entry is one element of a disk's log. Its blocks and discards all have its stamp.
-type Entry struct {
-	Stamp    diskrecord.Stamp `cbor:"1,keyasint"`
-	Previous diskrecord.Stamp `cbor:"2,keyasint"`
-	// Discards take effect before Blocks.
-	Discards []replicastore.BlockRange `cbor:"3,keyasint,omitempty"`
-	// Blocks are in ascending order of index. They follow the header of a message.
-	Blocks []replicastore.Block `cbor:"-"`
-}
+// Entry is one element of a disk's log.
+type Entry = replicastore.LogEntry
 
 // Append stores one entry, or is a probe.
 type Append struct {
