@@ -1,0 +1,21 @@
+# When a writer removes a member from its log, and takes it back
+
+## Problem
+
+In the first protocol every write waits 1.5 s for a silent replica, because a removal is expensive: the copy becomes a former one and needs a resync.
+With a log, a removal is one Raft commit, and the replica later copies only what it has missed. The timeout can be short. But a short timeout lets a
+slow writer blame healthy replicas, and a replica that answers polls but cannot sync stalls the writes at each return.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Remove on any error or timeout | Rejected on paper. After an outage of the writer's own link all members have failed, and the third to answer again would be removed. |
+| Remove only a member that lacks a round which two others have | Built. It is the only rule for faults. An idle writer sends a probe when a member's host becomes suspect or restarts. |
+| Let the leader time how long a replica is outside the log | Rejected. A writer with two members cannot remove the silent one, so the record would show nothing, and a new leader starts its timers again. |
+| Let the writer mark a slow replica as leaving | Rejected. In a cluster of three hosts the mark would stay for good. |
+| A report `IsLagging`, which the writer sets and clears | Built. The leader treats such a replica like one on a failed host. |
+
+The lag timeout is 100 ms, or 20 times the recent wait for the second acknowledgement, or a multiple while the writer's host is slow; `replicalag` computes that for
+both protocols. Lag is counted in ticks, and the time until a report in successful reads of the record, so neither a freeze nor a partition of the writer counts.
+A removed member stays out for 1 s, and twice as long after each further removal. It is reported after 10 s outside, or after 1.5 s if fewer than two members work.
