@@ -1,5 +1,6 @@
 // Package upgrade tests that this release reads what earlier releases stored.
 //
 // testdata/versionN was recorded with the last release of format version N, by testdata/record-versionN.
+// The files buckets.cbor.zst come from record-version3, and package simulation restores them.
 // Its files never change. The tests that start the clusters have the build tag "cluster".
 package upgrade
