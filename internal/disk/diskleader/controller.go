@@ -141,7 +141,8 @@ func (c *controller) observeReplicas(record diskrecord.Record, statuses diskpeer
 
 func observeHost(node diskpeers.Node, host ids.HostID) hostObservation {
 	member, _ := node.Hosts.Members.GetMember(host)
-	return hostObservation{state: node.Hosts.GetState(host), zone: member.Zone, isOnDemand: member.OnDemand}
+	state := node.Hosts.GetState(host)
+	return hostObservation{state: state, lifetime: state.GetRemainingLifetime(time.Now()), zone: member.Zone, isOnDemand: member.OnDemand}
 }
 
 func (c *controller) queryWriter(ctx context.Context, record diskrecord.Record) writerState {

@@ -1,6 +1,7 @@
 package diskleader
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -37,46 +38,55 @@ func newReplicaPlacer(config Config, disk ids.VMID) replicaPlacer {
 	return replicaPlacer{Config: config, disk: disk, backoffs: make(map[ids.HostID]diskpeers.Backoff)}
 }
 
+// additions has the request for which each host was chosen.
+type additions map[ids.HostID]placement.DiskRequest
+
 // addReplicas reports whether it has changed the record.
 func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
-	kept := listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && !r.state.IsSuspect() }))
-	var added []ids.HostID
+	kept, added := o.listKeptHosts(), additions{}
+	var addedLifetimes []time.Duration
 	for range o.countMissingReplicas() {
-		if host, isFound := p.selectHost(ctx, o.record, slices.Concat(kept, added)); isFound {
-			added = append(added, host)
+		request := o.buildDiskRequest(kept, addedLifetimes...)
+		host, isFound := p.selectHost(ctx, request)
+		if !isFound {
+			break
 		}
+		added[host], kept, addedLifetimes = request, append(slices.Clip(kept), host), append(addedLifetimes, observeHost(p.Node, host).lifetime)
 	}
-	return p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, added, diskrecord.MinCopyCount-len(kept)))
+	return p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, added))
 }
 
 // restoreMissingReplicas creates the listed replicas that have lost their files, and reports whether it has created any. A
 // member waits until it has left the log: an empty replica could deny an entry in a takeover.
 func (p *replicaPlacer) restoreMissingReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
-	hosts := listHosts(o.selectReplicas(func(r replicaObservation) bool {
-		return r.isMissing && !o.record.Log.HasMember(r.Host) && !p.backoffs[r.Host].IsActive(time.Now())
-	}))
-	urgentCount := diskrecord.MinCopyCount - len(o.selectReplicas(replicaObservation.isUsable))
-	return o.record.AttachCount > 0 && !o.record.Lost && len(p.prepareHosts(ctx, o.record, voters, hosts, urgentCount)) > 0
+	restored := additions{}
+	for _, r := range o.replicas {
+		if r.isMissing && !o.record.Log.HasMember(r.Host) && !p.backoffs[r.Host].IsActive(time.Now()) {
+			restored[r.Host] = o.buildDiskRequest(o.listKeptHosts())
+		}
+	}
+	return o.record.AttachCount > 0 && !o.record.Lost && len(p.prepareHosts(ctx, o.record, voters, restored)) > 0
 }
 
-// selectHost returns the best host for one more replica beside those on kept. While writes wait for that replica, it
-// ignores the part of a backoff beyond the minimum.
-func (p *replicaPlacer) selectHost(ctx context.Context, record diskrecord.Record, kept []ids.HostID) (ids.HostID, bool) {
+// selectHost returns the best host for request. While writes wait for that replica, it ignores the part of a backoff
+// beyond the minimum.
+func (p *replicaPlacer) selectHost(ctx context.Context, request placement.DiskRequest) (ids.HostID, bool) {
 	ctx, cancel := context.WithTimeout(ctx, diskpeers.CallTimeout)
 	defer cancel()
-	now, request := time.Now(), placement.DiskRequest{Disk: p.disk, SizeBytes: record.SizeBytes, Keep: kept}
+	now, excluded := time.Now(), request.Excluded
+	request.Disk, request.NeededTime = p.disk, p.Node.EstimateLinkTime(request.SizeBytes)
 	maps.DeleteFunc(p.backoffs, func(_ ids.HostID, backoff diskpeers.Backoff) bool {
 		return now.Sub(backoff.EndTime) > diskpeers.MaxBackoff
 	})
 	for _, maxDelay := range []time.Duration{diskpeers.MaxBackoff, minAdditionBackoff} {
-		request.Excluded = slices.Concat(record.ListHosts(), kept)
+		request.Excluded = slices.Clone(excluded)
 		for host, backoff := range p.backoffs {
 			if backoff.IsActive(now.Add(max(backoff.Delay-maxDelay, 0))) {
 				request.Excluded = append(request.Excluded, host)
 			}
 		}
 		for _, host := range p.RankHosts(ctx, request) {
-			if state := p.Node.Hosts.GetState(host); state.IsStable() && !state.IsSuspect() && !slices.Contains(request.Excluded, host) {
+			if o := observeHost(p.Node, host); !o.state.IsSuspect() && o.lifetime >= cmp.Or(request.MinLifetime, hoststate.UnlimitedLifetime) {
 				return host, true
 			}
 		}
@@ -87,22 +97,25 @@ func (p *replicaPlacer) selectHost(ctx context.Context, record diskrecord.Record
 	return 0, false
 }
 
-// prepareHosts returns those of hosts that have a replica afterwards. The first urgentCount may displace third copies.
-func (p *replicaPlacer) prepareHosts(ctx context.Context, record diskrecord.Record, voters, hosts []ids.HostID, urgentCount int) []ids.HostID {
+// prepareHosts returns the hosts that have a replica afterwards, in the order of their ranks.
+func (p *replicaPlacer) prepareHosts(ctx context.Context, record diskrecord.Record, voters []ids.HostID, added additions) []ids.HostID {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
+	hosts := slices.SortedFunc(maps.Keys(added), func(a, b ids.HostID) int { return cmp.Or(len(added[a].Keep)-len(added[b].Keep), cmp.Compare(a, b)) })
 	for _, host := range hosts {
 		p.backoffs[host] = p.backoffs[host].Extend(minAdditionBackoff, time.Now())
 	}
 	_, errs := diskpeers.CollectResults(ctx, hosts, func(ctx context.Context, host ids.HostID) (struct{}, error) {
+		request := added[host]
+		request.NeededTime = p.Node.EstimateLinkTime(request.SizeBytes)
 		return diskpeers.CallHost(ctx, p.Node, diskprotocol.PrepareMethod, host, diskprotocol.PrepareRequest{
-			Disk: p.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: voters, IsUrgent: slices.Index(hosts, host) < urgentCount,
+			Disk: p.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: voters, Demand: request.GetDemand(), MinLifetime: request.MinLifetime,
 		})
 	}, func(map[ids.HostID]struct{}) bool { return false })
 	for _, err := range errs {
 		p.Node.Logger.Debug("host refused a disk replica", "disk", p.disk, "error", err)
 	}
-	return slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool { return errs[host] != nil })
+	return slices.DeleteFunc(hosts, func(host ids.HostID) bool { return errs[host] != nil })
 }
 
 // commitAdditions reports whether the record has changed. The hosts of a rejected command may be chosen again at once.
@@ -140,8 +153,10 @@ func (p *replicaPlacer) improvePlacement(ctx context.Context, o observation, vot
 		if !slices.ContainsFunc(candidates, func(member membership.Member) bool { return isBetter(member.ID) }) {
 			continue
 		}
-		if host, isFound := p.selectHost(ctx, o.record, listHosts(kept)); isFound && isBetter(host) {
-			p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, []ids.HostID{host}, 0))
+		request := o.buildDiskRequest(listHosts(kept))
+		request.IsOptional = true
+		if host, isFound := p.selectHost(ctx, request); isFound && isBetter(host) {
+			p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, additions{host: request}))
 			break
 		}
 	}

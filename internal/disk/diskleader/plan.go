@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 )
@@ -21,7 +24,9 @@ const (
 
 // hostObservation is what the leader knows of a host without asking it.
 type hostObservation struct {
-	state      hoststate.State
+	state hoststate.State
+	// lifetime is the remaining one.
+	lifetime   time.Duration
 	zone       string
 	isOnDemand bool
 }
@@ -45,7 +50,11 @@ func (r replicaObservation) hasAnswered() bool { return r.status.Incarnation != 
 
 // isUsable reports whether the replica is expected to stay, and to receive the writes.
 func (r replicaObservation) isUsable() bool {
-	return r.state.IsStable() && !r.IsLagging && !r.isMissing && !r.status.IsReadOnly
+	return r.state.IsStable() && r.isWritable()
+}
+
+func (r replicaObservation) isWritable() bool {
+	return !r.IsLagging && !r.isMissing && !r.status.IsReadOnly
 }
 
 func (o observation) selectReplicas(isIncluded func(replicaObservation) bool) []replicaObservation {
@@ -92,12 +101,32 @@ func (o observation) listLastingCopies() []replicaObservation {
 // writer needs a spare to continue without it.
 func (o observation) countMissingReplicas() int {
 	usable := o.selectReplicas(replicaObservation.isUsable)
-	responsive := o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && !r.state.IsSuspect() })
 	if o.record.Lost {
 		return 0
 	}
-	missingCount := max(diskrecord.TargetReplicaCount-len(usable), diskrecord.MinCopyCount-len(responsive), 0)
+	missingCount := max(diskrecord.TargetReplicaCount-len(usable), diskrecord.MinCopyCount-len(o.listKeptHosts()), 0)
 	return min(missingCount, diskrecord.MaxReplicaCount-len(o.replicas))
+}
+
+// buildDiskRequest describes one more replica beside those on kept. While the disk has fewer than two on staying hosts, a
+// leaving host that outlasts the others will do.
+func (o observation) buildDiskRequest(kept []ids.HostID, addedLifetimes ...time.Duration) placement.DiskRequest {
+	request := placement.DiskRequest{
+		SizeBytes: o.record.SizeBytes, Keep: kept, Excluded: slices.Concat(o.record.ListHosts(), kept), TimeToDeadline: hoststate.UnlimitedLifetime,
+	}
+	lifetimes := append([]time.Duration{0}, addedLifetimes...)
+	for _, r := range o.selectReplicas(replicaObservation.isWritable) {
+		lifetimes = append(lifetimes, r.lifetime)
+	}
+	if longest := slices.Max(lifetimes); longest > 0 && request.IsUrgent() {
+		request.TimeToDeadline, request.MinLifetime = longest, placement.ComputeMinLifetime(lifetimes, diskrecord.MinCopyCount)
+	}
+	return request
+}
+
+// listKeptHosts returns the hosts whose replicas a new one joins.
+func (o observation) listKeptHosts() []ids.HostID {
+	return listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && !r.state.IsSuspect() }))
 }
 
 // scorePlacement prefers more zones, and then an on-demand host.
@@ -137,19 +166,22 @@ func (o observation) selectBestReplicas(candidates []replicaObservation) (best [
 	return best
 }
 
-// listLeavingHosts returns the replicas on leaving hosts, and those that three lasting copies have made surplus. A
+// listLeavingHosts returns the replicas on leaving hosts that two others outlast, and those that three lasting copies have made surplus. A
 // better placement that is still being filled is not surplus.
 func (o observation) listLeavingHosts() []ids.HostID {
 	lasting := o.selectBestReplicas(o.listLastingCopies())
 	kept := listHosts(slices.Concat(lasting, o.selectBestReplicas(o.selectReplicas(replicaObservation.isUsable))))
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
-		return r.state.IsLeaving() || lasting != nil && !slices.Contains(kept, r.Host)
+		outlasting := o.selectReplicas(func(other replicaObservation) bool {
+			return other.isWritable() && copyrank.Outlasts(other.lifetime, r.lifetime)
+		})
+		return r.state.IsLeaving() && len(outlasting) >= diskrecord.MinCopyCount || lasting != nil && !slices.Contains(kept, r.Host)
 	}))
 }
 
 // listDeletableHosts keeps a silent replica until it has been replaced, because it needs only the missed blocks if it returns.
 func (o observation) listDeletableHosts() []ids.HostID {
-	isCrowded := len(o.replicas) >= crowdedReplicaCount
+	isCrowded := len(o.replicas) >= crowdedReplicaCount && len(o.listLastingCopies()) >= diskrecord.MinCopyCount
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
 		isUnneeded := r.IsLeaving || r.isMissing || isCrowded && !r.isUsable()
 		return isUnneeded && !o.record.Log.HasMember(r.Host)
@@ -158,7 +190,7 @@ func (o observation) listDeletableHosts() []ids.HostID {
 
 // listCopyReports returns the evidence of the replicas that stay.
 func (o observation) listCopyReports() (copies []diskrecord.CopyReport) {
-	for _, r := range o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && r.state.IsStable() && !r.IsLeaving }) {
+	for _, r := range o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && !r.IsLeaving }) {
 		copies = append(copies, diskrecord.CopyReport{Host: r.Host, CompleteThrough: r.status.CompleteThrough})
 	}
 	return copies
@@ -191,7 +223,7 @@ func (o observation) needsMemberChange() bool {
 		if !isMember {
 			return r.hasAnswered() && !r.IsLeaving
 		}
-		return r.IsLeaving || !r.isUsable() || r.hasAnswered() && r.status.Incarnation != member.Incarnation
+		return r.IsLeaving || r.state.IsFailed() || !r.isWritable() || r.hasAnswered() && r.status.Incarnation != member.Incarnation
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
@@ -13,6 +14,12 @@ import (
 )
 
 var testStart = diskrecord.Stamp{Epoch: 1, Sequence: 5}
+
+var testTime = time.Unix(1000, 0)
+
+func makeNotice(lifetime time.Duration) hoststate.State {
+	return hoststate.State{Departure: hoststate.Terminating, Deadline: testTime.Add(lifetime)}
+}
 
 // makeObservation takes the traits of the replicas on hosts 1, 2 and so on. A replica without any is a complete member
 // in a zone of its own.
@@ -23,25 +30,27 @@ func makeObservation(t *testing.T, descriptions ...string) observation {
 		r.zone, r.status = fmt.Sprint(index), diskprotocol.Status{Incarnation: 1, CompleteThrough: testStart}
 		for trait := range strings.FieldsSeq(description) {
 			applyTrait := map[string]func(){
-				"outside":    func() { isMember, r.Complete = false, false },
-				"filling":    func() { r.Complete, r.status.HoleCount, r.status.CompleteThrough = false, 1, diskrecord.Stamp{} },
-				"blocked":    func() { r.status.IsFillBlocked = true },
-				"behind":     func() { r.status.CompleteThrough = diskrecord.Stamp{} },
-				"unreported": func() { r.Complete = !r.Complete },
-				"notice":     func() { r.state.Departure = hoststate.Terminating },
-				"leaving":    func() { r.IsLeaving = true },
-				"lagging":    func() { r.IsLagging = true },
-				"restarted":  func() { r.status.Incarnation = 2 },
-				"suspect":    func() { r.state.Reachability, r.status = hoststate.Suspect, diskprotocol.Status{} },
-				"failed":     func() { r.state.Reachability, r.status = hoststate.Failed, diskprotocol.Status{} },
-				"missing":    func() { r.isMissing, r.status = true, diskprotocol.Status{} },
-				"first-zone": func() { r.zone = "0" },
+				"outside":     func() { isMember, r.Complete = false, false },
+				"filling":     func() { r.Complete, r.status.HoleCount, r.status.CompleteThrough = false, 1, diskrecord.Stamp{} },
+				"blocked":     func() { r.status.IsFillBlocked = true },
+				"behind":      func() { r.status.CompleteThrough = diskrecord.Stamp{} },
+				"unreported":  func() { r.Complete = !r.Complete },
+				"notice":      func() { r.state = makeNotice(time.Minute) },
+				"late-notice": func() { r.state = makeNotice(time.Hour) },
+				"leaving":     func() { r.IsLeaving = true },
+				"lagging":     func() { r.IsLagging = true },
+				"restarted":   func() { r.status.Incarnation = 2 },
+				"suspect":     func() { r.state.Reachability, r.status = hoststate.Suspect, diskprotocol.Status{} },
+				"failed":      func() { r.state.Reachability, r.status = hoststate.Failed, diskprotocol.Status{} },
+				"missing":     func() { r.isMissing, r.status = true, diskprotocol.Status{} },
+				"first-zone":  func() { r.zone = "0" },
 			}[trait]
 			if applyTrait == nil {
 				t.Fatalf("unknown trait %q", trait)
 			}
 			applyTrait()
 		}
+		r.lifetime = r.state.GetRemainingLifetime(testTime)
 		if o.replicas, o.record.Replicas = append(o.replicas, r), append(o.record.Replicas, r.Replica); isMember {
 			o.record.Log.Members = append(o.record.Log.Members, diskrecord.Member{Host: r.Host, Incarnation: 1})
 		}
@@ -58,30 +67,32 @@ func TestPlans(t *testing.T) {
 		isSettled                  bool
 	}
 	for replicas, expected := range map[string]plan{
-		",,":                              {isSettled: true},
-		",,behind":                        {},
-		",,restarted":                     {},
-		",,unreported":                    {complete: hosts{1, 2, 3}, isSettled: true},
-		",,filling unreported":            {complete: hosts{1, 2}},
-		",,outside unreported":            {complete: hosts{1, 2}},
-		",,suspect":                       {},
-		",suspect,suspect":                {missingCount: 1},
-		",,outside failed":                {missingCount: 1},
-		",,outside lagging":               {missingCount: 1},
-		",,outside failed,filling":        {},
-		",,outside failed,":               {complete: hosts{1, 2, 4}, leaving: hosts{3}},
-		",,outside failed leaving,":       {deleted: hosts{3}},
-		",,outside missing":               {deleted: hosts{3}, missingCount: 1},
-		",,notice":                        {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 1},
-		",,notice leaving":                {missingCount: 1},
-		",,notice leaving outside":        {deleted: hosts{3}, missingCount: 1},
-		",behind,notice leaving outside":  {missingCount: 1},
-		",filling,notice leaving outside": {missingCount: 1},
-		",notice leaving,notice leaving":  {missingCount: 2},
-		",,outside leaving":               {complete: hosts{1, 2}},
-		",,,filling":                      {complete: hosts{1, 2, 3}, leaving: hosts{4}},
-		",,first-zone,filling":            {},
-		",,first-zone,":                   {complete: hosts{1, 2, 3, 4}, leaving: hosts{3}},
+		",,":                                  {isSettled: true},
+		",,behind":                            {},
+		",,restarted":                         {},
+		",,unreported":                        {complete: hosts{1, 2, 3}, isSettled: true},
+		",,filling unreported":                {complete: hosts{1, 2}},
+		",,outside unreported":                {complete: hosts{1, 2}},
+		",,suspect":                           {},
+		",suspect,suspect":                    {missingCount: 1},
+		",,outside failed":                    {missingCount: 1},
+		",,outside lagging":                   {missingCount: 1},
+		",,outside failed,filling":            {},
+		",,outside failed,":                   {complete: hosts{1, 2, 4}, leaving: hosts{3}},
+		",,outside failed leaving,":           {deleted: hosts{3}},
+		",,outside missing":                   {deleted: hosts{3}, missingCount: 1},
+		",,notice":                            {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 1},
+		",,notice leaving":                    {missingCount: 1},
+		",,notice leaving outside":            {deleted: hosts{3}, missingCount: 1},
+		",behind,notice leaving outside":      {missingCount: 1},
+		",filling,notice leaving outside":     {missingCount: 1},
+		",late-notice,notice":                 {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 2},
+		",late-notice,notice leaving outside": {deleted: hosts{3}, missingCount: 2},
+		",notice,notice":                      {missingCount: 2},
+		",,outside leaving":                   {complete: hosts{1, 2}},
+		",,,filling":                          {complete: hosts{1, 2, 3}, leaving: hosts{4}},
+		",,first-zone,filling":                {},
+		",,first-zone,":                       {complete: hosts{1, 2, 3, 4}, leaving: hosts{3}},
 		",,filling" + strings.Repeat(",outside failed", 3): {deleted: hosts{4, 5, 6}},
 	} {
 		o := makeObservation(t, strings.Split(replicas, ",")...)
@@ -93,6 +104,17 @@ func TestPlans(t *testing.T) {
 		}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the plan for %q is %+v, expected %+v", replicas, actual, expected)
+		}
+	}
+}
+
+func TestOnlyUrgentReplicasGoToLeavingHosts(t *testing.T) {
+	for replicas, admitsLeavingHost := range map[string]bool{
+		",,notice": false, ",notice,notice": true, "notice,notice,failed": true, "failed,failed,failed": false,
+	} {
+		o := makeObservation(t, strings.Split(replicas, ",")...)
+		if request := o.buildDiskRequest(o.listKeptHosts()); request.MinLifetime > time.Minute != admitsLeavingHost || request.MinLifetime > time.Hour {
+			t.Errorf("the request for %q is %+v", replicas, request)
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package diskprotocol
 
 import (
+	"time"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -39,8 +42,10 @@ type PrepareRequest struct {
 	Version diskrecord.Version `cbor:"3,keyasint,omitzero"`
 	// GroupHosts are the voters of the disk's group.
 	GroupHosts []ids.HostID `cbor:"4,keyasint,omitempty"`
-	// IsUrgent is set for one of the first two replicas on hosts that stay. It may displace third copies.
-	IsUrgent bool `cbor:"5,keyasint,omitempty"`
+	// Demand decides which copies a replica of an existing disk may displace.
+	Demand copyrank.Demand `cbor:"5,keyasint,omitzero"`
+	// MinLifetime, if positive, lets a leaving host with that remaining lifetime accept the replica; see placement.RetainHost.
+	MinLifetime time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // DeleteRequest deletes a replica.
