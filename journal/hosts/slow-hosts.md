@@ -11,7 +11,7 @@ machine of 32 cores, with all scripts running at once.
 
 | Fault | Before | After |
 |---|---|---|
-| Heartbeats held for 7 s, or 1% of a CPU for 15 s | 12 of 12 VMs evicted | 0 |
+| Heartbeats held for 7 s, or 1% of a CPU for 15 s | 12 of 12 VMs evicted | 0, unless the CPU limit begins with a complete stop; see below |
 | A gateway drops a host's packets for 7 s of every 8 | 5 evacuations in 40 s | 1 |
 | The same for all hosts | 35 identical log lines | 0 |
 | 30% loss on a writer's link for 40 s | 11 to 20 removals of healthy replicas | 0 |
@@ -43,6 +43,9 @@ Four first versions failed:
   the timeouts at once. With few peers such an early removal remains possible.
 - **A lossy writer reported a healthy replica as slow,** once in the first run. One of its connections is always the worst. A slow host now reports nobody.
 
+Reads through a healthy agent still took up to 440 ms, twice the delay of a hedge, and one of four runs had a p90 of 374 ms. A request first asks the last known leader, which
+was the slow host. A slow host now counts as tried already. The maxima of four runs were then 38 to 56 ms.
+
 Peers do not remember whom they have suspected. The host's own condition and the placer's 40 ms limit for stragglers kept all 21 new VMs away, and a memory of suspicions
 would let a slow observer shun healthy hosts.
 
@@ -55,7 +58,10 @@ The effective silence is the time since the latest sign of life, but at least th
 | Any traffic within the last 4 s | Rejected. Traffic just before a crash would delay its detection. Only what arrives while the host is suspect counts. |
 | Any new heartbeat | Rejected. A host that sends but receives nothing cannot serve, and would keep its VMs down for 19 s instead of 5. The echo must advance, or the sender must report a late timer. |
 | The answer to a call | Used. The health check already calls suspect hosts every second. A host that sends no heartbeats refuses that call, or a start that keeps failing would postpone its failover. |
-| TCP acknowledgements alone | Not built. A stopped agent forwards no packet, so each freeze would cost 19 s of outage instead of 5. |
+| TCP acknowledgments alone | Used only if the host's last heartbeat said that it is slow or late. For every host, each freeze would cost 19 s of outage, and `scenarios/faults.yaml` allows 10 s. |
+
+Acknowledgments were at first left out. With 1% of a CPU, 2 of 4 runs then evicted 10 and 12 of 12 VMs. In one the host had reported its slowness before it fell silent for 4 s, which
+acknowledgments now cover. In the other it was silent from the first moment, and logged nothing for about 10 s. To its peers that is a freeze, and it still costs the VMs.
 
 A sign also resumes a suspended address. Otherwise the VM would keep its memory but lose its route from 4.7 s on. In the simulation, 12 s without heartbeats leave no gap above 1 s.
 An owner that leads its VM's groups is not evicted for missing heartbeats at all, which 1 of 16 seeds showed. Its Raft messages arrive, so it keeps its route.

@@ -11,6 +11,9 @@ import (
 // A sign of life shows that the agent of a suspect host runs, and that it is starved or hears the local host: a
 // late echo, a heartbeat of a late tick, or the answer to a call. Earlier traffic does not count, so a crash
 // is detected no later. Neither do the heartbeats of a host that runs on time but receives nothing, because it cannot serve.
+//
+// TCP acknowledgments count only for a host that is known to be starved. Any other that sends only those is
+// frozen, and its VMs are better restarted.
 const MaxLifeExtension = 15 * time.Second
 
 // HasLifeSign reports whether only a sign of life keeps the effective silence below FailureTimeout.
@@ -36,6 +39,16 @@ func (m *Monitor) RecordAnswer(host ids.HostID) {
 	}
 	m.mu.Unlock()
 	m.applyEffects(pending)
+}
+
+// checkAcknowledgmentsLocked records the latest TCP acknowledgment of a suspect, starved host as a sign of life.
+func (m *Monitor) checkAcknowledgmentsLocked(host ids.HostID, p *peer) {
+	if isStarved := p.status.Slow || p.latest.flags&flagLate != 0; !isStarved || !p.status.Suspect {
+		return
+	}
+	if age, isKnown := m.transport.GetAckAge(host); isKnown && m.clock.elapsed-age >= p.lastContact+SuspectTimeout {
+		p.lifeSignTime = max(p.lifeSignTime, m.clock.elapsed-age)
+	}
 }
 
 // recordLifeSign reports whether the sign takes the effective silence below SuspectTimeout.

@@ -318,6 +318,7 @@ func (m *Monitor) handleTimer() {
 			if p.updateTimeouts(now) {
 				pending.changed = append(pending.changed, host)
 			}
+			m.checkAcknowledgmentsLocked(host, p)
 			silence := now - p.lastContact
 			if !p.status.Suspect {
 				delay = min(delay, SuspectTimeout-silence)

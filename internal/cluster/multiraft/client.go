@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/retry"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/format/wire"
 )
 
@@ -232,13 +233,15 @@ func (r *router) isHedge(next *candidate, pendingHosts []ids.HostID) bool {
 	return next.host != r.leaderHint && slices.ContainsFunc(pendingHosts, mayAnswer)
 }
 
-// getCost orders the hosts: the indicated leader, then the least tried. Suspects count as tried.
+// getCost orders the hosts: the indicated leader, then the least tried. Suspect and slow hosts count as tried.
 func (r *router) getCost(c *candidate) int {
-	switch {
-	case r.node.config.Liveness.GetStatus(c.host).Suspect:
+	switch state := hoststate.FromHeartbeats(r.node.config.Liveness.GetStatus(c.host)); {
+	case state.IsSuspect():
 		return c.attemptCount + 2
 	case c.host == r.leaderHint:
 		return -1
+	case state.IsSlow():
+		return c.attemptCount + 1
 	}
 	return c.attemptCount
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type clientConnection struct {
 	mu         sync.Mutex
 	lastCallID uint64
 	calls      map[uint64]resultHandler
+	// socket is nil until the dial has succeeded.
+	socket net.Conn
 }
 
 // resultHandler receives the outcome of a call, exactly once. It must not block.
@@ -157,6 +160,9 @@ func (c *clientConnection) runConnection() {
 		c.failConnection(err)
 		return
 	}
+	c.mu.Lock()
+	c.socket = secure.socket.Conn
+	c.mu.Unlock()
 	conn := t.newFrameConn(secure, c.key.peer, c.key.class)
 	defer conn.Close()
 	defer context.AfterFunc(c.ctx, func() { conn.Close() })()

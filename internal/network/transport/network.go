@@ -160,6 +160,8 @@ func (c *systemConn) checkAcknowledgments(busyTime time.Time) {
 }
 
 type ackState struct {
+	// isKnown is false for a closed socket, and on systems other than Linux.
+	isKnown        bool
 	hasPendingData bool
 	// retryCount counts consecutive unanswered retransmissions or window probes.
 	retryCount int

@@ -45,6 +45,7 @@ func getAckState(conn *net.TCPConn) (state ackState) {
 			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
 		if errno == 0 {
 			state = ackState{
+				isKnown:        info.State == unix.BPF_TCP_ESTABLISHED,
 				hasPendingData: info.Unacked > 0 || info.Notsent_bytes > 0,
 				retryCount:     int(max(info.Retransmits, info.Probes)),
 				silence:        time.Duration(info.Last_ack_recv) * time.Millisecond,

@@ -147,6 +147,20 @@ func TestOwnerWithDelayedHeartbeatsKeepsServing(t *testing.T) {
 	})
 }
 
+func TestStarvedOwnerKeepsItsVMsThroughLongStallsButNotThroughACrash(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+		host, names := createVMsOnOpenHost(c)
+		host.SetSlowdown(starvedProcess)
+		waitUntilSlow(c, host, detectionLimit)
+		host.SetSlowdown(simnet.Slowdown{StallPeriod: 10 * time.Second})
+		time.Sleep(14 * time.Second)
+		requireBootCount(c, names[0], 1)
+		host.Crash()
+		waitUntilBootCount(c, names[0], 2, 5*time.Second)
+		restoreCluster(c)
+	})
+}
+
 func TestSignsOfLifePostponeRestartOnlyWhileTheyLast(t *testing.T) {
 	t.Parallel()
 	const crashDelay = 8 * time.Second

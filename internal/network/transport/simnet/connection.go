@@ -175,3 +175,10 @@ func (c *connection) failLocked(err error) {
 
 func (c *connection) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.endpoint.address) }
 func (c *connection) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.peer.endpoint.address) }
+
+// GetAckAge implements transport.AckReporter. A connection that can deliver counts as just acknowledged.
+func (c *connection) GetAckAge() (time.Duration, bool) {
+	c.changed.L.Lock()
+	defer c.changed.L.Unlock()
+	return 0, c.err == nil && !c.receivedFIN && c.endpoint.network.canExchangeLocked(c.endpoint, c.peer.endpoint)
+}
