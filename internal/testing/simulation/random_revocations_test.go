@@ -135,8 +135,8 @@ func (e *episode) revokeAndTerminate(host *Host, notice time.Duration) {
 // drainAndTerminate terminates host at the moment of its release.
 func (e *episode) drainAndTerminate(host *Host) {
 	e.Logf("drain %s", host.Name)
-	drainHost(host)
 	for start := time.Now(); !isReleased(host); time.Sleep(releasePollInterval) {
+		drainHost(host) // The end of a cordon also ends a drain.
 		if time.Since(start) > ConvergenceTimeout {
 			e.reportViolation("the draining host %s is not released after %v", host.Name, ConvergenceTimeout)
 			return
