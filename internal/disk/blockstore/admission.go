@@ -147,13 +147,13 @@ func (s *Store) ReserveSpace(bytes int64) (release func(), err error) {
 	return s.engine.ReserveSpace(bytes)
 }
 
-// sumPrecedingBytes returns the used space, with the pending replicas of other disks that have an earlier rank than request.
+// sumPrecedingBytes returns the used space, with the reserved growths of other disks, and their pending replicas of an earlier rank than request.
 func (s *Store) sumPrecedingBytes(request prepareRequest) int64 {
 	s.admission.mu.Lock()
 	defer s.admission.mu.Unlock()
 	usedBytes := s.engine.GetUsedBytes()
 	for _, pending := range s.admission.pending {
-		if pending.disk != request.Disk && pending.rank < request.Demand.Rank {
+		if pending.disk != request.Disk && (pending.isGrowth || pending.rank < request.Demand.Rank) {
 			usedBytes += s.getMissingBytes(pending)
 		}
 	}

@@ -130,7 +130,8 @@ func (s *Store) runCheckpointScheduler() {
 // getCheckpointRank returns the rank that a current checkpoint has among the copies of a disk: the second beside one complete
 // replica on a stable host, and the first if no such host has even begun a rebuild.
 func (s *Store) getCheckpointRank(record diskrecord.Record) copyrank.Rank {
-	if len(filterHosts(record.ListCompleteHosts(), s.isStable)) == 1 {
+	hasHadSecondReplica := len(record.Replicas) > 1 || record.RemovalVersion > 0 // A cluster of one host would upload without pause.
+	if hasHadSecondReplica && len(filterHosts(record.ListCompleteHosts(), s.isStable)) == 1 {
 		return copyrank.Second
 	}
 	if len(filterHosts(record.ListHosts(), s.isStable)) == 0 {

@@ -139,15 +139,24 @@ func TestWavesInTwoZonesCanOutrunSecondCopies(t *testing.T) {
 
 func BenchmarkStatusOfLargeFleet(b *testing.B) {
 	const hostCount, diskCount = 400, 6000
-	fleet, random, disks := buildFleet(hostCount, nil), rand.New(rand.NewPCG(1, 2)), make([]Disk, diskCount)
+	random, disks := rand.New(rand.NewPCG(1, 2)), make([]Disk, diskCount)
 	for index := range disks {
 		disks[index] = Disk{ID: ids.VMID(index), Bytes: 30 * bytesPerSecond}
 		for zone := range 3 {
 			disks[index].Hosts = append(disks[index].Hosts, ids.HostID(1+zone+3*random.IntN(hostCount/3)))
 		}
 	}
-	for b.Loop() {
-		fleet.FindDisksAtRisk(disks)
-		fleet.FindDisksShortOfSecondCopy(disks)
+	for _, zoneCount := range []ids.HostID{3, hostCount} {
+		fleet := buildFleet(hostCount, func(id ids.HostID, host *Host) { host.Zone = fmt.Sprint(id % zoneCount) })
+		b.Run(fmt.Sprintf("zones=%d/invariant", uint64(zoneCount)), func(b *testing.B) {
+			for b.Loop() {
+				fleet.FindDisksAtRisk(disks)
+			}
+		})
+		b.Run(fmt.Sprintf("zones=%d/two-waves", uint64(zoneCount)), func(b *testing.B) {
+			for b.Loop() {
+				fleet.FindDisksShortOfSecondCopy(disks)
+			}
+		})
 	}
 }

@@ -2,7 +2,6 @@ package diskrisk
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -139,20 +138,39 @@ func (f Fleet) FindDisksShortOfSecondCopy(disks []Disk) map[ids.VMID]bool {
 			spotHosts[host.Zone] = append(spotHosts[host.Zone], id)
 		}
 	}
-	short, zones := map[ids.VMID]bool{}, slices.Collect(maps.Keys(spotHosts))
-	for index, zone := range zones {
-		for _, otherZone := range zones[:index] {
-			revoked, wave := slices.Concat(spotHosts[zone], spotHosts[otherZone]), Wave{Revoked: map[ids.HostID]bool{}, CopyCount: 2}
-			for _, host := range revoked {
-				wave.Revoked[host] = true
+	// Only a pair of zones that some disk has can take two copies from it. That bounds the cost in a fleet of many zones.
+	disksByZone, zonePairs := map[string][]Disk{}, map[[2]string]bool{}
+	for _, disk := range disks {
+		zones := f.listZones(disk.Hosts)
+		for index, zone := range zones {
+			disksByZone[zone] = append(disksByZone[zone], disk)
+			for _, otherZone := range zones[:index] {
+				zonePairs[[2]string{zone, otherZone}] = true
 			}
-			notice := f.GetNotice(revoked)
-			for disk, completionTime := range f.ProjectWave(wave, disks).CompletionTimes {
-				if notice > 0 && completionTime > notice {
-					short[disk] = true
-				}
+		}
+	}
+	short := map[ids.VMID]bool{}
+	for pair := range zonePairs {
+		revoked, wave := slices.Concat(spotHosts[pair[0]], spotHosts[pair[1]]), Wave{Revoked: map[ids.HostID]bool{}, CopyCount: 2}
+		for _, host := range revoked {
+			wave.Revoked[host] = true
+		}
+		affected := slices.DeleteFunc(slices.Clone(disksByZone[pair[0]]), func(disk Disk) bool { return slices.Contains(f.listZones(disk.Hosts), pair[1]) })
+		notice := f.GetNotice(revoked)
+		for disk, completionTime := range f.ProjectWave(wave, append(affected, disksByZone[pair[1]]...)).CompletionTimes {
+			if notice > 0 && completionTime > notice {
+				short[disk] = true
 			}
 		}
 	}
 	return short
+}
+
+// listZones returns the distinct zones of the running hosts, in ascending order.
+func (f Fleet) listZones(hosts []ids.HostID) (zones []string) {
+	for _, host := range f.selectRunningHosts(hosts) {
+		zones = append(zones, f.hosts[host].Zone)
+	}
+	slices.Sort(zones)
+	return slices.Compact(zones)
 }
