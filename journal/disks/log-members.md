@@ -16,6 +16,11 @@ slow writer blame healthy replicas, and a replica that answers polls but cannot 
 | Let the writer mark a slow replica as leaving | Rejected. In a cluster of three hosts the mark would stay for good. |
 | A report `IsLagging`, which the writer sets and clears | Built. The leader treats such a replica like one on a failed host. |
 
-The lag timeout is 100 ms, or 20 times the recent wait for the second acknowledgement, or a multiple while the writer's host is slow; `replicalag` computes that for
-both protocols. Lag is counted in ticks, and the time until a report in successful reads of the record, so neither a freeze nor a partition of the writer counts.
+The first lag timeout was a flat 100 ms. A writer that lost 10% of its packets then removed healthy members in two of four runs of a minute: one retransmission by TCP
+takes 200 ms, and hits one connection at a time, so the comparison with two others does not help. The writer now sends a datagram per tick to a member that is behind.
+The timeout is 200 ms if the host answers none, and 1 s otherwise; no run of 25 then changed the record. That alone would never remove a member that always needs 700 ms,
+so the short timeout also applies after a verdict of `replicalag.Detector`, and for a minute after a removal.
+
+Both timeouts grow to 20 times the recent wait for the second acknowledgement, and while the writer's host is slow; `replicalag` computes that for both protocols.
+Lag is counted in ticks, and the time until a report in successful reads of the record, so neither a freeze nor a partition of the writer counts.
 A removed member stays out for 1 s, and twice as long after each further removal. It is reported after 10 s outside, or after 1.5 s if fewer than two members work.

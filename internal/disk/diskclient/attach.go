@@ -119,6 +119,10 @@ func (d *Device) openLog(writer diskrecord.Writer) (diskrecord.Record, error) {
 		switch {
 		case record.GetWriter() != writer:
 			return record, errFenced
+		case record.Log.IsImporting && !d.isImport:
+			return record, diskprotocol.ErrPartialImport
+		case d.isImport && !record.Log.IsImporting:
+			command = diskrecord.SetImporting(record.GetVersion(), true)
 		case record.SizeBytes < d.sizeBytes:
 			if err := replicastore.ValidateSize(d.sizeBytes); err != nil {
 				return record, err

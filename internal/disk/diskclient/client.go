@@ -38,7 +38,8 @@ type Client struct {
 	unsubscribe func()
 	goroutines  sync.WaitGroup
 	// waits has the recent waits of all devices for the first and for the second acknowledgement of an entry.
-	waits [diskrecord.MinCopyCount]replicalag.Timeouts
+	waits     [diskrecord.MinCopyCount]replicalag.Timeouts
+	slowHosts replicalag.Detector
 
 	// mu guards devices, and orders the start of goroutines before the wait in Close.
 	mu      sync.Mutex
@@ -79,7 +80,10 @@ func (c *Client) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Device
 // AttachAfterHandoff is Attach with the result of the previous device's Stop. It needs one Raft commit and no replica,
 // unless another attachment has come between the two.
 func (c *Client) AttachAfterHandoff(disk ids.VMID, sizeBytes int64, epoch ids.Epoch, handoff diskrecord.Handoff) *Device {
-	d := newDevice(c, disk, sizeBytes, epoch)
+	return c.startDevice(newDevice(c, disk, sizeBytes, epoch), handoff)
+}
+
+func (c *Client) startDevice(d *Device, handoff diskrecord.Handoff) *Device {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {

@@ -25,6 +25,7 @@ type Device struct {
 	sizeBytes int64
 	epoch     ids.Epoch
 	attachID  uint64
+	isImport  bool
 
 	// ctx ends with the cause that Err returns.
 	ctx    context.Context
@@ -67,8 +68,8 @@ func (d *Device) WaitUntilReady(ctx context.Context) error { return d.waitUntilC
 // Failed is closed when the device has lost the disk. Close does not close it.
 func (d *Device) Failed() <-chan struct{} { return d.failed }
 
-// Err returns nil, or an error that matches diskrecord.ErrStaleEpoch, diskprotocol.ErrDiskLost, ErrClosed or
-// replicastore.ErrInvalidArgument.
+// Err returns nil, or an error that matches diskrecord.ErrStaleEpoch, diskprotocol.ErrDiskLost, ErrClosed,
+// diskprotocol.ErrPartialImport or replicastore.ErrInvalidArgument.
 func (d *Device) Err() error { return context.Cause(d.ctx) }
 
 // Close fails all pending requests, whose writes may still take effect. The log is closed in the background.

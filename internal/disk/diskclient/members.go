@@ -9,12 +9,10 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
-	"evac/internal/network/transport"
 )
 
 // minReturnDelay is how long a removed member stays out of the log. It doubles with each removal, so a replica that answers
@@ -51,6 +49,8 @@ type replicaState struct {
 	// returnDelay begins with the replica's last removal.
 	returnDelay diskpeers.Backoff
 	joinTime    time.Time
+	// slowTime is when the replica was last found to be far behind on many writes.
+	slowTime time.Time
 	// hostIncarnation is the one that the host's heartbeats have last shown.
 	hostIncarnation ids.Incarnation
 	// isAbsent means that the replica should be a working member and is none. absenceReadCount is the time for which it has been so.
@@ -110,76 +110,6 @@ func (m *memberManager) isSettled() bool {
 	return !m.record.Lost && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
 		return m.replicas[replica.Host].isAbsent || replica.IsLagging
 	})
-}
-
-// countAcknowledgements counts the required replicas that have r and whose hosts still answer.
-func (m *memberManager) countAcknowledgements(r *round) (count, stableCount int) {
-	for _, member := range m.record.Log.Members {
-		if state := r.deliveries[member]; state == nil || !state.isAcknowledged {
-			continue
-		}
-		if host := m.node.Hosts.GetState(member.Host); !host.IsSuspect() {
-			if count++; host.IsStable() {
-				stableCount++
-			}
-		}
-	}
-	return count, stableCount
-}
-
-func (m *memberManager) observeNotices() noticeObservation {
-	o := noticeObservation{stableHostCount: diskrecord.MinCopyCount, shortageReadCount: m.shortageReadCount}
-	for _, member := range m.record.Log.Members {
-		host := m.node.Hosts.GetState(member.Host)
-		if o.hasMemberWithoutDeadline = o.hasMemberWithoutDeadline || !host.HasDeadline(); host.IsStable() {
-			o.stableMemberCount++
-		}
-	}
-	if o.stableMemberCount < diskrecord.MinCopyCount {
-		o.stableHostCount = 0
-		for _, member := range m.node.Hosts.ListMembers(hoststate.State.IsStayingAgent) {
-			if m.record.HasReplica(member.ID) || m.node.Hosts.GetState(member.ID).CanHoldReplica() {
-				o.stableHostCount++
-			}
-		}
-	}
-	return o
-}
-
-// observeReplicas takes the oldest round, or nil.
-func (m *memberManager) observeReplicas(oldest *round) (replicas []replicaObservation) {
-	for _, replica := range m.record.Replicas {
-		member, _ := m.record.Log.GetMember(replica.Host)
-		offer := m.replicas[replica.Host].offer
-		o := replicaObservation{
-			host: replica.Host, memberIncarnation: member.Incarnation, offeredIncarnation: offer.Incarnation,
-			isLeaving: replica.IsLeaving || offer.HoleCount >= diskprotocol.MaxHoleCount,
-		}
-		if lag, isBehind := m.observeLag(oldest, member); isBehind {
-			o.isSilent, o.isRemovable = lag.isSilent(), lag.isRemovable()
-		}
-		replicas = append(replicas, o)
-	}
-	return replicas
-}
-
-func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o lagObservation, isBehind bool) {
-	if oldest == nil {
-		return o, false
-	}
-	state := oldest.deliveries[member]
-	if state == nil || state.isAcknowledged || state.err == nil && oldest.tick == 0 {
-		return o, false
-	}
-	// A slow host loses its connections to healthy ones, so a lost connection counts only like a missing answer.
-	hasRefused := state.err != nil && !errors.Is(state.err, transport.ErrUnreachable) && !errors.Is(state.err, transport.ErrConnectionLost)
-	monitor := m.node.Hosts.Liveness
-	o = lagObservation{
-		hasFailed: hasRefused || monitor.IsSilent(member.Host), waits: oldest.waits, localFactor: monitor.GetTimeoutFactor(),
-		lagAfterFirst: time.Duration(state.lagTickCounts[0]) * tickInterval, lagAfterSecond: time.Duration(state.lagTickCounts[1]) * tickInterval,
-	}
-	o.acknowledgementCount, o.stableAcknowledgementCount = m.countAcknowledgements(oldest)
-	return o, true
 }
 
 // maintainMembers starts the polls, the read and the proposal that are due. It takes the oldest round, or nil.

@@ -157,6 +157,7 @@ func (p *pipeline) commitOldestRound() {
 		p.committed = r.stamp
 		d.setProgress(p.writer, r.stamp)
 		p.unannouncedBlockCount += r.changeCount
+		p.members.recordLatencies(r)
 		p.window.recordCommit(r.weight, time.Since(r.startTime), d.client.node.Transport.GetScheduler().GetRate())
 	}
 	r.acknowledgeWrites()
@@ -234,9 +235,10 @@ func (p *pipeline) recordResult(r *round, state *delivery, err error) error {
 		state.retryTick = r.tick + retryTickCount
 		return nil
 	}
+	state.latency = time.Since(r.startTime)
 	// The last acknowledgement is the one under judgement, so its latency must not extend the timeouts.
 	if index := r.acknowledgementCount; index < min(diskrecord.MinCopyCount, len(r.deliveries)-1) {
-		wait := min(time.Since(r.startTime), time.Duration(r.tick)*tickInterval)
+		wait := min(state.latency, time.Duration(r.tick)*tickInterval)
 		r.waits[index] = p.device.client.waits[index].RecordFirstConfirmation(wait, time.Now())
 	}
 	r.acknowledgementCount++
@@ -253,5 +255,8 @@ func (p *pipeline) handleTick() {
 				state.lagTickCounts[index]++
 			}
 		}
+	}
+	if oldest := p.getOldestRound(); oldest != nil {
+		p.members.probeLaggingHosts(oldest)
 	}
 }

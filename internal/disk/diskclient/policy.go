@@ -13,7 +13,9 @@ import (
 // the record's compare-and-swap. journal/disks/log-members.md has the reasons for the values.
 const (
 	// minLagTimeout is how long a member may lack a round that two members on staying hosts have.
-	minLagTimeout = 100 * time.Millisecond
+	minLagTimeout = 200 * time.Millisecond
+	// minResponsiveLagTimeout replaces it while the member's host answers probes. It spans two retransmissions by TCP.
+	minResponsiveLagTimeout = time.Second
 	// minSilenceTimeout is how long a member may lack a round that any other member has.
 	minSilenceTimeout = 10 * time.Second
 
@@ -32,6 +34,10 @@ const (
 type lagObservation struct {
 	// hasFailed means that it has answered with an error, or that its host is silent.
 	hasFailed bool
+	// hostSilence is the time since its host has last answered a heartbeat or a probe.
+	hostSilence time.Duration
+	// hasLaggedBefore means that it has lately been removed, or has been far behind on many writes.
+	hasLaggedBefore bool
 	// acknowledgementCount other members on responsive hosts have the round, stableAcknowledgementCount of them on staying hosts.
 	acknowledgementCount, stableAcknowledgementCount int
 	// lagAfterFirst and lagAfterSecond are the times since the first and the second of them have had it.
@@ -50,7 +56,11 @@ func (o lagObservation) isSilent() bool {
 // isRemovable reports whether the member should leave the log. It is always compared with two members that have done the same
 // work, so a writer whose own host or link is slow or partitioned removes nobody.
 func (o lagObservation) isRemovable() bool {
-	isLagging := o.lagAfterSecond >= replicalag.ExtendTimeout(minLagTimeout, o.waits[1], o.localFactor)
+	timeout := minResponsiveLagTimeout
+	if o.hostSilence >= minLagTimeout || o.hasLaggedBefore {
+		timeout = minLagTimeout
+	}
+	isLagging := o.lagAfterSecond >= replicalag.ExtendTimeout(timeout, o.waits[1], o.localFactor)
 	return o.acknowledgementCount >= diskrecord.MinCopyCount && o.isSilent() || o.stableAcknowledgementCount >= diskrecord.MinCopyCount && isLagging
 }
 

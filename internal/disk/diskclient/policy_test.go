@@ -13,7 +13,7 @@ import (
 func TestMemberIsJudgedOnlyAgainstOthers(t *testing.T) {
 	const millisecond, second = time.Millisecond, time.Second
 	behind := func(count, stableCount int, lag time.Duration, change func(*lagObservation)) lagObservation {
-		o := lagObservation{acknowledgementCount: count, stableAcknowledgementCount: stableCount, localFactor: 1}
+		o := lagObservation{acknowledgementCount: count, stableAcknowledgementCount: stableCount, localFactor: 1, hostSilence: lag}
 		if count >= 1 {
 			o.lagAfterFirst = lag
 		}
@@ -28,10 +28,13 @@ func TestMemberIsJudgedOnlyAgainstOthers(t *testing.T) {
 		observation           lagObservation
 		isSilent, isRemovable bool
 	}{
-		"just behind two":              {behind(2, 2, 75*millisecond, keep), false, false},
-		"far behind two":               {behind(2, 2, 100*millisecond, keep), false, true},
+		"just behind two":              {behind(2, 2, 175*millisecond, keep), false, false},
+		"far behind two":               {behind(2, 2, 200*millisecond, keep), false, true},
+		"its host answers probes":      {behind(2, 2, 975*millisecond, func(o *lagObservation) { o.hostSilence = 0 }), false, false},
+		"it answers only probes":       {behind(2, 2, second, func(o *lagObservation) { o.hostSilence = 0 }), false, true},
+		"it has lagged before":         {behind(2, 2, 200*millisecond, func(o *lagObservation) { o.hostSilence, o.hasLaggedBefore = 0, true }), false, true},
 		"behind a slow second":         {behind(2, 2, 900*millisecond, func(o *lagObservation) { o.waits[1] = 50 * millisecond }), false, false},
-		"behind two of a slow writer":  {behind(2, 2, 700*millisecond, func(o *lagObservation) { o.localFactor = 8 }), false, false},
+		"behind two of a slow writer":  {behind(2, 2, 1500*millisecond, func(o *lagObservation) { o.localFactor = 8 }), false, false},
 		"behind a leaving host":        {behind(2, 1, 9*second, keep), false, false},
 		"silent beside a leaving host": {behind(2, 1, 10*second, keep), true, true},
 		"behind one":                   {behind(1, 1, 9*second, keep), false, false},

@@ -37,6 +37,8 @@ type delivery struct {
 	// err is the result of the last request, which is repeated from retryTick on.
 	err       error
 	retryTick int
+	// latency is the time from the start of the round until the acknowledgement.
+	latency time.Duration
 	// lagTickCounts counts the ticks at which the member lacked the round while at least one, and at least two others had it.
 	lagTickCounts [diskrecord.MinCopyCount]int
 }

@@ -8,6 +8,9 @@ var (
 	ErrDiskLost = wire.NewError("blockstore.disk_lost", "disk is lost")
 	// ErrDiskExists reports the creation of a disk that has been used.
 	ErrDiskExists = wire.NewError("blockstore.disk_exists", "disk already exists")
+	// ErrPartialImport reports that the disk has only a part of an image. Only an import can attach it.
+	ErrPartialImport = wire.NewError("blockstore.partial_import",
+		"the disk has only a part of an import; stop the VM, and repeat evac vm disk import or evac vm snapshot restore")
 	// ErrCorrupt reports that every replica has lost the value of a block.
 	ErrCorrupt = wire.NewError("blockstore.corrupt", "block checksum mismatch")
 )

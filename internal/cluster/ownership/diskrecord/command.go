@@ -110,6 +110,7 @@ var operationVersions = map[Operation]version.Number{
 	operationDeleteReplicas: version.V4,
 	operationReportReplicas: version.V4,
 	operationReportLagging:  version.V4,
+	operationSetImporting:   version.V4,
 }
 
 // GetVersion implements wire.Enum.

@@ -38,6 +38,8 @@ type Log struct {
 	// IsSuspended reports that the latest attachment only closes the log. Nothing has been written since the
 	// device Record.AttachID was fenced, so that device may attach again.
 	IsSuspended bool `cbor:"5,keyasint,omitempty"`
+	// IsImporting means that the disk may have only a part of an image, so that only an import may use it.
+	IsImporting bool `cbor:"6,keyasint,omitempty"`
 }
 
 // EntryOutcome is what a record says of one log entry.

@@ -18,6 +18,7 @@ const (
 	operationDeleteReplicas
 	operationReportReplicas
 	operationReportLagging
+	operationSetImporting
 )
 
 // Handoff is the last state of a writer that has stopped for good.
@@ -42,6 +43,7 @@ type LogArguments struct {
 	Handoff      Handoff      `cbor:"3,keyasint,omitzero"`
 	Copies       []CopyReport `cbor:"4,keyasint,omitempty"`
 	LeavingHosts []ids.HostID `cbor:"5,keyasint,omitempty"`
+	IsImporting  bool         `cbor:"6,keyasint,omitempty"`
 }
 
 // AttachWriter registers the device attachID as the only writer, and so freezes the members until it opens the log. It
@@ -97,6 +99,11 @@ func ReportLagging(expected Version, hosts []ids.HostID) Command {
 	return Command{Operation: operationReportLagging, Expected: expected, Hosts: hosts}
 }
 
+// SetImporting sets Log.IsImporting.
+func SetImporting(expected Version, isImporting bool) Command {
+	return Command{Operation: operationSetImporting, Expected: expected, Log: LogArguments{IsImporting: isImporting}}
+}
+
 // applyLogCommand is applyCommand for a record with Log.IsEnabled. Every change increments the version, so a
 // compare-and-swap that has been rejected once is rejected for good.
 func (r *Record) applyLogCommand(command Command) error {
@@ -136,6 +143,8 @@ func (r *Record) applyLogCommand(command Command) error {
 		}
 	case operationReportLagging:
 		r.setLaggingHosts(command.Hosts)
+	case operationSetImporting:
+		r.Log.IsImporting = arguments.IsImporting
 	case operationGrow:
 		r.SizeBytes = max(r.SizeBytes, command.SizeBytes)
 	case operationSetLost:

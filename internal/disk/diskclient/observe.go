@@ -1,0 +1,113 @@
+package diskclient
+
+import (
+	"errors"
+	"time"
+
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicalag"
+	"evac/internal/network/transport"
+)
+
+// This file collects the inputs of the decisions in policy.go.
+
+// countAcknowledgements counts the members that have r and whose hosts still answer.
+func (m *memberManager) countAcknowledgements(r *round) (count, stableCount int) {
+	for _, member := range m.record.Log.Members {
+		if state := r.deliveries[member]; state == nil || !state.isAcknowledged {
+			continue
+		}
+		if host := m.node.Hosts.GetState(member.Host); !host.IsSuspect() {
+			if count++; host.IsStable() {
+				stableCount++
+			}
+		}
+	}
+	return count, stableCount
+}
+
+func (m *memberManager) observeNotices() noticeObservation {
+	o := noticeObservation{stableHostCount: diskrecord.MinCopyCount, shortageReadCount: m.shortageReadCount}
+	for _, member := range m.record.Log.Members {
+		host := m.node.Hosts.GetState(member.Host)
+		if o.hasMemberWithoutDeadline = o.hasMemberWithoutDeadline || !host.HasDeadline(); host.IsStable() {
+			o.stableMemberCount++
+		}
+	}
+	if o.stableMemberCount < diskrecord.MinCopyCount {
+		o.stableHostCount = 0
+		for _, member := range m.node.Hosts.ListMembers(hoststate.State.IsStayingAgent) {
+			if m.record.HasReplica(member.ID) || m.node.Hosts.GetState(member.ID).CanHoldReplica() {
+				o.stableHostCount++
+			}
+		}
+	}
+	return o
+}
+
+// observeReplicas takes the oldest round, or nil.
+func (m *memberManager) observeReplicas(oldest *round) (replicas []replicaObservation) {
+	for _, replica := range m.record.Replicas {
+		member, _ := m.record.Log.GetMember(replica.Host)
+		offer := m.replicas[replica.Host].offer
+		o := replicaObservation{
+			host: replica.Host, memberIncarnation: member.Incarnation, offeredIncarnation: offer.Incarnation,
+			isLeaving: replica.IsLeaving || offer.HoleCount >= diskprotocol.MaxHoleCount,
+		}
+		if lag, isBehind := m.observeLag(oldest, member); isBehind {
+			o.isSilent, o.isRemovable = lag.isSilent(), lag.isRemovable()
+		}
+		replicas = append(replicas, o)
+	}
+	return replicas
+}
+
+func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o lagObservation, isBehind bool) {
+	if oldest == nil {
+		return o, false
+	}
+	state := oldest.deliveries[member]
+	if state == nil || state.isAcknowledged || state.err == nil && oldest.tick == 0 {
+		return o, false
+	}
+	// A slow host loses its connections to healthy ones, so a lost connection counts only like a missing answer.
+	hasRefused := state.err != nil && !errors.Is(state.err, transport.ErrUnreachable) && !errors.Is(state.err, transport.ErrConnectionLost)
+	monitor, replica := m.node.Hosts.Liveness, m.replicas[member.Host]
+	o = lagObservation{
+		hasFailed: hasRefused || monitor.IsSilent(member.Host), waits: oldest.waits, localFactor: monitor.GetTimeoutFactor(),
+		hostSilence:     monitor.GetStatus(member.Host).Silence,
+		hasLaggedBefore: min(time.Since(replica.slowTime), time.Since(replica.returnDelay.EndTime)) < diskpeers.MaxBackoff,
+		lagAfterFirst:   time.Duration(state.lagTickCounts[0]) * tickInterval, lagAfterSecond: time.Duration(state.lagTickCounts[1]) * tickInterval,
+	}
+	o.acknowledgementCount, o.stableAcknowledgementCount = m.countAcknowledgements(oldest)
+	return o, true
+}
+
+// probeLaggingHosts sends a datagram per tick to each member that is a whole tick behind two others. An answer tells a
+// delayed connection or sync from a host that has stopped.
+func (m *memberManager) probeLaggingHosts(oldest *round) {
+	for member, state := range oldest.deliveries {
+		if !state.isAcknowledged && state.lagTickCounts[1] > 1 {
+			m.node.Hosts.Liveness.ProbeHost(member.Host)
+		}
+	}
+}
+
+// recordLatencies takes a committed entry. The host of a member that is always slow is told so, and then drains itself.
+func (m *memberManager) recordLatencies(r *round) {
+	confirmations := make([]replicalag.Confirmation, 0, diskrecord.MaxReplicaCount)
+	for _, replica := range m.record.Replicas {
+		if member, isMember := m.record.Log.GetMember(replica.Host); isMember && replica.Complete {
+			confirmations = append(confirmations, replicalag.Confirmation{Host: member.Host, Latency: r.deliveries[member].latency})
+		}
+	}
+	for _, host := range m.device.client.slowHosts.RecordWrite(confirmations, time.Now()) {
+		m.node.Hosts.Liveness.ReportSlowReplica(host, replicalag.VerdictLifetime)
+		if state := m.replicas[host]; state != nil {
+			state.slowTime = time.Now()
+		}
+	}
+}
