@@ -32,7 +32,7 @@ func (c *copyChange) validateChange() error {
 
 // applyRecordLocked applies a durable record, whose data it decrypts in place. Like all of this file, it requires the replica's mu.
 func (c *Copy) applyRecordLocked(content *record) error {
-	r, change := c.replica, content.Copy
+	r, change, hadHoles := c.replica, content.Copy, len(c.coverage.Holes) > 0
 	r.recordNumber = content.Number
 	r.files.applyKeystream(content.data, content.Nonce)
 	if !change.Entry.IsEmpty() {
@@ -48,6 +48,9 @@ func (c *Copy) applyRecordLocked(content *record) error {
 	}
 	if err := c.commitEntriesLocked(append(slices.Clip(change.CommitPoints), c.coverage.Applied)); err != nil {
 		return err
+	}
+	if notify := r.engine.config.OnHole; notify != nil && !hadHoles && len(c.coverage.Holes) > 0 {
+		notify()
 	}
 	c.mayLackEntries = c.mayLackEntries && !change.HasJoinedLog
 	// Progress is the bound of the blocks of a lost table chunk.

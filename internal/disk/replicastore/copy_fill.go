@@ -12,7 +12,7 @@ import (
 
 // RequestFill returns the request for the blocks of needed, which is a part of the holes or of a result of ListLostBlocks.
 func (c *Copy) RequestFill(needed coverage.Set, maxBytes int64) FillRequest {
-	current := c.getCommittedView(diskrecord.Stamp{}).coverage
+	current := c.GetCoverage(diskrecord.Stamp{})
 	// A source has only the last value of a block, so the request includes every later stamp that the copy lacks.
 	var later coverage.Set
 	for _, region := range needed {

@@ -27,6 +27,11 @@ func (c *Copy) getCommittedView(commitPoint diskrecord.Stamp) committedView {
 	return view
 }
 
+// GetCoverage returns the writes that the copy has, including the pending entries that commitPoint proves committed.
+func (c *Copy) GetCoverage(commitPoint diskrecord.Stamp) coverage.Coverage {
+	return c.getCommittedView(commitPoint).coverage
+}
+
 // readExtent returns the blocks of extent that isSelected accepts without their data. Their data may be in buffer.
 func (v committedView) readExtent(extent int64, buffer *slotBuffer, isSelected func(Block) bool) ([]Block, error) {
 	// An entry's slot is overwritten only after the entry has been applied, so the table is read last.

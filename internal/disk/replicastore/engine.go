@@ -40,6 +40,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// OnDamage is called when a replica finds a damaged extent. It must neither block nor call the Engine.
 	OnDamage func()
+	// OnHole is called like OnDamage when a copy without holes opens one.
+	OnHole func()
 }
 
 // Engine is the set of replicas in one directory. It is safe for concurrent use.

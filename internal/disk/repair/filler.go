@@ -1,0 +1,150 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/replicastore"
+)
+
+// Outcome is the result of a pass.
+type Outcome uint8
+
+const (
+	// Complete means that the copy has no hole and no known damage.
+	Complete Outcome = iota
+	// Progressed means that the next pass should follow at once.
+	Progressed
+	// Delayed means that a source or a slot was busy, or that an operation failed.
+	Delayed
+	// Blocked means that no source which has answered could reduce what the copy lacks.
+	Blocked
+)
+
+var errNoSlot = errors.New("host is receiving its maximum number of copies")
+
+// Filler fills the local copy of one disk. One goroutine calls RunPass and Close, and any may call FillBlocks.
+type Filler struct {
+	receiver *Receiver
+	disk     ids.VMID
+	// getRecord returns the latest committed record that the host has seen.
+	getRecord func() diskrecord.Record
+	// startTime is when the copy began to lack something, or zero.
+	startTime time.Time
+	watches   diskpeers.Watches
+}
+
+// NewFiller returns the filler of disk. getRecord must not block, and may return an outdated record.
+func (r *Receiver) NewFiller(disk ids.VMID, getRecord func() diskrecord.Record) *Filler {
+	return &Filler{receiver: r, disk: disk, getRecord: getRecord}
+}
+
+// Close releases what the filler holds between two passes. It may be used again.
+func (f *Filler) Close() {
+	f.startTime = time.Time{}
+	f.receiver.removeFill(f.disk)
+	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, nil)
+}
+
+// RunPass runs the most urgent job that gains anything. The error explains the outcome Delayed.
+func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcome, error) {
+	lost, err := target.ListLostBlocks(0, coverage.EndOfDisk)
+	if err != nil {
+		return Delayed, err
+	}
+	held := target.GetCoverage(diskrecord.Stamp{})
+	if len(held.Holes)+len(lost) == 0 {
+		f.Close()
+		return Complete, nil
+	}
+	if f.startTime.IsZero() {
+		f.startTime = time.Now()
+	}
+	p := &pass{Filler: f, target: target, hosts: f.getRecord().ListHosts(), situation: situation{holes: held.Holes, lost: lost}}
+	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, p.hosts)
+	p.pollPeers(ctx, held.Applied)
+	for _, next := range p.refreshLifetimes().planJobs() {
+		switch hasGained, err := p.runJob(ctx, next); {
+		case hasGained, errors.Is(err, errPlanChanged):
+			return Progressed, nil
+		case err != nil:
+			return Delayed, err
+		}
+	}
+	f.receiver.removeFill(f.disk)
+	if err := target.CloseOverwrittenHoles(ctx); err != nil {
+		return Delayed, err
+	}
+	if len(held.Holes.Subtract(target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0 {
+		return Progressed, nil
+	}
+	return Blocked, nil
+}
+
+// FillBlocks merges the extents of count blocks from first on with the other replicas, for a reader at commitPoint. It takes no slot.
+func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, commitPoint diskrecord.Stamp, first, count int64) error {
+	const extentBlockCount = replicastore.ExtentBlockCount
+	node, firstExtent, endExtent := f.receiver.node, first/extentBlockCount, (first+count+extentBlockCount-1)/extentBlockCount
+	if err := target.Commit(ctx, commitPoint); err != nil {
+		return err
+	}
+	lost, err := target.ListLostBlocks(firstExtent, endExtent)
+	if err != nil {
+		return err
+	}
+	needed := target.GetCoverage(commitPoint).Holes.SelectBlocks(firstExtent*extentBlockCount, endExtent*extentBlockCount).Union(lost)
+	var sources []source
+	for _, host := range f.getRecord().ListHosts() {
+		if host != node.Transport.GetHost() {
+			sources = append(sources, source{covered: needed, connect: func(context.Context) (fetchFunc, error) {
+				return func(ctx context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
+					return f.callForOffer(ctx, host, request)
+				}, nil
+			}})
+		}
+	}
+	t := &transfer{target: target, maxOfferBytes: replicastore.ExtentBytes, hedgeDelay: minHedgeDelay, onMerge: f.receiver.countOffer}
+	err = t.run(ctx, needed, sources)
+	f.countRepairs(target, lost)
+	return err
+}
+
+func (f *Filler) callForOffer(ctx context.Context, host ids.HostID, request replicastore.FillRequest) (replicastore.Offer, error) {
+	node := f.receiver.node
+	ctx, cancel := node.LimitCall(ctx, host, streamIdleTimeout)
+	defer cancel()
+	response, err := offerMethod.Call(ctx, node.Transport, host, replicastore.EncodeMessage(offerRequest{Disk: f.disk, Fill: request}, nil))
+	if err != nil {
+		return replicastore.Offer{}, fmt.Errorf("%s on host %s: %w", offerMethod.Name, host, err)
+	}
+	return decodeOffer(response)
+}
+
+// countRepairs returns how many of the blocks of lost are intact again, and adds that to the receiver's counter.
+func (f *Filler) countRepairs(target *replicastore.Copy, lost coverage.Set) (repairedCount int64) {
+	if len(lost) == 0 {
+		return 0
+	}
+	remaining, err := target.ListLostBlocks(lost[0].First/replicastore.ExtentBlockCount, lost[len(lost)-1].End/replicastore.ExtentBlockCount+1)
+	if err == nil {
+		repairedCount = lost.Subtract(remaining).CountBlocks(coverage.EndOfDisk)
+		f.receiver.repairedBlockCount.Add(repairedCount)
+	}
+	return repairedCount
+}
+
+// countOffer adds the data of offer to the receiver's counter.
+func (r *Receiver) countOffer(offer replicastore.Offer) { r.receivedBytes.Add(sumDataBytes(offer)) }
+
+func sumDataBytes(offer replicastore.Offer) (byteCount int64) {
+	for _, block := range offer.Blocks {
+		byteCount += int64(len(block.Data))
+	}
+	return byteCount
+}

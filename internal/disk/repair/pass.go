@@ -1,0 +1,231 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/disk/coverage"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+)
+
+const (
+	// refreshInterval is the period at which a job updates its priority and checks its plan.
+	refreshInterval = 100 * time.Millisecond
+	// An offer has what the link carries in offerLinkTime, and at most maxOfferBytes.
+	offerLinkTime = 100 * time.Millisecond
+	maxOfferBytes = replicastore.MaxOfferBytes / 2
+	// minHedgeDelay is added to the time that the requests in flight need before an idle source repeats one.
+	minHedgeDelay = 500 * time.Millisecond
+	// pollInterval is the period at which a job asks the replicas again if one of them has not contributed.
+	pollInterval = 5 * time.Second
+)
+
+var errPlanChanged = errors.New("the rank or the sources of the fill have changed")
+
+// pass is one round of a Filler, under one list of replicas and one poll of their coverages.
+type pass struct {
+	*Filler
+	target *replicastore.Copy
+	// hosts are those of the record's replicas, in its order.
+	hosts     []ids.HostID
+	situation situation
+}
+
+func (p *pass) describePeers(ctx context.Context, request describeRequest, isSufficient func(description) bool) map[ids.HostID]description {
+	node := p.receiver.node
+	hosts := slices.DeleteFunc(slices.Clone(p.hosts), func(host ids.HostID) bool { return host == node.Transport.GetHost() })
+	descriptions, _ := diskpeers.CollectResults(ctx, hosts, func(ctx context.Context, host ids.HostID) (description, error) {
+		described, err := diskpeers.CallHost(ctx, node, describeMethod, host, request)
+		return described, errors.Join(err, described.Coverage.Validate())
+	}, func(results map[ids.HostID]description) bool {
+		for _, described := range results {
+			if isSufficient(described) {
+				return true
+			}
+		}
+		return false
+	})
+	return descriptions
+}
+
+// pollPeers waits long for a silent replica only if no other has anything to offer.
+func (p *pass) pollPeers(ctx context.Context, commitPoint diskrecord.Stamp) {
+	needed := p.situation.holes.Union(p.situation.lost)
+	descriptions := p.describePeers(ctx, describeRequest{Disk: p.disk, CommitPoint: commitPoint, After: coverage.MaxStamp}, func(described description) bool {
+		return len(needed.Intersect(described.Coverage.GetCovered())) > 0
+	})
+	localIndex := slices.Index(p.hosts, p.receiver.node.Transport.GetHost())
+	for index, host := range p.hosts {
+		if described, hasAnswered := descriptions[host]; index != localIndex {
+			p.situation.peers = append(p.situation.peers, peer{host: host, covered: described.Coverage.GetCovered(), hasAnswered: hasAnswered, isEarlier: index < localIndex})
+		}
+	}
+}
+
+// refreshLifetimes returns the situation with the current states of the hosts.
+func (p *pass) refreshLifetimes() situation {
+	node, now, current := p.receiver.node, time.Now(), p.situation
+	current.peers = slices.Clone(current.peers)
+	for index, other := range current.peers {
+		current.peers[index].lifetime = node.Hosts.GetState(other.host).GetRemainingLifetime(now)
+	}
+	current.lifetime = node.Hosts.GetState(node.Transport.GetHost()).GetRemainingLifetime(now)
+	return current
+}
+
+// estimateBytes returns the data of a job, if that is spread evenly over the disk.
+func (p *pass) estimateBytes(ctx context.Context, needed coverage.Set) (byteCount int64) {
+	blockCount := p.target.GetSizeBytes() / replicastore.BlockSize
+	neededCount := needed.CountBlocks(blockCount)
+	if neededCount*replicastore.BlockSize <= maxSlotlessBytes {
+		return neededCount * replicastore.BlockSize
+	}
+	request := describeRequest{Disk: p.disk, After: needed.GetBounds().After}
+	for _, described := range p.describePeers(ctx, request, func(described description) bool { return described.ByteCount > 0 }) {
+		byteCount = max(byteCount, described.ByteCount)
+	}
+	return int64(float64(byteCount) * float64(neededCount) / float64(blockCount))
+}
+
+// runningJob is a job with the state from which its priority follows.
+type runningJob struct {
+	*pass
+	job
+	remainingBytes atomic.Int64
+	// fill is the last result of describeFill.
+	fill atomic.Pointer[copyrank.Copy]
+	// hasIdlePeer is set if a replica has not answered the poll, or its stream has ended early.
+	hasIdlePeer atomic.Bool
+}
+
+// runJob reports whether the copy has gained anything.
+func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err error) {
+	r, node := &runningJob{pass: p, job: planned}, p.receiver.node
+	r.remainingBytes.Store(p.estimateBytes(ctx, planned.needed))
+	ctx, release, isAcquired := p.receiver.acquireSlot(ctx, r.describeFill(p.refreshLifetimes()))
+	if !isAcquired {
+		return false, errNoSlot
+	}
+	defer release()
+	var sources []source
+	for _, other := range p.situation.peers {
+		r.hasIdlePeer.CompareAndSwap(false, !other.hasAnswered)
+		sources = append(sources, source{covered: other.covered, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) }})
+	}
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	monitor.Go(func() { cancel(r.monitorPlan(ctx)) })
+
+	offerBytes := int64(maxOfferBytes)
+	if rate := node.Transport.GetScheduler().GetRate(); rate > 0 {
+		offerBytes = min(max(int64(float64(rate)*offerLinkTime.Seconds()), replicastore.BlockSize), offerBytes)
+	}
+	inFlightBytes := int64(requestCount*len(sources)) * max(offerBytes, replicastore.ExtentBytes)
+	t := &transfer{target: p.target, maxOfferBytes: offerBytes, hedgeDelay: minHedgeDelay + node.EstimateLinkTime(inFlightBytes), onMerge: func(offer replicastore.Offer) {
+		p.receiver.countOffer(offer)
+		r.remainingBytes.Add(-sumDataBytes(offer))
+	}}
+	if err = t.run(ctx, planned.needed, sources); err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if planned.isRepair {
+		return p.countRepairs(p.target, planned.needed) > 0, err
+	}
+	return len(planned.needed.Subtract(p.target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0, err
+}
+
+func (r *runningJob) describeFill(current situation) copyrank.Copy {
+	fill := r.receiver.updateFill(r.disk, copyrank.Copy{
+		Rank: r.rank, TimeToDeadline: current.computeTimeToDeadline(r.needed), RemainingBytes: max(r.remainingBytes.Load(), replicastore.BlockSize),
+		StartTime: r.startTime, IsIncrement: !r.needed.GetBounds().After.IsZero(),
+	})
+	r.fill.Store(&fill)
+	return fill
+}
+
+// monitorPlan returns errPlanChanged once a new pass would plan differently, or nil when ctx ends.
+func (r *runningJob) monitorPlan(ctx context.Context) error {
+	listRanks := func(current situation) (ranks []copyrank.Rank) {
+		for _, planned := range current.planJobs() {
+			ranks = append(ranks, planned.rank)
+		}
+		return ranks
+	}
+	previous, pollTime := r.refreshLifetimes(), time.Now()
+	ranks := listRanks(previous)
+	for workqueue.SleepWhileActive(ctx, refreshInterval) {
+		current := r.refreshLifetimes()
+		r.describeFill(current)
+		if !slices.Equal(r.hosts, r.getRecord().ListHosts()) || current.hasOtherOrder(previous) && !slices.Equal(ranks, listRanks(current)) {
+			return errPlanChanged
+		}
+		if previous = current; r.hasIdlePeer.Load() && time.Since(pollTime) >= r.getPollInterval() {
+			return errPlanChanged
+		}
+	}
+	return nil
+}
+
+// getPollInterval bounds the share of the link that a new pass wastes with the answers in flight.
+func (r *runningJob) getPollInterval() time.Duration {
+	return pollInterval + 20*r.receiver.node.EstimateLinkTime(requestCount*replicastore.ExtentBytes)
+}
+
+// getPriority returns that of the stream from host. On the uplink of a leaving host only a first copy outranks memory: its
+// guests have no other path, but a second copy can also be made from the first.
+func (r *runningJob) getPriority(state hoststate.State) copyrank.Priority {
+	priority := copyrank.SelectPriority(*r.fill.Load())
+	if r.rank != copyrank.First && state.IsLeaving() {
+		priority.Class = linksched.ClassRepair
+	}
+	return priority
+}
+
+// connectPeer opens a stream that ends with ctx, or when host becomes suspect.
+func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID) (_ fetchFunc, err error) {
+	node, fill := r.receiver.node, *r.fill.Load()
+	describeFailure := func(err error) error {
+		if err == nil {
+			return nil
+		}
+		r.hasIdlePeer.Store(true)
+		return fmt.Errorf("fill from host %s: %w", host, err)
+	}
+	openContext, cancel := node.LimitCall(ctx, host, diskpeers.CallTimeout)
+	defer cancel()
+	priority := r.getPriority(node.Hosts.GetState(host))
+	stream, err := node.Transport.OpenStream(openContext, host, streamName, priority.Class)
+	if err != nil {
+		return nil, describeFailure(err)
+	}
+	stream.SetRank(priority.Order)
+	stream.PrioritizeRequests(linksched.Egress)
+	go func() {
+		defer stream.Close()
+		for workqueue.SleepWhileActive(ctx, refreshInterval) && !node.Hosts.GetState(host).IsSuspect() {
+			priority := r.getPriority(node.Hosts.GetState(host))
+			stream.SetClass(priority.Class)
+			stream.SetRank(priority.Order)
+		}
+	}()
+	offers := newOfferStream(stream)
+	_, err = offers.exchangeRequest(streamHeader{Disk: r.disk, NeedsSlot: needsSlot(fill), Rank: fill.Rank, TimeToDeadline: fill.TimeToDeadline})
+	return func(_ context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
+		offer, err := offers.exchangeRequest(request)
+		return offer, describeFailure(err)
+	}, describeFailure(err)
+}

@@ -1,0 +1,105 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/network/linksched"
+)
+
+// Receiver shares the slots and the link of a host among the fills of its copies. It is safe for concurrent use.
+type Receiver struct {
+	node  diskpeers.Node
+	slots *copyrank.Limiter
+
+	receivedBytes, repairedBlockCount atomic.Int64
+
+	mu sync.Mutex
+	// fills has the current job of each disk, whether it runs or waits for a slot.
+	fills map[ids.VMID]copyrank.Copy
+}
+
+// NewReceiver returns a receiver without fills, which it describes to the link scheduler of node from then on.
+func NewReceiver(node diskpeers.Node) *Receiver {
+	r := &Receiver{node: node, slots: copyrank.NewIncomingLimiter(), fills: make(map[ids.VMID]copyrank.Copy)}
+	node.Transport.GetScheduler().SetLocalLeases(r.listLeases)
+	return r
+}
+
+// GetReceivedBytes returns the block data that all fills have received.
+func (r *Receiver) GetReceivedBytes() int64 { return r.receivedBytes.Load() }
+
+// GetRepairedBlockCount returns the number of lost blocks that were restored.
+func (r *Receiver) GetRepairedBlockCount() int64 { return r.repairedBlockCount.Load() }
+
+// CountFillsUpTo returns the number of fills that would get the link before a new one of rank.
+func (r *Receiver) CountFillsUpTo(rank copyrank.Rank) (fillCount int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, fill := range r.fills {
+		if fill.Rank <= rank {
+			fillCount++
+		}
+	}
+	return fillCount
+}
+
+// updateFill records the state of the job of disk, and returns it with NeededTime and IsLate.
+func (r *Receiver) updateFill(disk ids.VMID, fill copyrank.Copy) copyrank.Copy {
+	if rate := r.node.Transport.GetScheduler().GetAvailableRate(linksched.Ingress, linksched.ClassUrgentRepair); rate > 0 {
+		fill.NeededTime = time.Duration(float64(linksched.EstimateWireBytes(int(fill.RemainingBytes))) / float64(rate) * float64(time.Second))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fills[disk] = fill
+	if fill.Rank == copyrank.First && fill.TimeToDeadline < hoststate.DrainLifetime {
+		var firstCopies []copyrank.Copy
+		disks := slices.DeleteFunc(slices.Sorted(maps.Keys(r.fills)), func(other ids.VMID) bool { return r.fills[other].Rank != copyrank.First })
+		for _, other := range disks {
+			firstCopies = append(firstCopies, r.fills[other])
+		}
+		fill.IsLate = slices.Contains(copyrank.FindLateCopies(firstCopies), slices.Index(disks, disk))
+	}
+	return fill
+}
+
+func (r *Receiver) removeFill(disk ids.VMID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.fills, disk)
+}
+
+func (r *Receiver) listLeases() (leases []linksched.Lease) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for disk, fill := range r.fills {
+		leases = append(leases, linksched.Lease{
+			VM: disk, Class: copyrank.SelectPriority(fill).Class, Rank: int(fill.Rank), Bytes: int64(linksched.EstimateWireBytes(int(fill.RemainingBytes))),
+		})
+	}
+	return leases
+}
+
+// acquireSlot returns the context of a job, which ends if a more urgent one needs its slot.
+func (r *Receiver) acquireSlot(ctx context.Context, fill copyrank.Copy) (_ context.Context, release func(), isAcquired bool) {
+	if !needsSlot(fill) {
+		return ctx, func() {}, true
+	}
+	return r.slots.TryAcquire(ctx, fill.Rank, fill.TimeToDeadline)
+}
+
+// maxSlotlessBytes is the size up to which a fill starts at once. It covers the writes of a short outage.
+const maxSlotlessBytes = 8 << 20
+
+// needsSlot also exempts the latest writes of a disk that has no lasting copy of them: they save the disk with a part of its bytes.
+func needsSlot(fill copyrank.Copy) bool {
+	return fill.RemainingBytes > maxSlotlessBytes && (!fill.IsIncrement || fill.Rank != copyrank.First)
+}

@@ -1,0 +1,206 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/disk/coverage"
+	"evac/internal/disk/replicastore"
+)
+
+const (
+	// requestCount requests are in flight per source, so that its reads, the link and the local syncs overlap.
+	requestCount = 3
+	// maxWindowExtentCount keeps the end of a window far from an overflow.
+	maxWindowExtentCount = replicastore.MaxSizeBytes / replicastore.ExtentBytes
+	// maxRequestRegionCount bounds the size of a request.
+	maxRequestRegionCount = 4096
+)
+
+// fetchFunc answers a request. It is safe for concurrent use.
+type fetchFunc func(context.Context, replicastore.FillRequest) (replicastore.Offer, error)
+
+// source is a copy or a checkpoint that covers a part of a job.
+type source struct {
+	covered coverage.Set
+	// connect returns a function that is valid until ctx ends.
+	connect func(ctx context.Context) (fetchFunc, error)
+}
+
+// claim is a range of blocks with a request in flight.
+type claim struct {
+	// owner is the index of the source.
+	owner      int
+	first, end int64
+	startTime  time.Time
+}
+
+// transfer fills one job from all its sources at once. Each source gets the next blocks that it covers and that nobody else is
+// supplying, so a fast one supplies more. What one source has lost remains for the others.
+type transfer struct {
+	target *replicastore.Copy
+	// maxOfferBytes is replicastore.FillRequest.MaxBytes.
+	maxOfferBytes int64
+	// hedgeDelay is the age at which a request is repeated to a source that has nothing else to do.
+	hedgeDelay time.Duration
+	// onMerge receives each offer once it is durable.
+	onMerge func(replicastore.Offer)
+
+	mu sync.Mutex
+	// untried has, for each source, the needed pairs that it covers and has not been asked for.
+	untried []coverage.Set
+	claims  []*claim
+	// changed is closed and replaced when a claim ends.
+	changed chan struct{}
+}
+
+// run returns when no source has more to supply. It returns the errors of the sources that have failed before that.
+func (t *transfer) run(ctx context.Context, needed coverage.Set, sources []source) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t.changed = make(chan struct{})
+	for _, s := range sources {
+		t.untried = append(t.untried, needed.Intersect(s.covered))
+	}
+	errs := make([]error, len(sources))
+	var running sync.WaitGroup
+	for index, s := range sources {
+		running.Go(func() {
+			errs[index] = t.drainSource(ctx, index, s)
+			if t.isFinished() {
+				cancel() // A slow source may still be connecting, or answering a request that another has repeated.
+			}
+		})
+	}
+	if running.Wait(); t.isFinished() {
+		return nil
+	}
+	return errors.Join(errs...)
+}
+
+func (t *transfer) isFinished() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !slices.ContainsFunc(t.untried, func(untried coverage.Set) bool { return len(untried) > 0 })
+}
+
+func (t *transfer) drainSource(ctx context.Context, index int, s source) error {
+	t.mu.Lock()
+	isUseful := len(t.untried[index]) > 0
+	t.mu.Unlock()
+	if !isUseful {
+		return nil
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	defer func() { _ = requests.Wait() }() // It ends ctx also if connect fails.
+	fetch, err := s.connect(ctx)
+	if err != nil {
+		return err
+	}
+	for range requestCount {
+		requests.Go(func() error { return t.sendRequests(ctx, index, fetch) })
+	}
+	return requests.Wait()
+}
+
+// sendRequests has one request in flight. Its window doubles while the source has little data in it, and otherwise follows the offers.
+func (t *transfer) sendRequests(ctx context.Context, index int, fetch fetchFunc) error {
+	for windowExtentCount := max(t.maxOfferBytes/replicastore.ExtentBytes, 1); ; {
+		claimed, needed, err := t.claimBlocks(ctx, index, windowExtentCount)
+		if claimed == nil {
+			return err
+		}
+		request := t.target.RequestFill(needed, t.maxOfferBytes)
+		offer, err := fetch(ctx, request)
+		if err == nil {
+			// The answer has used the link, so it is stored even if the pass has ended.
+			err = t.target.MergeOffer(context.WithoutCancel(ctx), request, offer)
+		}
+		if err != nil {
+			t.releaseClaim(claimed, replicastore.Offer{})
+			return err
+		}
+		t.releaseClaim(claimed, offer)
+		t.onMerge(offer)
+		if offer.End < claimed.end {
+			windowExtentCount = offer.End/replicastore.ExtentBlockCount - claimed.first/replicastore.ExtentBlockCount
+		} else if int64(len(offer.Blocks))*replicastore.BlockSize < t.maxOfferBytes/2 {
+			windowExtentCount = min(2*windowExtentCount, maxWindowExtentCount)
+		}
+	}
+}
+
+// claimBlocks returns a nil claim once the source has nothing left to supply.
+func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount int64) (*claim, coverage.Set, error) {
+	for ctx.Err() == nil {
+		t.mu.Lock()
+		isDrained, changed := len(t.untried[index]) == 0, t.changed
+		claimed, needed := t.tryClaimLocked(index, windowExtentCount, func(*claim) bool { return true })
+		if claimed == nil {
+			claimed, needed = t.tryClaimLocked(index, windowExtentCount, func(other *claim) bool {
+				return other.owner == index || time.Since(other.startTime) < t.hedgeDelay
+			})
+		}
+		t.mu.Unlock()
+		if claimed != nil || isDrained {
+			return claimed, needed, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(t.hedgeDelay):
+		case <-ctx.Done():
+		}
+	}
+	return nil, nil, context.Cause(ctx)
+}
+
+// tryClaimLocked claims the first untried blocks outside the claims that isExclusive accepts.
+func (t *transfer) tryClaimLocked(index int, windowExtentCount int64, isExclusive func(*claim) bool) (*claim, coverage.Set) {
+	exclusive := slices.DeleteFunc(slices.Clone(t.claims), func(other *claim) bool { return !isExclusive(other) })
+	first := t.untried[index].FindBlock(0)
+	for _, other := range exclusive {
+		if other.first <= first && first < other.end {
+			first = t.untried[index].FindBlock(other.end)
+		}
+	}
+	if first == coverage.EndOfDisk {
+		return nil, nil
+	}
+	end := (first/replicastore.ExtentBlockCount + windowExtentCount) * replicastore.ExtentBlockCount
+	if end >= t.target.GetSizeBytes()/replicastore.BlockSize {
+		end = coverage.EndOfDisk
+	}
+	for _, other := range exclusive {
+		if first < other.first {
+			end = min(end, other.first)
+		}
+	}
+	needed := t.untried[index].SelectBlocks(first, end)
+	if len(needed) > maxRequestRegionCount {
+		needed, end = needed[:maxRequestRegionCount], needed[maxRequestRegionCount].First
+	}
+	claimed := &claim{owner: index, first: first, end: end, startTime: time.Now()}
+	t.claims = append(t.claims, claimed)
+	slices.SortFunc(t.claims, func(a, b *claim) int { return cmp.Compare(a.first, b.first) })
+	return claimed, needed
+}
+
+// releaseClaim takes the merged answer to the claim's request, or the zero offer.
+func (t *transfer) releaseClaim(claimed *claim, merged replicastore.Offer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	answered := coverage.NewSet(claimed.first, min(claimed.end, merged.End), coverage.Interval{Through: coverage.MaxStamp})
+	t.untried[claimed.owner] = t.untried[claimed.owner].Subtract(answered)
+	for index := range t.untried {
+		t.untried[index] = t.untried[index].Subtract(merged.Covered)
+	}
+	t.claims = slices.DeleteFunc(t.claims, func(other *claim) bool { return other == claimed })
+	close(t.changed)
+	t.changed = make(chan struct{})
+}

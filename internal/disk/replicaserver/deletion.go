@@ -1,0 +1,203 @@
+package replicaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicastore"
+)
+
+// Every deletion of a replica's files is in this file, and passes its evidence to Config.Removals.
+
+// orphanInterval is the period at which files that no manifest names look for evidence.
+const orphanInterval = 10 * time.Second
+
+func newDeletion(disk ids.VMID) removal.Deletion {
+	return removal.Deletion{Group: disk.GetGroup(ids.KindDisk)}
+}
+
+// describeContent returns evidence that is valid only for a copy without entries.
+func describeContent(local *replicastore.Copy) (removal.NeverWritten, error) {
+	status, err := local.GetStatus()
+	hasEntries := diskrecord.OriginStamp.IsBefore(status.Coverage.Applied) || len(status.Pending) > 0
+	return removal.NeverWritten{Disk: local.GetDisk(), HasProgress: hasEntries}, err
+}
+
+// deleteCopy deletes local if evidence permits that, and if validateLocked, which runs under stateMu, returns nil. No request
+// is answered between that check and the deletion.
+func (t *tracker) deleteCopy(ctx context.Context, local *replicastore.Copy, evidence removal.Evidence, validateLocked func() error) error {
+	permit, err := t.config.Removals.Authorize(removal.NewDiskSubject(t.disk, t.host), evidence)
+	if err != nil {
+		return err
+	}
+	t.stateMu.Lock()
+	if err = validateLocked(); err == nil && t.isDeleting {
+		err = fmt.Errorf("disk %s: %w", t.disk, errDeleting)
+	}
+	t.isDeleting = t.isDeleting || err == nil
+	t.stateMu.Unlock()
+	if err != nil {
+		return err
+	}
+	// A submitted deletion rejects all later changes of the copy, also if it times out here.
+	err = local.Delete(context.WithoutCancel(ctx), permit)
+	t.isUndeletable.Store(errors.Is(err, replicastore.ErrStorageFailed))
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	if t.isDeleting = false; err == nil {
+		t.namedVersion, t.prepareTime = diskrecord.Version{}, time.Time{}
+		t.isQuarantined.Store(false)
+		t.recordWake.Notify()
+	}
+	return err
+}
+
+func (t *tracker) deleteCopyOfDeletedDisk(ctx context.Context, local *replicastore.Copy) error {
+	return t.deleteCopy(ctx, local, newDeletion(t.disk), func() error { return nil })
+}
+
+// validateUnused returns diskprotocol.ErrDiskExists if a writer has used local.
+func (t *tracker) validateUnused(local *replicastore.Copy) (removal.NeverWritten, error) {
+	content, err := describeContent(local)
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	return content, errors.Join(err, t.validateUnusedLocked(content))
+}
+
+func (t *tracker) validateUnusedLocked(content removal.NeverWritten) error {
+	if writer := t.namedVersion.GetWriter(); content.HasProgress || writer != (diskrecord.Writer{}) {
+		return fmt.Errorf("replica of disk %s has entries or has seen writer %s: %w", t.disk, writer, diskprotocol.ErrDiskExists)
+	}
+	return nil
+}
+
+func (r *replicaSet) handleDelete(ctx context.Context, _ ids.HostID, request diskprotocol.DeleteRequest) (struct{}, error) {
+	t, local, err := r.findCopy(request.Disk, diskrecord.Version{})
+	switch {
+	case err != nil:
+	case request.OnlyIfUnused:
+		err = t.deleteUnusedCopy(ctx, local)
+	default:
+		err = t.deleteCopyOfDeletedDisk(ctx, local)
+	}
+	if errors.Is(err, replicastore.ErrNotFound) {
+		err = nil
+	}
+	return struct{}{}, err
+}
+
+func (t *tracker) deleteUnusedCopy(ctx context.Context, local *replicastore.Copy) error {
+	content, err := t.validateUnused(local)
+	if err != nil {
+		return err
+	}
+	return t.deleteCopy(ctx, local, content, func() error { return t.validateUnusedLocked(content) })
+}
+
+// collectWithoutRecord handles the failure of a read of the record, and returns nil if it has deleted the copy.
+func (t *tracker) collectWithoutRecord(ctx context.Context, local *replicastore.Copy, readErr error) error {
+	if errors.Is(readErr, diskprotocol.ErrDiskLost) {
+		return t.deleteCopyOfDeletedDisk(ctx, local)
+	}
+	t.stateMu.Lock()
+	namedVersion, wasListed, age := t.namedVersion, t.record.HasReplica(t.host), min(time.Since(t.prepareTime), time.Since(t.namedTime))
+	t.stateMu.Unlock()
+	content, err := describeContent(local)
+	switch isUnknown := errors.Is(readErr, multiraft.ErrGroupUnknown); {
+	case err != nil, !isUnknown:
+	case content.HasProgress:
+		t.quarantineCopy()
+	case !wasListed && age >= creationTimeout:
+		return t.deleteCopy(ctx, local, content, func() error { return t.validateUnneededLocked(namedVersion) })
+	}
+	return readErr
+}
+
+// collectUnlistedCopy takes the result of a linearizable read.
+func (t *tracker) collectUnlistedCopy(ctx context.Context, local *replicastore.Copy, record diskrecord.Record) error {
+	validateLocked := func() error { return t.validateUnneededLocked(record.GetVersion()) }
+	t.stateMu.Lock()
+	isUnneeded := validateLocked() == nil
+	t.stateMu.Unlock()
+	content, err := describeContent(local)
+	if err != nil || !isUnneeded {
+		return err
+	}
+	if !content.HasProgress {
+		return t.deleteCopy(ctx, local, content, validateLocked)
+	}
+	if err = t.deleteCopy(ctx, local, t.confirmRedundancy(ctx, t.disk, record, removal.MinRemainingCopyCount), validateLocked); err != nil && !t.isUndeletable.Load() {
+		t.quarantineCopy()
+	}
+	return err
+}
+
+// validateUnneededLocked returns nil unless a request may rely on a later record than that of version, which does not list the copy.
+func (t *tracker) validateUnneededLocked(version diskrecord.Version) error {
+	// An addition is a compare-and-swap, so any later version ends the wait for it.
+	awaitsAddition := time.Since(t.prepareTime) < additionTimeout && version.Compare(t.prepareVersion) <= 0
+	if awaitsAddition || version.Compare(t.namedVersion) < 0 {
+		return fmt.Errorf("disk %s: a request has named version %s, and the deletion relies on %s: %w", t.disk, t.namedVersion, version, diskrecord.ErrVersionMismatch)
+	}
+	return nil
+}
+
+func (t *tracker) quarantineCopy() {
+	if !t.isQuarantined.Swap(true) {
+		t.config.Node.Logger.Info("no record names a disk replica; it is quarantined until other replicas confirm its data or its disk is gone", "disk", t.disk)
+	}
+}
+
+// confirmRedundancy takes the result of a linearizable read, and waits for requiredCount confirmations.
+func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, record diskrecord.Record, requiredCount int) removal.Redundancy {
+	listComplete := func(statuses diskpeers.Statuses) (hosts []ids.HostID) {
+		for host, status := range statuses {
+			if !status.CompleteThrough.IsBefore(record.Log.Start) {
+				hosts = append(hosts, host)
+			}
+		}
+		return hosts
+	}
+	statuses, _ := r.config.Node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk}, func(statuses diskpeers.Statuses) bool {
+		return len(listComplete(statuses)) >= requiredCount
+	})
+	return removal.Redundancy{Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: listComplete(statuses)}
+}
+
+// runOrphanCollection removes the files that no manifest names once their disk is deleted or at full strength.
+func (r *replicaSet) runOrphanCollection() {
+	for workqueue.SleepWhileActive(r.ctx, workqueue.AlignDelay(orphanInterval)) {
+		for _, orphan := range r.engine.ListOrphans() {
+			if err := r.removeOrphan(r.ctx, orphan); err != nil {
+				r.config.Node.Logger.Debug("keeping replica files that the manifest does not name", "files", orphan.Names, "error", err)
+			}
+		}
+	}
+}
+
+func (r *replicaSet) removeOrphan(ctx context.Context, orphan replicastore.Orphan) error {
+	if orphan.Disk == 0 {
+		return errors.New("the index file that names the disk is missing")
+	}
+	var evidence removal.Evidence = newDeletion(orphan.Disk)
+	if record, err := r.config.Node.ReadRecord(ctx, orphan.Disk); err == nil {
+		r.engine.SetOrphanDiskSize(orphan.Disk, record.SizeBytes)
+		evidence = r.confirmRedundancy(ctx, orphan.Disk, record, removal.FullStrengthCopyCount)
+	} else if !errors.Is(err, diskprotocol.ErrDiskLost) {
+		return err
+	}
+	permit, err := r.config.Removals.Authorize(removal.NewQuarantinedSubject(orphan.Disk, r.host), evidence)
+	if err != nil {
+		return err
+	}
+	return r.engine.RemoveOrphan(orphan, permit)
+}

@@ -1,0 +1,66 @@
+package replicaserver
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/disk/repair"
+	"evac/internal/disk/replicastore"
+)
+
+const (
+	// A copy that no source can help asks again after a delay that doubles between these bounds, and after each change of the record.
+	minBlockedDelay = 100 * time.Millisecond
+	maxBlockedDelay = 2 * time.Second
+	// damageReportInterval is the least time between two reports for one disk.
+	damageReportInterval = 10 * time.Minute
+)
+
+// fillCopy runs the passes of the filler while the record lists the copy, and verifies the copy after them.
+func (t *tracker) fillCopy(ctx context.Context) {
+	defer t.filler.Close()
+	var reportTime time.Time
+	for delay, blockedDelay := time.Duration(0), minBlockedDelay; t.fillWake.Wait(ctx, delay); {
+		local, status, isFillable := t.getFillableCopy()
+		if !isFillable {
+			t.filler.Close()
+			delay = maxRetryInterval
+			continue
+		}
+		t.verification.observeStatus(status)
+		if report := t.config.ReportDamage; report != nil && status.DamagedExtentCount > 0 && time.Since(reportTime) >= damageReportInterval {
+			reportTime = time.Now()
+			t.goroutines.Go(func() { report(ctx, t.disk, status.DamagedExtentCount) })
+		}
+		outcome, err := t.filler.RunPass(ctx, local)
+		if outcome == repair.Complete {
+			err = t.verification.verifyCopy(ctx, local)
+		}
+		t.isFillBlocked.Store(outcome == repair.Blocked)
+		switch {
+		case err != nil:
+			t.config.Node.Logger.Debug("disk fill is delayed", "disk", t.disk, "error", err)
+			// The delay ignores wake-ups, and is random so that the receivers of one source do not retry together.
+			workqueue.SleepWhileActive(ctx, retryInterval/2+rand.N(retryInterval))
+			t.fillWake.Notify()
+		case outcome == repair.Blocked:
+			delay, blockedDelay = blockedDelay, min(2*blockedDelay, maxBlockedDelay)
+		case outcome == repair.Progressed:
+			blockedDelay = minBlockedDelay
+			t.fillWake.Notify()
+		default:
+			delay, blockedDelay = 0, minBlockedDelay
+		}
+	}
+}
+
+func (t *tracker) getFillableCopy() (*replicastore.Copy, replicastore.CopyStatus, bool) {
+	local, err := t.engine.GetCopy(t.disk)
+	if record := t.getRecord(); err != nil || record.Deleted || !record.HasReplica(t.host) {
+		return nil, replicastore.CopyStatus{}, false
+	}
+	status, err := local.GetStatus()
+	return local, status, err == nil && !status.IsReadOnly
+}

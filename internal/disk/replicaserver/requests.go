@@ -1,0 +1,161 @@
+package replicaserver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/runtimetune"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+)
+
+// maxAllocationExtentCount bounds one response of diskprotocol.AllocationMethod.
+const maxAllocationExtentCount = 1 << 14
+
+// requestHandler answers writers, readers and polls.
+type requestHandler struct {
+	replicas        *replicaSet
+	staleWriteCount atomic.Int64
+}
+
+func (h *requestHandler) registerHandlers() {
+	t := h.replicas.config.Node.Transport
+	diskprotocol.AppendMethod.Handle(t, h.handleAppend)
+	diskprotocol.StatusMethod.Handle(t, h.handleStatus)
+	diskprotocol.EntryMethod.Handle(t, h.handleEntry)
+	diskprotocol.ReadMethod.Handle(t, h.handleRead)
+	diskprotocol.AllocationMethod.Handle(t, h.handleAllocation)
+	diskprotocol.DeleteMethod.Handle(t, h.replicas.handleDelete)
+}
+
+func (h *requestHandler) handleAppend(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
+	runtimetune.GrowStack()
+	parts, err := diskprotocol.DecodeAppends(payload)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]diskprotocol.AppendResult, len(parts))
+	var appends sync.WaitGroup
+	for index, part := range parts {
+		storePart := func() {
+			incarnation, err := h.appendPart(ctx, from, part)
+			results[index] = diskprotocol.AppendResult{Incarnation: incarnation, Error: wire.ConvertError(err)}
+		}
+		if index < len(parts)-1 {
+			appends.Go(storePart) // The parts share one sync.
+		} else {
+			storePart()
+		}
+	}
+	appends.Wait()
+	return wire.Encode(diskprotocol.AppendResponse{Results: results}), nil
+}
+
+func (h *requestHandler) appendPart(ctx context.Context, from ids.HostID, part diskprotocol.Append) (ids.Incarnation, error) {
+	_, local, err := h.replicas.findCopy(part.Disk, part.Version)
+	if err != nil {
+		return 0, err
+	}
+	if local.Grow(part.SizeBytes); part.IsProbe() {
+		return local.GetIncarnation(), local.Probe(part.Version.GetWriter(), part.Committed)
+	}
+	err = local.Append(ctx, part.Version.GetWriter(), part.Committed, part.Entry)
+	if errors.Is(err, diskrecord.ErrStaleEpoch) {
+		h.staleWriteCount.Add(int64(len(part.Entry.Blocks) + len(part.Entry.Discards)))
+	}
+	// A remote writer has a window, so a late answer slows it while bulk transfers need the downlink. At other times its own host paces it.
+	if err == nil && h.replicas.config.Node.Transport.GetScheduler().AreGuestsYielding(linksched.Ingress) {
+		err = h.waitForLink(ctx, linksched.Ingress, from, part.Disk, part.Entry.Blocks)
+	}
+	return local.GetIncarnation(), err
+}
+
+// waitForLink charges the guest of disk with blocks that go to or come from peer.
+func (h *requestHandler) waitForLink(ctx context.Context, direction linksched.Direction, peer ids.HostID, disk ids.VMID, blocks []replicastore.Block) (err error) {
+	if peer != h.replicas.host {
+		_, err = h.replicas.config.Node.Transport.GetScheduler().WaitForDiskShare(ctx, direction, disk, replicastore.ComputeBodyLength(blocks))
+	}
+	return err
+}
+
+func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request diskprotocol.StatusRequest) (diskprotocol.Status, error) {
+	t, local, err := h.replicas.findCopy(request.Disk, request.Version)
+	if err != nil {
+		return diskprotocol.Status{}, err
+	}
+	status, err := local.GetStatus()
+	if request.MustSeal {
+		status, err = local.Seal(ctx, request.Version.GetWriter())
+	}
+	return describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load()), err
+}
+
+// describeCopy returns the answer to a poll.
+func describeCopy(local replicastore.CopyStatus, isVerified, isFillBlocked bool) diskprotocol.Status {
+	held := local.Coverage
+	status := diskprotocol.Status{
+		Incarnation: local.Incarnation, Applied: held.Applied, HoleCount: held.CountHoles(), MayLackEntries: local.MayLackEntries,
+		IsReadOnly: local.IsReadOnly, IsFillBlocked: isFillBlocked && len(held.Holes) > 0, StoredBytes: local.StoredBytes,
+	}
+	switch {
+	case !isVerified, local.DamagedExtentCount > 0:
+	case len(held.Holes) > 0:
+		status.CompleteThrough = held.Holes.GetBounds().After
+	default:
+		status.CompleteThrough = held.Applied
+	}
+	for _, pending := range local.Pending {
+		status.Pending = append(status.Pending, pending.Through)
+	}
+	return status
+}
+
+func (h *requestHandler) handleEntry(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+	request, _, err := replicastore.DecodeMessage[diskprotocol.EntryRequest](payload)
+	if err != nil {
+		return nil, err
+	}
+	local, err := h.replicas.engine.GetCopy(request.Disk)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := local.ReadEntry(request.Stamp)
+	return replicastore.EncodeMessage(entry, entry.Blocks), err
+}
+
+func (h *requestHandler) handleRead(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
+	request, _, err := replicastore.DecodeMessage[diskprotocol.ReadRequest](payload)
+	if err != nil {
+		return nil, err
+	}
+	t, local, err := h.replicas.findCopy(request.Disk, diskrecord.Version{})
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := local.ReadBlocks(request.Committed, request.First, request.Count)
+	if err == nil && request.MustFill && slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return !block.IsIntact() }) {
+		if err := t.filler.FillBlocks(ctx, local, request.Committed, request.First, request.Count); err != nil {
+			h.replicas.config.Node.Logger.Debug("blocks were not filled for a read", "disk", request.Disk, "error", err)
+		}
+		blocks, err = local.ReadBlocks(request.Committed, request.First, request.Count)
+	}
+	if err == nil {
+		err = h.waitForLink(ctx, linksched.Egress, from, request.Disk, blocks)
+	}
+	return replicastore.EncodeMessage(diskprotocol.ReadResponse{}, blocks), err
+}
+
+func (h *requestHandler) handleAllocation(_ context.Context, _ ids.HostID, request diskprotocol.AllocationRequest) (response diskprotocol.AllocationResponse, err error) {
+	local, err := h.replicas.engine.GetCopy(request.Disk)
+	if err == nil {
+		response.Extents, response.EndExtent, err = local.ListAllocatedExtents(request.Committed, request.FirstExtent, request.EndExtent, maxAllocationExtentCount)
+	}
+	return response, err
+}

@@ -1,0 +1,105 @@
+package replicaserver
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/disk/replicastore"
+)
+
+const (
+	// firstScrubDelay keeps the scrub away from the fills that follow a start.
+	firstScrubDelay      = 10 * time.Minute
+	defaultScrubInterval = 6 * time.Hour
+	// A pass spreads its reads over scrubDuration, so that it ends within the life of a spot host.
+	scrubDuration = 3 * time.Hour
+	// minScrubBytesPerSecond ends the pass sooner on a host with little data.
+	minScrubBytesPerSecond = 4 << 20
+)
+
+// runScrub finds the damage that no guest reads while an intact copy still exists.
+func (r *replicaSet) runScrub() {
+	interval := cmp.Or(r.config.ScrubInterval, defaultScrubInterval)
+	for startTime := time.Now().Add(min(firstScrubDelay, interval)); workqueue.SleepWhileActive(r.ctx, time.Until(startTime)); {
+		startTime = time.Now().Add(interval)
+		copies, storedBytes := r.engine.ListCopies(), int64(0)
+		for _, local := range copies {
+			status, _ := local.GetStatus() // A failed copy is not read.
+			storedBytes += status.StoredBytes
+		}
+		if len(copies) > 0 {
+			r.engine.RequestTableCommit()
+		}
+		limit := rate.Limit(max(float64(storedBytes)/scrubDuration.Seconds(), minScrubBytesPerSecond))
+		// The position is not stored, so a fixed order could keep the last disks from being reached.
+		for _, index := range rand.Perm(len(copies)) {
+			_ = scrubCopy(r.ctx, copies[index], limit) // The copy has been deleted, or a replay will replace it.
+		}
+	}
+}
+
+// scrubCopy reads every block of local. The engine reports the damage that it finds.
+func scrubCopy(ctx context.Context, local *replicastore.Copy, bytesPerSecond rate.Limit) error {
+	limiter := rate.NewLimiter(bytesPerSecond, replicastore.ExtentBytes+replicastore.BlockSize)
+	for next := int64(0); ; next++ {
+		extent, dataBytes, isFound := local.FindStoredExtent(next)
+		if !isFound {
+			return local.VerifyIndex()
+		}
+		if err := limiter.WaitN(ctx, int(dataBytes)+replicastore.BlockSize); err != nil {
+			return err
+		}
+		if _, err := local.VerifyExtent(extent); err != nil {
+			return err
+		}
+		next = extent
+	}
+}
+
+// verification tracks whether a copy may justify the deletion of another. It is safe for concurrent use.
+type verification struct {
+	mu sync.Mutex
+	// verified is an incarnation that has written or read all its blocks. behind is one that has had a hole.
+	verified, behind ids.Incarnation
+}
+
+func (v *verification) markVerified(incarnation ids.Incarnation) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.verified = incarnation
+}
+
+// observeStatus must see a hole before it is filled.
+func (v *verification) observeStatus(status replicastore.CopyStatus) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(status.Coverage.Holes) > 0 {
+		v.behind = status.Incarnation
+	}
+}
+
+func (v *verification) isVerified(status replicastore.CopyStatus) bool {
+	v.observeStatus(status)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.verified == status.Incarnation || v.behind != status.Incarnation
+}
+
+// verifyCopy reads all blocks of local unless it is verified.
+func (v *verification) verifyCopy(ctx context.Context, local *replicastore.Copy) error {
+	status, err := local.GetStatus()
+	if err != nil || v.isVerified(status) {
+		return err
+	}
+	if err = scrubCopy(ctx, local, rate.Inf); err == nil {
+		v.markVerified(status.Incarnation)
+	}
+	return err
+}

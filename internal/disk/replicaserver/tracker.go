@@ -1,0 +1,210 @@
+package replicaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/repair"
+	"evac/internal/disk/replicastore"
+)
+
+const (
+	// retryInterval is the delay after a failed step, and the time that an announced record has to arrive by itself.
+	retryInterval = 400 * time.Millisecond
+	// maxRetryInterval bounds the delay, which doubles with each failure.
+	maxRetryInterval = 10 * time.Second
+	// auditInterval is the period at which a copy is compared with its record without an event.
+	auditInterval = 30 * time.Second
+	// localAuditInterval replaces it for reads on a host that has a replica of the disk's group, because a read wakes an idle group.
+	localAuditInterval = 5 * time.Minute
+	// additionTimeout is the time for which a prepared replica waits to be added to the record.
+	additionTimeout = 15 * time.Second
+	// creationTimeout is the time for which an empty replica waits for its group to exist.
+	creationTimeout = time.Minute
+)
+
+var errDeleting = errors.New("replica is being deleted")
+
+// tracker follows the record of one disk. It outlasts a replay, which replaces the copy, and a deletion that a new copy follows at once.
+type tracker struct {
+	*replicaSet
+	disk                 ids.VMID
+	recordWake, fillWake workqueue.Signal
+	filler               *repair.Filler
+	verification         verification
+	// isQuarantined is set while the copy has data and no record is known to list it.
+	isQuarantined atomic.Bool
+	// isUndeletable is set while only the failure of the storage keeps the copy from being deleted.
+	isUndeletable atomic.Bool
+	isFillBlocked atomic.Bool
+	// readTime is when the record was last read. Only followRecord uses it.
+	readTime time.Time
+
+	stateMu sync.Mutex
+	// record is the latest committed record seen, or the zero record.
+	record diskrecord.Record
+	// namedVersion is the latest version of the record that a request has named, and namedTime is when.
+	namedVersion diskrecord.Version
+	namedTime    time.Time
+	// prepareTime is when the replica was last prepared, or zero. The addition expects prepareVersion.
+	prepareTime    time.Time
+	prepareVersion diskrecord.Version
+	isDeleting     bool
+}
+
+// startTracker returns the tracker of disk, which it starts if there is none. The tracker does not end before initialize has run.
+func (r *replicaSet) startTracker(disk ids.VMID, initialize func(*tracker)) *tracker {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.trackers[disk]
+	if t == nil {
+		t = &tracker{replicaSet: r, disk: disk, recordWake: workqueue.NewSignal(), fillWake: workqueue.NewSignal(), namedTime: time.Now()}
+		t.filler, r.trackers[disk] = r.receiver.NewFiller(disk, t.getRecord), t
+		if r.ctx.Err() == nil {
+			ctx, cancel := context.WithCancel(r.ctx)
+			r.goroutines.Go(func() { t.fillCopy(ctx) })
+			r.goroutines.Go(func() {
+				defer cancel()
+				t.followRecord(ctx)
+			})
+		}
+	}
+	if initialize != nil {
+		initialize(t)
+	}
+	return t
+}
+
+// findCopy returns the copy of disk for a request whose sender has seen version of the record.
+func (r *replicaSet) findCopy(disk ids.VMID, version diskrecord.Version) (*tracker, *replicastore.Copy, error) {
+	t := r.getTracker(disk)
+	if t == nil {
+		return nil, nil, fmt.Errorf("disk %s: %w", disk, replicastore.ErrNotFound)
+	}
+	if err := t.nameVersion(version); err != nil {
+		return nil, nil, err
+	}
+	local, err := r.engine.GetCopy(disk)
+	return t, local, err
+}
+
+// nameVersion keeps the copy from being deleted on a record before version.
+func (t *tracker) nameVersion(version diskrecord.Version) error {
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	if t.isDeleting {
+		return fmt.Errorf("disk %s: %w", t.disk, errDeleting)
+	}
+	if version.Compare(t.namedVersion) > 0 {
+		if t.namedVersion.Compare(t.record.GetVersion()) <= 0 {
+			t.namedTime = time.Now()
+		}
+		t.namedVersion = version
+		t.recordWake.Notify()
+	}
+	return nil
+}
+
+func (t *tracker) observeRecord(record diskrecord.Record) {
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	if record.IsLaterThan(t.record) || record.Deleted && !t.record.Deleted {
+		t.record = record
+		t.recordWake.Notify()
+		t.fillWake.Notify()
+	}
+}
+
+func (t *tracker) getRecord() diskrecord.Record {
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	return t.record
+}
+
+// getTimeSincePrepare is very long if the replica has not been prepared since the start of the server.
+func (t *tracker) getTimeSincePrepare() time.Duration {
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	return time.Since(t.prepareTime)
+}
+
+// followRecord runs until the host has no copy of the disk.
+func (t *tracker) followRecord(ctx context.Context) {
+	for failureDelay := retryInterval; !t.removeIfUnused(); {
+		delay, err := t.reconcileCopy(ctx)
+		if err == nil {
+			failureDelay = retryInterval
+		} else {
+			t.config.Node.Logger.Debug("disk replica does not follow its record yet", "disk", t.disk, "error", err)
+			delay, failureDelay = failureDelay, min(2*failureDelay, maxRetryInterval)
+		}
+		if !t.recordWake.Wait(ctx, delay) {
+			return
+		}
+	}
+}
+
+// removeIfUnused is atomic with startTracker, which precedes every creation.
+func (t *tracker) removeIfUnused() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, err := t.engine.GetReplica(t.disk)
+	isUnused := errors.Is(err, replicastore.ErrNotFound) && t.getTimeSincePrepare() > additionTimeout
+	if isUnused {
+		delete(t.trackers, t.disk)
+	}
+	return isUnused
+}
+
+// reconcileCopy performs one step, and returns the delay until the next.
+func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
+	local, err := t.engine.GetCopy(t.disk)
+	if err != nil {
+		return 0, err
+	}
+	stored, _, hasGroup := diskrecord.Type.GetLocal(t.config.Node.Groups, t.disk)
+	t.observeRecord(stored)
+	record, readDelay := t.getRecord(), t.computeReadDelay(hasGroup)
+	if readDelay <= 0 {
+		if record, err = t.config.Node.ReadRecord(ctx, t.disk); err != nil {
+			return retryInterval, t.collectWithoutRecord(ctx, local, err)
+		}
+		t.readTime = time.Now()
+		if t.observeRecord(record); !record.HasReplica(t.host) {
+			return additionTimeout - min(t.getTimeSincePrepare(), additionTimeout-retryInterval), t.collectUnlistedCopy(ctx, local, record)
+		}
+		readDelay = max(t.computeReadDelay(hasGroup), retryInterval)
+	}
+	if !record.HasReplica(t.host) {
+		return readDelay, nil
+	}
+	t.isQuarantined.Store(false)
+	t.isUndeletable.Store(false)
+	t.fillWake.Notify() // A replay may have replaced the copy.
+	return min(readDelay, workqueue.AlignDelay(auditInterval)), local.ApplyRecord(ctx, record)
+}
+
+// computeReadDelay returns the time until the record must be read. It usually arrives by itself, from the local replica of
+// the group or from its leader.
+func (t *tracker) computeReadDelay(hasGroup bool) time.Duration {
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	switch version := t.record.GetVersion(); {
+	case version == (diskrecord.Version{}), version.Compare(t.namedVersion) < 0:
+		return retryInterval - time.Since(t.namedTime)
+	case t.record.Deleted, !t.record.HasReplica(t.host):
+		return 0
+	case t.readTime.IsZero() && t.prepareTime.IsZero():
+		return 0 // The local replica of the group may have missed its own removal.
+	case hasGroup:
+		return localAuditInterval - min(time.Since(t.readTime), time.Since(t.prepareTime))
+	}
+	return auditInterval - min(time.Since(t.readTime), time.Since(t.prepareTime))
+}
