@@ -31,8 +31,8 @@ Each rule was removed from a copy of the source, and `TestPreviousReleaseUpgrade
 
 | Removed | Result |
 |---|---|
-| The probe and the rule for gossip | The start of one new host ended running nodes of version 3 with status 2. |
-| The probe, as if a partition had hidden the old cluster | The new nodes exited with status 2, but only after 30 s as a minority, and had changed their files. The VMs of the converted host lost their connections. |
+| The probe and the rule for gossip | The start of one new host ended all seven nodes of version 3. |
+| The probe, as if a partition had hidden the old cluster | The five untouched agents kept running. The new nodes exited with status 2, but only as a lasting minority, and had changed their files. The VMs of the converted host lost their connections. |
 | The minute | With one host 20 s late, a client's connection was reset. |
 
 ## Measured stall
