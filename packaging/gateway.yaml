@@ -6,8 +6,11 @@ data_dir: /var/lib/evac-gateway
 #join: [192.0.2.10:7400, 192.0.2.11:7400]
 #token_file: /etc/evac/join-token
 
-# The agents of this zone prefer this gateway.
+# The agents and address pools of this zone prefer this gateway.
 #zone: a
+
+# The command that routes an address pool to this gateway:
+#pool_hook: /usr/lib/evac/linux-claim-pool ssh -o BatchMode=yes evac@192.0.2.1 sudo
 
 # Link-local prefixes or nodes that guests may reach:
 #guest_allow: [169.254.169.253/32]

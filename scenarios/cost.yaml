@@ -3,6 +3,7 @@
 name: cost
 scale: 128
 object_store: true
+gateways: 3
 hosts:
   - {zone: a, count: 3}
   - {zone: b, count: 3}

@@ -281,6 +281,9 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart, Keeper: config.Keeper,
 		DNSServer: directory.GetServerAddress(settings.VMNetwork),
 	})
+	updatePools := func() { n.Supervisor.SetAddressPools(catalogClient.GetPoolCopy()) }
+	catalogClient.OnSettingsChange(updatePools)
+	updatePools()
 	catalogClient.ServeInventory(func() (records []vmrecord.Record) {
 		for _, instance := range n.Supervisor.ListInstances() {
 			records = append(records, instance.Record)

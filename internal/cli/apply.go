@@ -51,6 +51,9 @@ changed if the cluster would refuse a spec. The command fails, and prunes nothin
       count: 10                    # makes the VMs lobby-1 to lobby-10 instead
       memory: 4GiB                 # required
       disk: 100GiB                 # required
+      zone: a                      # of an address pool; default: that of its first host
+      publish: [tcp/443, udp/7777] # these two need a pool with a public address
+      outbound: nat                # default: none
       driver: qemu                 # or process, the synthetic guest, which is the default
       image: debian                # of evac image import; needs a driver
       snapshot_schedule: {interval: 6h, keep: 7}
@@ -65,8 +68,8 @@ changed if the cluster would refuse a spec. The command fails, and prunes nothin
       state: running               # default; or stopped
 
 A change of memory, disk, options, ssh_keys, user_data or dns_servers keeps the disk and the address, and takes
-effect at the next evac vm restart. A disk cannot shrink. A change of image, driver or address replaces the
-VM. The old VM is deleted only after the new one has been allocated, so the hosts need room for both disks.
+effect at the next evac vm restart. A disk cannot shrink. A change of image, driver, address or zone replaces
+the VM. The old VM is deleted only after the new one has been allocated, so the hosts need room for both disks.
 The new VM keeps the snapshots. Unless it passes its probe, the command fails and replaces no further VM.
 
 --prune keeps VMs named NAME-conflict-N, which evac has renamed after a recovery.`,

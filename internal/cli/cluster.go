@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -36,12 +37,16 @@ func newClusterSetCommand() *cobra.Command {
 	groupSize := command.Flags().Int32("group-size", 0, "voters of each VM, disk and address group: 3 or 5")
 	acceptsDiskRisk := command.Flags().Bool("accept-disk-risk", false, acceptDiskRiskUsage+"; undo it with =false")
 	pausesRebalancing := command.Flags().Bool("pause-rebalancing", false, "start no move that only balances the fleet; undo it with =false")
+	privateNetworks := command.Flags().StringSlice("private-networks", nil, "all IPv4 `prefixes` that have a route to the VM network; only other networks use public addresses")
 	var store objectStoreFlags
 	store.registerFlags(command, newKeyUsage)
 	var fetchRate int64
 	command.Flags().Var(newRateFlag(&fetchRate), "object-store-fetch-rate", "limit for the background downloads of all hosts together, such as 150Gbit")
 	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) (err error) {
-		request := &evacv1.UpdateSettingsRequest{}
+		request := &evacv1.UpdateSettingsRequest{PrivateNetworks: *privateNetworks}
+		if command.Flags().Changed("private-networks") && len(*privateNetworks) == 0 {
+			return newExitError(exitUsage, "--private-networks is empty; for none, name the VM network")
+		}
 		if command.Flags().Changed("object-store") {
 			if request.ObjectStore, err = store.buildAccess(s.messages); err != nil {
 				return err
@@ -74,6 +79,7 @@ func printSettings(table io.Writer, settings *evacv1.Settings) {
 	printRow(table, "Group size:", settings.GetGroupSize())
 	printRow(table, "Accept disk risk:", settings.GetAcceptDiskRisk())
 	printRow(table, "Pause rebalancing:", settings.GetPauseRebalancing())
+	printRow(table, "Private networks:", strings.Join(settings.GetPrivateNetworks(), ", "))
 	printRow(table, "Object store:", cmp.Or(settings.GetObjectStoreUrl(), "none"))
 	if settings.GetObjectStoreUrl() != "" {
 		printRow(table, "Object store fetch rate:", units.FormatRate(settings.ObjectStoreFetchRate))

@@ -308,10 +308,11 @@ func handleStopSignals(abort func()) <-chan struct{} {
 
 func newGatewayCommand() *cobra.Command {
 	var node nodeFlags
-	var tunName, zone string
+	var tunName, zone, poolHook string
 	var allowedTexts []string
 	var upstreamText string
 	var shutdownDelay time.Duration
+	var publicPacketRate int
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Forward packets between clients and VMs",
@@ -319,6 +320,9 @@ func newGatewayCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := node.validateFlags(); err != nil {
 				return exitError{err, exitUsage}
+			}
+			if publicPacketRate <= 0 {
+				return newExitError(exitUsage, "--public-packet-rate is %d, expected a positive number", publicPacketRate)
 			}
 			upstream, err := parseDNSUpstream(upstreamText)
 			if err != nil {
@@ -354,7 +358,8 @@ func newGatewayCommand() *cobra.Command {
 			})()
 			return gateway.Run(command.Context(), gateway.Config{
 				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
-				Authority: authority, Zone: zone, TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
+				Authority: authority, Zone: zone, PoolHook: strings.TrimSpace(poolHook), PublicPacketRate: publicPacketRate,
+				TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
 				Keys: join.NewKeysConfig(authority, vfs.Default, filepath.Join(node.dataDirectory, pki.GatewayFile)), GuestAllowed: guestAllowed, DNSUpstream: upstream,
 				OnStart: func(getStats func() gateway.Stats) {
 					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))
@@ -363,7 +368,9 @@ func newGatewayCommand() *cobra.Command {
 		},
 	}
 	node.registerFlags(command)
-	command.Flags().StringVar(&zone, "zone", "", "zone of this gateway, whose agents prefer it")
+	command.Flags().StringVar(&zone, "zone", "", "zone of this gateway, whose agents and address pools prefer it")
+	command.Flags().IntVar(&publicPacketRate, "public-packet-rate", gateway.DefaultPublicPacketRate, "packets per second that one VM gets from public networks")
+	command.Flags().StringVar(&poolHook, "pool-hook", "", "shell `command` that makes the network route the address pool $PREFIX to this gateway; without it, pools do not fail over")
 	command.Flags().StringSliceVar(&allowedTexts, "guest-allow", nil, "`prefixes` that guests may reach although they are link-local or hold nodes")
 	command.Flags().StringVar(&upstreamText, "dns-upstream", "", "IP `address`, with an optional port, of the resolver for the guests' other names; without it they are refused")
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")

@@ -229,6 +229,8 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "State:", describeVMState(vm))
 	printRow(table, "Host:", vm.Host)
 	printRow(table, "Address:", vm.Address)
+	printRow(table, "Home zone:", describeHomeZone(vm))
+	printPublicAccess(table, vm)
 	printRow(table, "Memory:", units.FormatBytes(vm.Spec.MemoryBytes))
 	printRow(table, "Disk:", units.FormatBytes(vm.Spec.DiskBytes))
 	if vm.ActiveSpec != nil {
@@ -279,12 +281,13 @@ func newVMUpdateCommand() *cobra.Command {
 	addPlacementFlags(command, changes)
 	applyFailureFlags, applyScheduleFlags := addFailureFlags(command), addScheduleFlags(command)
 	flags.Lookup("address").Usage = "the VM's current `address`, to keep it reserved for 30 days after its deletion, or empty; only a replacement changes it"
+	flags.Lookup("zone").Usage = "the VM's current home `zone`, or empty; only a replacement changes it"
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
 	flags.Var(newVMSizeFlag(&changes.MemoryBytes), "memory", "memory size")
 	flags.Var(newVMSizeFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")
 	flags.Var(newOptionsFlag(&changes.DriverOptions), "option", "driver option as `key=value`; repeatable")
 	flags.StringSliceVar(&removedOptions, "remove-option", nil, "`key` of a driver option to remove; repeatable")
-	command.MarkFlagsOneRequired("memory", "disk", "option", "remove-option", "priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address",
+	command.MarkFlagsOneRequired("memory", "disk", "option", "remove-option", "priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address", "zone", "publish", "outbound",
 		"snapshot-interval", "snapshot-keep")
 	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
 		response, err := s.ModifyVM(ctx, name, func(spec *evacv1.VMSpec) {

@@ -6,10 +6,12 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,7 +61,11 @@ func startHosts(t testing.TB, config testbed.ClusterConfig, hosts []scenario.Hos
 	config.Executable, config.SecretDirectory = sandboxtest.GetBinaryPath("evac"), sandboxtest.GetTestPath("data")
 	config.GroupSize, config.EnableFailpoints, config.LogLevel = 3, true, "debug"
 	var err error
-	f.cluster, err = testbed.StartCluster(t.Context(), f.testbed, config, hosts, []string{gatewayName})
+	gateways := []string{gatewayName}
+	if config.GatewayZones != nil {
+		gateways = slices.Sorted(maps.Keys(config.GatewayZones))
+	}
+	f.cluster, err = testbed.StartCluster(t.Context(), f.testbed, config, hosts, gateways)
 	requireNoError(t, err)
 	f.api = f.cluster.GetClient(hosts[0].Name)
 	return f

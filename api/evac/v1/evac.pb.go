@@ -417,6 +417,14 @@ type VMSpec struct {
 	// An IPv4 address in the VM network, or empty for any. After the VM's deletion, it is kept for 30 days
 	// for a VM that names it. An update can only name the VM's current address, or none.
 	Address string `protobuf:"bytes,262,opt,name=address,proto3" json:"address,omitempty"`
+	// The address comes from a pool of this zone. If it is empty, it comes from a pool of the first host's
+	// zone, if that has one. An update can only name the VM's home_zone, or none.
+	Zone string `protobuf:"bytes,420,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Up to 32 ports of the guest, such as "tcp/443", that clients reach at VM.endpoints. Like outbound,
+	// it needs an address in a pool with a public address. Responses have it sorted.
+	Publish []string `protobuf:"bytes,421,rep,name=publish,proto3" json:"publish,omitempty"`
+	// "nat" gives the guest's connections to public networks that public address. Empty or "none" does not.
+	Outbound string `protobuf:"bytes,422,opt,name=outbound,proto3" json:"outbound,omitempty"`
 	// The image with which the disk starts. It cannot change. A VM that awaits an import only records the name.
 	Image            string            `protobuf:"bytes,180,opt,name=image,proto3" json:"image,omitempty"`
 	SnapshotSchedule *SnapshotSchedule `protobuf:"bytes,181,opt,name=snapshot_schedule,json=snapshotSchedule,proto3" json:"snapshot_schedule,omitempty"`
@@ -539,6 +547,27 @@ func (x *VMSpec) GetIngress() []string {
 func (x *VMSpec) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *VMSpec) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *VMSpec) GetPublish() []string {
+	if x != nil {
+		return x.Publish
+	}
+	return nil
+}
+
+func (x *VMSpec) GetOutbound() string {
+	if x != nil {
+		return x.Outbound
 	}
 	return ""
 }
@@ -675,7 +704,13 @@ type VM struct {
 	// Set while the guest runs with other resources than those of spec, until its next restart.
 	ActiveSpec *VMSpec `protobuf:"bytes,200,opt,name=active_spec,json=activeSpec,proto3" json:"active_spec,omitempty"`
 	// The guest shuts down for a RestartVM: the state is STOPPING, and the VM will run again.
-	Restarting    bool `protobuf:"varint,201,opt,name=restarting,proto3" json:"restarting,omitempty"`
+	Restarting bool `protobuf:"varint,201,opt,name=restarting,proto3" json:"restarting,omitempty"`
+	// The zone of the address's pool, or empty. host_zone is that of the owner.
+	HomeZone string `protobuf:"bytes,420,opt,name=home_zone,json=homeZone,proto3" json:"home_zone,omitempty"`
+	HostZone string `protobuf:"bytes,421,opt,name=host_zone,json=hostZone,proto3" json:"host_zone,omitempty"`
+	// That of the address's pool, if the VM can use it.
+	PublicAddress string      `protobuf:"bytes,422,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	Endpoints     []*Endpoint `protobuf:"bytes,423,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +864,104 @@ func (x *VM) GetRestarting() bool {
 	return false
 }
 
+func (x *VM) GetHomeZone() string {
+	if x != nil {
+		return x.HomeZone
+	}
+	return ""
+}
+
+func (x *VM) GetHostZone() string {
+	if x != nil {
+		return x.HostZone
+	}
+	return ""
+}
+
+func (x *VM) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return ""
+}
+
+func (x *VM) GetEndpoints() []*Endpoint {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+// Where clients on public networks reach a published port. It lasts until that port is removed from the spec.
+type Endpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "tcp" or "udp".
+	Protocol      string `protobuf:"bytes,1,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	GuestPort     uint32 `protobuf:"varint,2,opt,name=guest_port,json=guestPort,proto3" json:"guest_port,omitempty"`
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Port          uint32 `protobuf:"varint,4,opt,name=port,proto3" json:"port,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Endpoint) Reset() {
+	*x = Endpoint{}
+	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Endpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Endpoint) ProtoMessage() {}
+
+func (x *Endpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
+func (*Endpoint) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Endpoint) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *Endpoint) GetGuestPort() uint32 {
+	if x != nil {
+		return x.GuestPort
+	}
+	return 0
+}
+
+func (x *Endpoint) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Endpoint) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
 type DiskReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -843,7 +976,7 @@ type DiskReplica struct {
 
 func (x *DiskReplica) Reset() {
 	*x = DiskReplica{}
-	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +988,7 @@ func (x *DiskReplica) String() string {
 func (*DiskReplica) ProtoMessage() {}
 
 func (x *DiskReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1001,7 @@ func (x *DiskReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReplica.ProtoReflect.Descriptor instead.
 func (*DiskReplica) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskReplica) GetHost() string {
@@ -912,7 +1045,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1057,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1070,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Group) GetKind() string {
@@ -982,7 +1115,7 @@ type HostCondition struct {
 
 func (x *HostCondition) Reset() {
 	*x = HostCondition{}
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1127,7 @@ func (x *HostCondition) String() string {
 func (*HostCondition) ProtoMessage() {}
 
 func (x *HostCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1140,7 @@ func (x *HostCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCondition.ProtoReflect.Descriptor instead.
 func (*HostCondition) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HostCondition) GetHost() string {
@@ -1098,7 +1231,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1243,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1256,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Host) GetId() string {
@@ -1387,7 +1520,7 @@ type Platform struct {
 
 func (x *Platform) Reset() {
 	*x = Platform{}
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1532,7 @@ func (x *Platform) String() string {
 func (*Platform) ProtoMessage() {}
 
 func (x *Platform) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1545,7 @@ func (x *Platform) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Platform.ProtoReflect.Descriptor instead.
 func (*Platform) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Platform) GetAccelerator() string {
@@ -1475,7 +1608,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1620,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1633,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Migration) GetVm() string {
@@ -1603,7 +1736,7 @@ type HostDetail struct {
 
 func (x *HostDetail) Reset() {
 	*x = HostDetail{}
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1748,7 @@ func (x *HostDetail) String() string {
 func (*HostDetail) ProtoMessage() {}
 
 func (x *HostDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1761,7 @@ func (x *HostDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDetail.ProtoReflect.Descriptor instead.
 func (*HostDetail) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostDetail) GetInstances() []*Instance {
@@ -1797,7 +1930,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1942,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1955,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Instance) GetVm() string {
@@ -1911,7 +2044,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2056,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2069,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2059,7 +2192,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2204,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2217,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Token) GetId() string {
@@ -2170,7 +2303,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2315,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2328,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -2232,7 +2365,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2377,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2390,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateTokenResponse) GetId() string {
@@ -2296,7 +2429,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2441,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2454,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
 }
 
 type ListTokensResponse struct {
@@ -2333,7 +2466,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2478,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2491,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2377,7 +2510,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2522,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2535,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -2421,7 +2554,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2566,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2579,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeTokenResponse) GetToken() *Token {
@@ -2471,7 +2604,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2616,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2629,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Key) GetId() string {
@@ -2542,7 +2675,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2687,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2700,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
 }
 
 type ListKeysResponse struct {
@@ -2582,7 +2715,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2727,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2740,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2632,7 +2765,7 @@ type RotateKeysRequest struct {
 
 func (x *RotateKeysRequest) Reset() {
 	*x = RotateKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2777,7 @@ func (x *RotateKeysRequest) String() string {
 func (*RotateKeysRequest) ProtoMessage() {}
 
 func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2790,7 @@ func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
 }
 
 type RotateKeysResponse struct {
@@ -2669,7 +2802,7 @@ type RotateKeysResponse struct {
 
 func (x *RotateKeysResponse) Reset() {
 	*x = RotateKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2814,7 @@ func (x *RotateKeysResponse) String() string {
 func (*RotateKeysResponse) ProtoMessage() {}
 
 func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2827,7 @@ func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RotateKeysResponse) GetKeys() []*Key {
@@ -2712,7 +2845,7 @@ type RetireKeysRequest struct {
 
 func (x *RetireKeysRequest) Reset() {
 	*x = RetireKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2857,7 @@ func (x *RetireKeysRequest) String() string {
 func (*RetireKeysRequest) ProtoMessage() {}
 
 func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2870,7 @@ func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
 func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
 }
 
 type RetireKeysResponse struct {
@@ -2749,7 +2882,7 @@ type RetireKeysResponse struct {
 
 func (x *RetireKeysResponse) Reset() {
 	*x = RetireKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2894,7 @@ func (x *RetireKeysResponse) String() string {
 func (*RetireKeysResponse) ProtoMessage() {}
 
 func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2907,7 @@ func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysResponse.ProtoReflect.Descriptor instead.
 func (*RetireKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetireKeysResponse) GetKeys() []*Key {
@@ -2796,7 +2929,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2941,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2954,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveHostRequest) GetHost() string {
@@ -2847,7 +2980,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2992,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3005,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveHostResponse) GetHostId() string {
@@ -2896,7 +3029,7 @@ type CreateVMRequest struct {
 
 func (x *CreateVMRequest) Reset() {
 	*x = CreateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3041,7 @@ func (x *CreateVMRequest) String() string {
 func (*CreateVMRequest) ProtoMessage() {}
 
 func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3054,7 @@ func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateVMRequest) GetSpec() *VMSpec {
@@ -2956,7 +3089,7 @@ type CreateVMResponse struct {
 
 func (x *CreateVMResponse) Reset() {
 	*x = CreateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3101,7 @@ func (x *CreateVMResponse) String() string {
 func (*CreateVMResponse) ProtoMessage() {}
 
 func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3114,7 @@ func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateVMResponse) GetVm() *VM {
@@ -3007,7 +3140,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3152,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3165,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -3051,7 +3184,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3196,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3209,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -3102,7 +3235,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3247,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3260,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -3176,7 +3309,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3321,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3334,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -3229,7 +3362,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3374,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3387,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -3287,7 +3420,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3432,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3445,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -3336,7 +3469,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3481,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3494,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -3409,7 +3542,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3554,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3567,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -3462,7 +3595,7 @@ type ValidateVMSpecRequest struct {
 
 func (x *ValidateVMSpecRequest) Reset() {
 	*x = ValidateVMSpecRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3607,7 @@ func (x *ValidateVMSpecRequest) String() string {
 func (*ValidateVMSpecRequest) ProtoMessage() {}
 
 func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3620,7 @@ func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecRequest.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ValidateVMSpecRequest) GetSpec() *VMSpec {
@@ -3512,7 +3645,7 @@ type ValidateVMSpecResponse struct {
 
 func (x *ValidateVMSpecResponse) Reset() {
 	*x = ValidateVMSpecResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3657,7 @@ func (x *ValidateVMSpecResponse) String() string {
 func (*ValidateVMSpecResponse) ProtoMessage() {}
 
 func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3670,7 @@ func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecResponse.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 type DeleteVMRequest struct {
@@ -3553,7 +3686,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3698,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3711,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -3618,7 +3751,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3763,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3776,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DeleteVMResponse) GetDeletion() *DeletionOutcome {
@@ -3666,7 +3799,7 @@ type DeletionOutcome struct {
 
 func (x *DeletionOutcome) Reset() {
 	*x = DeletionOutcome{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3811,7 @@ func (x *DeletionOutcome) String() string {
 func (*DeletionOutcome) ProtoMessage() {}
 
 func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3824,7 @@ func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionOutcome.ProtoReflect.Descriptor instead.
 func (*DeletionOutcome) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DeletionOutcome) GetObjectStoreError() string {
@@ -3719,7 +3852,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3864,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3877,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -3777,7 +3910,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3922,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3935,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -3827,7 +3960,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3972,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3985,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -3903,7 +4036,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4048,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4061,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -3966,7 +4099,7 @@ type RestartVMRequest struct {
 
 func (x *RestartVMRequest) Reset() {
 	*x = RestartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4111,7 @@ func (x *RestartVMRequest) String() string {
 func (*RestartVMRequest) ProtoMessage() {}
 
 func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4124,7 @@ func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMRequest.ProtoReflect.Descriptor instead.
 func (*RestartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RestartVMRequest) GetName() string {
@@ -4041,7 +4174,7 @@ type RestartVMResponse struct {
 
 func (x *RestartVMResponse) Reset() {
 	*x = RestartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4186,7 @@ func (x *RestartVMResponse) String() string {
 func (*RestartVMResponse) ProtoMessage() {}
 
 func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4199,7 @@ func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMResponse.ProtoReflect.Descriptor instead.
 func (*RestartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RestartVMResponse) GetVm() *VM {
@@ -4103,7 +4236,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4248,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4261,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -4172,7 +4305,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4317,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4330,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -4239,7 +4372,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4384,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4397,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -4296,7 +4429,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4441,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4454,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 type RecoverGroupsRequest struct {
@@ -4339,7 +4472,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4351,7 +4484,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4364,7 +4497,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -4409,7 +4542,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4554,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4567,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -4482,7 +4615,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4627,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4640,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -4560,7 +4693,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4705,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4718,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 type ExportDiskRequest struct {
@@ -4600,7 +4733,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4745,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4758,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -4660,7 +4793,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4805,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4818,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -4714,7 +4847,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4726,7 +4859,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4739,7 +4872,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -4775,7 +4908,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4920,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4933,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -4836,7 +4969,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4981,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4994,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -4893,7 +5026,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4905,7 +5038,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4918,7 +5051,385 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+}
+
+// A /26 or one address of the VM network, whose VMs prefer the hosts and the gateways of one zone.
+type AddressPool struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Zone   string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Only ListAddressPools sets the next fields. Several gateways serve a pool only if they have no hook.
+	Gateways []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	VmCount  int32    `protobuf:"varint,4,opt,name=vm_count,json=vmCount,proto3" json:"vm_count,omitempty"`
+	// The VMs whose hosts are in another zone.
+	AwayVmCount int32 `protobuf:"varint,5,opt,name=away_vm_count,json=awayVmCount,proto3" json:"away_vm_count,omitempty"`
+	// Both are empty without a public address. routed_address is what its packets have at a gateway.
+	PublicAddress string `protobuf:"bytes,6,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	RoutedAddress string `protobuf:"bytes,7,opt,name=routed_address,json=routedAddress,proto3" json:"routed_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressPool) Reset() {
+	*x = AddressPool{}
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressPool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressPool) ProtoMessage() {}
+
+func (x *AddressPool) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressPool.ProtoReflect.Descriptor instead.
+func (*AddressPool) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *AddressPool) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *AddressPool) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *AddressPool) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *AddressPool) GetVmCount() int32 {
+	if x != nil {
+		return x.VmCount
+	}
+	return 0
+}
+
+func (x *AddressPool) GetAwayVmCount() int32 {
+	if x != nil {
+		return x.AwayVmCount
+	}
+	return 0
+}
+
+func (x *AddressPool) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return ""
+}
+
+func (x *AddressPool) GetRoutedAddress() string {
+	if x != nil {
+		return x.RoutedAddress
+	}
+	return ""
+}
+
+type CreateAddressPoolsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Zone   string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// None, or one PUBLIC[=ROUTED] for each pool. An existing pool without a public address gains it.
+	PublicAddresses []string `protobuf:"bytes,3,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CreateAddressPoolsRequest) Reset() {
+	*x = CreateAddressPoolsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateAddressPoolsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateAddressPoolsRequest) ProtoMessage() {}
+
+func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateAddressPoolsRequest.ProtoReflect.Descriptor instead.
+func (*CreateAddressPoolsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *CreateAddressPoolsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *CreateAddressPoolsRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *CreateAddressPoolsRequest) GetPublicAddresses() []string {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+type CreateAddressPoolsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pools []*AddressPool         `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
+	// How many of them did not exist in this form.
+	CreatedCount  int32 `protobuf:"varint,2,opt,name=created_count,json=createdCount,proto3" json:"created_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateAddressPoolsResponse) Reset() {
+	*x = CreateAddressPoolsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateAddressPoolsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateAddressPoolsResponse) ProtoMessage() {}
+
+func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateAddressPoolsResponse.ProtoReflect.Descriptor instead.
+func (*CreateAddressPoolsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *CreateAddressPoolsResponse) GetPools() []*AddressPool {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *CreateAddressPoolsResponse) GetCreatedCount() int32 {
+	if x != nil {
+		return x.CreatedCount
+	}
+	return 0
+}
+
+type ListAddressPoolsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAddressPoolsRequest) Reset() {
+	*x = ListAddressPoolsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAddressPoolsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAddressPoolsRequest) ProtoMessage() {}
+
+func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAddressPoolsRequest.ProtoReflect.Descriptor instead.
+func (*ListAddressPoolsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+}
+
+type ListAddressPoolsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pools         []*AddressPool         `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAddressPoolsResponse) Reset() {
+	*x = ListAddressPoolsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAddressPoolsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAddressPoolsResponse) ProtoMessage() {}
+
+func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAddressPoolsResponse.ProtoReflect.Descriptor instead.
+func (*ListAddressPoolsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *ListAddressPoolsResponse) GetPools() []*AddressPool {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+type DeleteAddressPoolsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteAddressPoolsRequest) Reset() {
+	*x = DeleteAddressPoolsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteAddressPoolsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteAddressPoolsRequest) ProtoMessage() {}
+
+func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteAddressPoolsRequest.ProtoReflect.Descriptor instead.
+func (*DeleteAddressPoolsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *DeleteAddressPoolsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type DeleteAddressPoolsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pools         []*AddressPool         `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteAddressPoolsResponse) Reset() {
+	*x = DeleteAddressPoolsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteAddressPoolsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteAddressPoolsResponse) ProtoMessage() {}
+
+func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteAddressPoolsResponse.ProtoReflect.Descriptor instead.
+func (*DeleteAddressPoolsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *DeleteAddressPoolsResponse) GetPools() []*AddressPool {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
 }
 
 type ListHostsRequest struct {
@@ -4929,7 +5440,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4941,7 +5452,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5465,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 type ListHostsResponse struct {
@@ -4966,7 +5477,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5489,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5502,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -5011,7 +5522,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5534,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5036,7 +5547,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -5056,7 +5567,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5579,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +5592,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -5111,7 +5622,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5123,7 +5634,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5136,7 +5647,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -5176,7 +5687,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5699,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5712,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -5221,7 +5732,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5744,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5757,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -5272,7 +5783,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5795,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5808,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -5318,7 +5829,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5841,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5854,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -5376,7 +5887,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5899,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5912,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -5423,7 +5934,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5435,7 +5946,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5448,7 +5959,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -5490,7 +6001,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5502,7 +6013,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +6026,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -5575,7 +6086,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +6098,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +6111,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -5658,13 +6169,15 @@ type Settings struct {
 	ObjectStoreUrl string `protobuf:"bytes,180,opt,name=object_store_url,json=objectStoreUrl,proto3" json:"object_store_url,omitempty"`
 	// Bytes per second for the background downloads of all hosts together.
 	ObjectStoreFetchRate int64 `protobuf:"varint,181,opt,name=object_store_fetch_rate,json=objectStoreFetchRate,proto3" json:"object_store_fetch_rate,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The IPv4 prefixes that have a route to the VM network. Only packets of other networks use public addresses.
+	PrivateNetworks []string `protobuf:"bytes,420,rep,name=private_networks,json=privateNetworks,proto3" json:"private_networks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +6189,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +6202,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -5727,6 +6240,13 @@ func (x *Settings) GetObjectStoreFetchRate() int64 {
 	return 0
 }
 
+func (x *Settings) GetPrivateNetworks() []string {
+	if x != nil {
+		return x.PrivateNetworks
+	}
+	return nil
+}
+
 // A directory in a bucket with the S3 API, and the secrets for its objects. No call returns them.
 type ObjectStoreAccess struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5744,7 +6264,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5756,7 +6276,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5769,7 +6289,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -5815,7 +6335,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5827,7 +6347,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5840,7 +6360,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 type GetSettingsResponse struct {
@@ -5852,7 +6372,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +6384,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5877,7 +6397,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -5898,13 +6418,15 @@ type UpdateSettingsRequest struct {
 	// Adds an object store, or changes its credentials. Its URL and data key cannot change.
 	ObjectStore          *ObjectStoreAccess `protobuf:"bytes,180,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
 	ObjectStoreFetchRate *int64             `protobuf:"varint,181,opt,name=object_store_fetch_rate,json=objectStoreFetchRate,proto3,oneof" json:"object_store_fetch_rate,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Replaces the list, unless it is empty. The connections of networks that enter or leave it break.
+	PrivateNetworks []string `protobuf:"bytes,420,rep,name=private_networks,json=privateNetworks,proto3" json:"private_networks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5916,7 +6438,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5929,7 +6451,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -5967,6 +6489,13 @@ func (x *UpdateSettingsRequest) GetObjectStoreFetchRate() int64 {
 	return 0
 }
 
+func (x *UpdateSettingsRequest) GetPrivateNetworks() []string {
+	if x != nil {
+		return x.PrivateNetworks
+	}
+	return nil
+}
+
 type UpdateSettingsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -5976,7 +6505,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6517,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6530,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -6019,7 +6548,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6031,7 +6560,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6044,7 +6573,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 type GetStatusResponse struct {
@@ -6095,7 +6624,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6107,7 +6636,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6120,7 +6649,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -6310,7 +6839,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6322,7 +6851,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6335,7 +6864,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Problem) GetKind() string {
@@ -6399,7 +6928,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6411,7 +6940,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6424,7 +6953,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -6482,7 +7011,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6494,7 +7023,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6507,7 +7036,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -6546,7 +7075,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6558,7 +7087,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6571,7 +7100,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -6620,7 +7149,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6632,7 +7161,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6645,7 +7174,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -6691,7 +7220,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6703,7 +7232,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6716,7 +7245,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -6732,7 +7261,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +7273,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6757,7 +7286,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -6793,7 +7322,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6805,7 +7334,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6818,7 +7347,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Snapshot) GetName() string {
@@ -6875,7 +7404,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6887,7 +7416,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6900,7 +7429,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -6933,7 +7462,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6945,7 +7474,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6958,7 +7487,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -6977,7 +7506,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6989,7 +7518,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7002,7 +7531,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -7023,7 +7552,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7035,7 +7564,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7048,7 +7577,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -7079,7 +7608,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7091,7 +7620,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7104,7 +7633,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -7151,7 +7680,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7163,7 +7692,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7176,7 +7705,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -7199,7 +7728,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7211,7 +7740,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7224,7 +7753,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -7263,7 +7792,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7275,7 +7804,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7288,7 +7817,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 type Image struct {
@@ -7305,7 +7834,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7317,7 +7846,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7330,7 +7859,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Image) GetId() string {
@@ -7384,7 +7913,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7396,7 +7925,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7409,7 +7938,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -7463,7 +7992,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7475,7 +8004,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7488,7 +8017,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -7506,7 +8035,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7518,7 +8047,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7531,7 +8060,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
 }
 
 type ListImagesResponse struct {
@@ -7543,7 +8072,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7555,7 +8084,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7568,7 +8097,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -7589,7 +8118,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7601,7 +8130,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7614,7 +8143,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -7639,7 +8168,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7651,7 +8180,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7664,7 +8193,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
 }
 
 type ListBackupsRequest struct {
@@ -7676,7 +8205,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7688,7 +8217,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7701,7 +8230,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -7732,7 +8261,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7744,7 +8273,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7757,7 +8286,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -7824,7 +8353,7 @@ type RetainedObjects struct {
 
 func (x *RetainedObjects) Reset() {
 	*x = RetainedObjects{}
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7836,7 +8365,7 @@ func (x *RetainedObjects) String() string {
 func (*RetainedObjects) ProtoMessage() {}
 
 func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7849,7 +8378,7 @@ func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedObjects.ProtoReflect.Descriptor instead.
 func (*RetainedObjects) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *RetainedObjects) GetVmId() string {
@@ -7895,7 +8424,7 @@ type ListRetainedObjectsRequest struct {
 
 func (x *ListRetainedObjectsRequest) Reset() {
 	*x = ListRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7907,7 +8436,7 @@ func (x *ListRetainedObjectsRequest) String() string {
 func (*ListRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7920,7 +8449,7 @@ func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
 }
 
 type ListRetainedObjectsResponse struct {
@@ -7932,7 +8461,7 @@ type ListRetainedObjectsResponse struct {
 
 func (x *ListRetainedObjectsResponse) Reset() {
 	*x = ListRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7944,7 +8473,7 @@ func (x *ListRetainedObjectsResponse) String() string {
 func (*ListRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7957,7 +8486,7 @@ func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ListRetainedObjectsResponse) GetRetained() []*RetainedObjects {
@@ -7978,7 +8507,7 @@ type DeleteRetainedObjectsRequest struct {
 
 func (x *DeleteRetainedObjectsRequest) Reset() {
 	*x = DeleteRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7990,7 +8519,7 @@ func (x *DeleteRetainedObjectsRequest) String() string {
 func (*DeleteRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8003,7 +8532,7 @@ func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *DeleteRetainedObjectsRequest) GetVmId() string {
@@ -8028,7 +8557,7 @@ type DeleteRetainedObjectsResponse struct {
 
 func (x *DeleteRetainedObjectsResponse) Reset() {
 	*x = DeleteRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8040,7 +8569,7 @@ func (x *DeleteRetainedObjectsResponse) String() string {
 func (*DeleteRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8053,7 +8582,7 @@ func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
 }
 
 type RestoreBackupRequest struct {
@@ -8072,7 +8601,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8084,7 +8613,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8097,7 +8626,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -8151,7 +8680,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8163,7 +8692,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8176,7 +8705,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -8215,7 +8744,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8227,7 +8756,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8240,7 +8769,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
 }
 
 type GetUsageResponse struct {
@@ -8261,7 +8790,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8273,7 +8802,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8286,7 +8815,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -8352,7 +8881,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8364,7 +8893,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8377,7 +8906,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -8405,7 +8934,7 @@ var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
-	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9e\x06\n" +
+	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xeb\x06\n" +
 	"\x06VMSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
@@ -8419,7 +8948,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05probe\x18\t \x01(\v2\x0e.evac.v1.ProbeR\x05probe\x12E\n" +
 	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x12\x19\n" +
 	"\aingress\x18\x85\x02 \x03(\tR\aingress\x12\x19\n" +
-	"\aaddress\x18\x86\x02 \x01(\tR\aaddress\x12\x15\n" +
+	"\aaddress\x18\x86\x02 \x01(\tR\aaddress\x12\x13\n" +
+	"\x04zone\x18\xa4\x03 \x01(\tR\x04zone\x12\x19\n" +
+	"\apublish\x18\xa5\x03 \x03(\tR\apublish\x12\x1b\n" +
+	"\boutbound\x18\xa6\x03 \x01(\tR\boutbound\x12\x15\n" +
 	"\x05image\x18\xb4\x01 \x01(\tR\x05image\x12G\n" +
 	"\x11snapshot_schedule\x18\xb5\x01 \x01(\v2\x19.evac.v1.SnapshotScheduleR\x10snapshotSchedule\x12\x1a\n" +
 	"\bssh_keys\x18\xc8\x01 \x03(\tR\asshKeys\x12\x1c\n" +
@@ -8436,7 +8968,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xfc\x04\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\x92\x06\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -8459,7 +8991,17 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"activeSpec\x12\x1f\n" +
 	"\n" +
 	"restarting\x18\xc9\x01 \x01(\bR\n" +
-	"restarting\"i\n" +
+	"restarting\x12\x1c\n" +
+	"\thome_zone\x18\xa4\x03 \x01(\tR\bhomeZone\x12\x1c\n" +
+	"\thost_zone\x18\xa5\x03 \x01(\tR\bhostZone\x12&\n" +
+	"\x0epublic_address\x18\xa6\x03 \x01(\tR\rpublicAddress\x120\n" +
+	"\tendpoints\x18\xa7\x03 \x03(\v2\x11.evac.v1.EndpointR\tendpoints\"s\n" +
+	"\bEndpoint\x12\x1a\n" +
+	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1d\n" +
+	"\n" +
+	"guest_port\x18\x02 \x01(\rR\tguestPort\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04port\x18\x04 \x01(\rR\x04port\"i\n" +
 	"\vDiskReplica\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
@@ -8780,7 +9322,29 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05input\x18\x02 \x01(\fR\x05input\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\"\x16\n" +
-	"\x14WriteConsoleResponse\"\x12\n" +
+	"\x14WriteConsoleResponse\"\xe2\x01\n" +
+	"\vAddressPool\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgateways\x12\x19\n" +
+	"\bvm_count\x18\x04 \x01(\x05R\avmCount\x12\"\n" +
+	"\raway_vm_count\x18\x05 \x01(\x05R\vawayVmCount\x12%\n" +
+	"\x0epublic_address\x18\x06 \x01(\tR\rpublicAddress\x12%\n" +
+	"\x0erouted_address\x18\a \x01(\tR\rroutedAddress\"r\n" +
+	"\x19CreateAddressPoolsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12)\n" +
+	"\x10public_addresses\x18\x03 \x03(\tR\x0fpublicAddresses\"m\n" +
+	"\x1aCreateAddressPoolsResponse\x12*\n" +
+	"\x05pools\x18\x01 \x03(\v2\x14.evac.v1.AddressPoolR\x05pools\x12#\n" +
+	"\rcreated_count\x18\x02 \x01(\x05R\fcreatedCount\"\x19\n" +
+	"\x17ListAddressPoolsRequest\"F\n" +
+	"\x18ListAddressPoolsResponse\x12*\n" +
+	"\x05pools\x18\x01 \x03(\v2\x14.evac.v1.AddressPoolR\x05pools\"3\n" +
+	"\x19DeleteAddressPoolsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"H\n" +
+	"\x1aDeleteAddressPoolsResponse\x12*\n" +
+	"\x05pools\x18\x01 \x03(\v2\x14.evac.v1.AddressPoolR\x05pools\"\x12\n" +
 	"\x10ListHostsRequest\"8\n" +
 	"\x11ListHostsResponse\x12#\n" +
 	"\x05hosts\x18\x01 \x03(\v2\r.evac.v1.HostR\x05hosts\"$\n" +
@@ -8824,14 +9388,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\xe3\x01\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\x8f\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05R\tgroupSize\x12(\n" +
 	"\x10accept_disk_risk\x18\x02 \x01(\bR\x0eacceptDiskRisk\x12+\n" +
 	"\x11pause_rebalancing\x18\x03 \x01(\bR\x10pauseRebalancing\x12)\n" +
 	"\x10object_store_url\x18\xb4\x01 \x01(\tR\x0eobjectStoreUrl\x126\n" +
-	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03R\x14objectStoreFetchRate\"\xbc\x01\n" +
+	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03R\x14objectStoreFetchRate\x12*\n" +
+	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworks\"\xbc\x01\n" +
 	"\x11ObjectStoreAccess\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\bdata_key\x18\x02 \x01(\fR\adataKey\x12\"\n" +
@@ -8840,14 +9405,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11use_instance_role\x18\x05 \x01(\bR\x0fuseInstanceRole\"\x14\n" +
 	"\x12GetSettingsRequest\"D\n" +
 	"\x13GetSettingsResponse\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\xef\x02\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x9b\x03\n" +
 	"\x15UpdateSettingsRequest\x12\"\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01\x12-\n" +
 	"\x10accept_disk_risk\x18\x02 \x01(\bH\x01R\x0eacceptDiskRisk\x88\x01\x01\x120\n" +
 	"\x11pause_rebalancing\x18\x03 \x01(\bH\x02R\x10pauseRebalancing\x88\x01\x01\x12>\n" +
 	"\fobject_store\x18\xb4\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\vobjectStore\x12;\n" +
-	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03H\x03R\x14objectStoreFetchRate\x88\x01\x01B\r\n" +
+	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03H\x03R\x14objectStoreFetchRate\x88\x01\x01\x12*\n" +
+	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworksB\r\n" +
 	"\v_group_sizeB\x13\n" +
 	"\x11_accept_disk_riskB\x14\n" +
 	"\x12_pause_rebalancingB\x1a\n" +
@@ -9091,7 +9657,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	" RETENTION_REASON_BEFORE_RECOVERY\x10\x01\x12\x1e\n" +
 	"\x1aRETENTION_REASON_LOST_DISK\x10\x02\x12\x1e\n" +
 	"\x1aRETENTION_REASON_SNAPSHOTS\x10\x03\x12 \n" +
-	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xd3\x1b\n" +
+	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xef\x1d\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -9123,7 +9689,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\vListBackups\x12\x1b.evac.v1.ListBackupsRequest\x1a\x1c.evac.v1.ListBackupsResponse\x12N\n" +
 	"\rRestoreBackup\x12\x1d.evac.v1.RestoreBackupRequest\x1a\x1e.evac.v1.RestoreBackupResponse\x12e\n" +
 	"\x13ListRetainedObjects\x12#.evac.v1.ListRetainedObjectsRequest\x1a$.evac.v1.ListRetainedObjectsResponse\"\x03\x90\x02\x01\x12f\n" +
-	"\x15DeleteRetainedObjects\x12%.evac.v1.DeleteRetainedObjectsRequest\x1a&.evac.v1.DeleteRetainedObjectsResponse\x12G\n" +
+	"\x15DeleteRetainedObjects\x12%.evac.v1.DeleteRetainedObjectsRequest\x1a&.evac.v1.DeleteRetainedObjectsResponse\x12]\n" +
+	"\x12CreateAddressPools\x12\".evac.v1.CreateAddressPoolsRequest\x1a#.evac.v1.CreateAddressPoolsResponse\x12\\\n" +
+	"\x10ListAddressPools\x12 .evac.v1.ListAddressPoolsRequest\x1a!.evac.v1.ListAddressPoolsResponse\"\x03\x90\x02\x01\x12]\n" +
+	"\x12DeleteAddressPools\x12\".evac.v1.DeleteAddressPoolsRequest\x1a#.evac.v1.DeleteAddressPoolsResponse\x12G\n" +
 	"\tListHosts\x12\x19.evac.v1.ListHostsRequest\x1a\x1a.evac.v1.ListHostsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\aGetHost\x12\x17.evac.v1.GetHostRequest\x1a\x18.evac.v1.GetHostResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
@@ -9164,7 +9733,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 130)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 138)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                          // 0: evac.v1.VMState
 	(ImportState)(0),                      // 1: evac.v1.ImportState
@@ -9175,347 +9744,365 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*VMSpec)(nil),                        // 6: evac.v1.VMSpec
 	(*Probe)(nil),                         // 7: evac.v1.Probe
 	(*VM)(nil),                            // 8: evac.v1.VM
-	(*DiskReplica)(nil),                   // 9: evac.v1.DiskReplica
-	(*Group)(nil),                         // 10: evac.v1.Group
-	(*HostCondition)(nil),                 // 11: evac.v1.HostCondition
-	(*Host)(nil),                          // 12: evac.v1.Host
-	(*Platform)(nil),                      // 13: evac.v1.Platform
-	(*Migration)(nil),                     // 14: evac.v1.Migration
-	(*HostDetail)(nil),                    // 15: evac.v1.HostDetail
-	(*Instance)(nil),                      // 16: evac.v1.Instance
-	(*Event)(nil),                         // 17: evac.v1.Event
-	(*Token)(nil),                         // 18: evac.v1.Token
-	(*CreateTokenRequest)(nil),            // 19: evac.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),           // 20: evac.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),             // 21: evac.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),            // 22: evac.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),            // 23: evac.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),           // 24: evac.v1.RevokeTokenResponse
-	(*Key)(nil),                           // 25: evac.v1.Key
-	(*ListKeysRequest)(nil),               // 26: evac.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),              // 27: evac.v1.ListKeysResponse
-	(*RotateKeysRequest)(nil),             // 28: evac.v1.RotateKeysRequest
-	(*RotateKeysResponse)(nil),            // 29: evac.v1.RotateKeysResponse
-	(*RetireKeysRequest)(nil),             // 30: evac.v1.RetireKeysRequest
-	(*RetireKeysResponse)(nil),            // 31: evac.v1.RetireKeysResponse
-	(*RemoveHostRequest)(nil),             // 32: evac.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),            // 33: evac.v1.RemoveHostResponse
-	(*CreateVMRequest)(nil),               // 34: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),              // 35: evac.v1.CreateVMResponse
-	(*GetVMRequest)(nil),                  // 36: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),                 // 37: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),                // 38: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),               // 39: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),               // 40: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),              // 41: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),              // 42: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),             // 43: evac.v1.ReplaceVMResponse
-	(*ValidateVMSpecRequest)(nil),         // 44: evac.v1.ValidateVMSpecRequest
-	(*ValidateVMSpecResponse)(nil),        // 45: evac.v1.ValidateVMSpecResponse
-	(*DeleteVMRequest)(nil),               // 46: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),              // 47: evac.v1.DeleteVMResponse
-	(*DeletionOutcome)(nil),               // 48: evac.v1.DeletionOutcome
-	(*StartVMRequest)(nil),                // 49: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),               // 50: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),                 // 51: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),                // 52: evac.v1.StopVMResponse
-	(*RestartVMRequest)(nil),              // 53: evac.v1.RestartVMRequest
-	(*RestartVMResponse)(nil),             // 54: evac.v1.RestartVMResponse
-	(*MigrateVMRequest)(nil),              // 55: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),             // 56: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),        // 57: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil),       // 58: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),          // 59: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),         // 60: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),             // 61: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),            // 62: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),             // 63: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),            // 64: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),            // 65: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),           // 66: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),           // 67: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),          // 68: evac.v1.WriteConsoleResponse
-	(*ListHostsRequest)(nil),              // 69: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),             // 70: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),                // 71: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),               // 72: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),             // 73: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),            // 74: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),              // 75: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),             // 76: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),             // 77: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),            // 78: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),         // 79: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),        // 80: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                      // 81: evac.v1.HostPlan
-	(*Settings)(nil),                      // 82: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),             // 83: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),            // 84: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),           // 85: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),         // 86: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),        // 87: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),              // 88: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),             // 89: evac.v1.GetStatusResponse
-	(*Problem)(nil),                       // 90: evac.v1.Problem
-	(*VersionStatus)(nil),                 // 91: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),             // 92: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 93: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),           // 94: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),          // 95: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),              // 96: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                      // 97: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),         // 98: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),        // 99: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),          // 100: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),         // 101: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),        // 102: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil),       // 103: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),         // 104: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),        // 105: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                         // 106: evac.v1.Image
-	(*ImportImageRequest)(nil),            // 107: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),           // 108: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),             // 109: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),            // 110: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),            // 111: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),           // 112: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),            // 113: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),           // 114: evac.v1.ListBackupsResponse
-	(*RetainedObjects)(nil),               // 115: evac.v1.RetainedObjects
-	(*ListRetainedObjectsRequest)(nil),    // 116: evac.v1.ListRetainedObjectsRequest
-	(*ListRetainedObjectsResponse)(nil),   // 117: evac.v1.ListRetainedObjectsResponse
-	(*DeleteRetainedObjectsRequest)(nil),  // 118: evac.v1.DeleteRetainedObjectsRequest
-	(*DeleteRetainedObjectsResponse)(nil), // 119: evac.v1.DeleteRetainedObjectsResponse
-	(*RestoreBackupRequest)(nil),          // 120: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),         // 121: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),               // 122: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),              // 123: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                       // 124: evac.v1.Traffic
-	nil,                                   // 125: evac.v1.VMSpec.LabelsEntry
-	nil,                                   // 126: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                                   // 127: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                                   // 128: evac.v1.Event.LabelsEntry
-	nil,                                   // 129: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                                   // 130: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                                   // 131: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                                   // 132: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                                   // 133: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                                   // 134: evac.v1.ListBackupsResponse.VmErrorsEntry
-	nil,                                   // 135: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),           // 136: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),         // 137: google.protobuf.Timestamp
+	(*Endpoint)(nil),                      // 9: evac.v1.Endpoint
+	(*DiskReplica)(nil),                   // 10: evac.v1.DiskReplica
+	(*Group)(nil),                         // 11: evac.v1.Group
+	(*HostCondition)(nil),                 // 12: evac.v1.HostCondition
+	(*Host)(nil),                          // 13: evac.v1.Host
+	(*Platform)(nil),                      // 14: evac.v1.Platform
+	(*Migration)(nil),                     // 15: evac.v1.Migration
+	(*HostDetail)(nil),                    // 16: evac.v1.HostDetail
+	(*Instance)(nil),                      // 17: evac.v1.Instance
+	(*Event)(nil),                         // 18: evac.v1.Event
+	(*Token)(nil),                         // 19: evac.v1.Token
+	(*CreateTokenRequest)(nil),            // 20: evac.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),           // 21: evac.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),             // 22: evac.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),            // 23: evac.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),            // 24: evac.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),           // 25: evac.v1.RevokeTokenResponse
+	(*Key)(nil),                           // 26: evac.v1.Key
+	(*ListKeysRequest)(nil),               // 27: evac.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),              // 28: evac.v1.ListKeysResponse
+	(*RotateKeysRequest)(nil),             // 29: evac.v1.RotateKeysRequest
+	(*RotateKeysResponse)(nil),            // 30: evac.v1.RotateKeysResponse
+	(*RetireKeysRequest)(nil),             // 31: evac.v1.RetireKeysRequest
+	(*RetireKeysResponse)(nil),            // 32: evac.v1.RetireKeysResponse
+	(*RemoveHostRequest)(nil),             // 33: evac.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),            // 34: evac.v1.RemoveHostResponse
+	(*CreateVMRequest)(nil),               // 35: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),              // 36: evac.v1.CreateVMResponse
+	(*GetVMRequest)(nil),                  // 37: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),                 // 38: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),                // 39: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),               // 40: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),               // 41: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),              // 42: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),              // 43: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),             // 44: evac.v1.ReplaceVMResponse
+	(*ValidateVMSpecRequest)(nil),         // 45: evac.v1.ValidateVMSpecRequest
+	(*ValidateVMSpecResponse)(nil),        // 46: evac.v1.ValidateVMSpecResponse
+	(*DeleteVMRequest)(nil),               // 47: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),              // 48: evac.v1.DeleteVMResponse
+	(*DeletionOutcome)(nil),               // 49: evac.v1.DeletionOutcome
+	(*StartVMRequest)(nil),                // 50: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),               // 51: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),                 // 52: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),                // 53: evac.v1.StopVMResponse
+	(*RestartVMRequest)(nil),              // 54: evac.v1.RestartVMRequest
+	(*RestartVMResponse)(nil),             // 55: evac.v1.RestartVMResponse
+	(*MigrateVMRequest)(nil),              // 56: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),             // 57: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),        // 58: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil),       // 59: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),          // 60: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),         // 61: evac.v1.RecoverGroupsResponse
+	(*ImportDiskRequest)(nil),             // 62: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),            // 63: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),             // 64: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),            // 65: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),            // 66: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),           // 67: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),           // 68: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),          // 69: evac.v1.WriteConsoleResponse
+	(*AddressPool)(nil),                   // 70: evac.v1.AddressPool
+	(*CreateAddressPoolsRequest)(nil),     // 71: evac.v1.CreateAddressPoolsRequest
+	(*CreateAddressPoolsResponse)(nil),    // 72: evac.v1.CreateAddressPoolsResponse
+	(*ListAddressPoolsRequest)(nil),       // 73: evac.v1.ListAddressPoolsRequest
+	(*ListAddressPoolsResponse)(nil),      // 74: evac.v1.ListAddressPoolsResponse
+	(*DeleteAddressPoolsRequest)(nil),     // 75: evac.v1.DeleteAddressPoolsRequest
+	(*DeleteAddressPoolsResponse)(nil),    // 76: evac.v1.DeleteAddressPoolsResponse
+	(*ListHostsRequest)(nil),              // 77: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 78: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),                // 79: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),               // 80: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),             // 81: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),            // 82: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),              // 83: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),             // 84: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),             // 85: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),            // 86: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),         // 87: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),        // 88: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                      // 89: evac.v1.HostPlan
+	(*Settings)(nil),                      // 90: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),             // 91: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),            // 92: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),           // 93: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),         // 94: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),        // 95: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),              // 96: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),             // 97: evac.v1.GetStatusResponse
+	(*Problem)(nil),                       // 98: evac.v1.Problem
+	(*VersionStatus)(nil),                 // 99: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),             // 100: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 101: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),           // 102: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),          // 103: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),              // 104: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                      // 105: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 106: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),        // 107: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),          // 108: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 109: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),        // 110: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil),       // 111: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),         // 112: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 113: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                         // 114: evac.v1.Image
+	(*ImportImageRequest)(nil),            // 115: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),           // 116: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),             // 117: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),            // 118: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),            // 119: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),           // 120: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),            // 121: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),           // 122: evac.v1.ListBackupsResponse
+	(*RetainedObjects)(nil),               // 123: evac.v1.RetainedObjects
+	(*ListRetainedObjectsRequest)(nil),    // 124: evac.v1.ListRetainedObjectsRequest
+	(*ListRetainedObjectsResponse)(nil),   // 125: evac.v1.ListRetainedObjectsResponse
+	(*DeleteRetainedObjectsRequest)(nil),  // 126: evac.v1.DeleteRetainedObjectsRequest
+	(*DeleteRetainedObjectsResponse)(nil), // 127: evac.v1.DeleteRetainedObjectsResponse
+	(*RestoreBackupRequest)(nil),          // 128: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),         // 129: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),               // 130: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),              // 131: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                       // 132: evac.v1.Traffic
+	nil,                                   // 133: evac.v1.VMSpec.LabelsEntry
+	nil,                                   // 134: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                                   // 135: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                                   // 136: evac.v1.Event.LabelsEntry
+	nil,                                   // 137: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                                   // 138: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                                   // 139: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                                   // 140: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                                   // 141: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                                   // 142: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                                   // 143: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),           // 144: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 145: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	125, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	126, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	133, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	134, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	7,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	136, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	96,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	136, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	136, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	144, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	104, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	144, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	144, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	6,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
-	9,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	10,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	137, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	10,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	11,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
+	145, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	6,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	2,   // 14: evac.v1.Host.state:type_name -> evac.v1.HostState
-	136, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	136, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	136, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	14,  // 18: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	137, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	11,  // 20: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	13,  // 21: evac.v1.Host.platform:type_name -> evac.v1.Platform
-	3,   // 22: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	16,  // 23: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	136, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	127, // 25: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	137, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	128, // 27: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	137, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	137, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	137, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	137, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	136, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	18,  // 33: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	18,  // 34: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	137, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	25,  // 36: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	25,  // 37: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	25,  // 38: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	6,   // 39: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 40: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 41: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	129, // 42: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 43: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	8,   // 44: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	6,   // 45: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 46: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 47: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 48: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	48,  // 49: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	6,   // 50: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	48,  // 51: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	137, // 52: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
-	8,   // 53: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	136, // 54: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	8,   // 55: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	136, // 56: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	8,   // 57: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 58: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	136, // 59: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	136, // 60: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	12,  // 61: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	12,  // 62: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	15,  // 63: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	136, // 64: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	12,  // 65: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	12,  // 66: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	12,  // 67: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	136, // 68: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	81,  // 69: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	136, // 70: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	136, // 71: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	82,  // 72: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	83,  // 73: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	82,  // 74: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	130, // 75: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	131, // 76: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	132, // 77: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	91,  // 78: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	90,  // 79: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	133, // 80: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	11,  // 81: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	137, // 82: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	17,  // 83: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	136, // 84: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	136, // 85: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	137, // 86: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	4,   // 87: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	97,  // 88: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	97,  // 89: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	8,   // 90: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	137, // 91: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	106, // 92: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	106, // 93: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	83,  // 94: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 95: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	106, // 96: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	134, // 97: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	8,   // 98: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	8,   // 99: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	8,   // 100: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	5,   // 101: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	137, // 102: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	115, // 103: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	83,  // 104: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 105: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	137, // 106: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	137, // 107: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	136, // 108: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	124, // 109: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	135, // 110: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	34,  // 111: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	36,  // 112: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	38,  // 113: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	40,  // 114: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	42,  // 115: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	44,  // 116: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	46,  // 117: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	49,  // 118: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	51,  // 119: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	53,  // 120: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	55,  // 121: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	57,  // 122: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	59,  // 123: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	61,  // 124: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	63,  // 125: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	65,  // 126: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	67,  // 127: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	98,  // 128: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	100, // 129: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	102, // 130: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	104, // 131: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	107, // 132: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	109, // 133: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	111, // 134: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	113, // 135: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	120, // 136: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	116, // 137: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	118, // 138: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	69,  // 139: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	71,  // 140: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	73,  // 141: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	75,  // 142: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	77,  // 143: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	79,  // 144: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	88,  // 145: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	122, // 146: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	84,  // 147: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	86,  // 148: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	92,  // 149: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	19,  // 150: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	21,  // 151: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	23,  // 152: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	26,  // 153: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	28,  // 154: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	30,  // 155: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	32,  // 156: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	94,  // 157: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	35,  // 158: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	37,  // 159: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	39,  // 160: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	41,  // 161: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	43,  // 162: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	45,  // 163: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	47,  // 164: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	50,  // 165: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	52,  // 166: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	54,  // 167: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	56,  // 168: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	58,  // 169: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	60,  // 170: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	62,  // 171: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	64,  // 172: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	66,  // 173: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	68,  // 174: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	99,  // 175: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	101, // 176: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	103, // 177: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	105, // 178: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	108, // 179: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	110, // 180: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	112, // 181: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	114, // 182: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	121, // 183: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	117, // 184: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	119, // 185: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	70,  // 186: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	72,  // 187: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	74,  // 188: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	76,  // 189: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	78,  // 190: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	80,  // 191: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	89,  // 192: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	123, // 193: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	85,  // 194: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	87,  // 195: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	93,  // 196: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	20,  // 197: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	22,  // 198: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	24,  // 199: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	27,  // 200: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	29,  // 201: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	31,  // 202: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	33,  // 203: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	95,  // 204: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	158, // [158:205] is the sub-list for method output_type
-	111, // [111:158] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	9,   // 14: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
+	2,   // 15: evac.v1.Host.state:type_name -> evac.v1.HostState
+	144, // 16: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	144, // 17: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	144, // 18: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	15,  // 19: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	145, // 20: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	12,  // 21: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	14,  // 22: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	3,   // 23: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	17,  // 24: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	144, // 25: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	135, // 26: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	145, // 27: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	136, // 28: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	145, // 29: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	145, // 30: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	145, // 31: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	145, // 32: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	144, // 33: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	19,  // 34: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	19,  // 35: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	145, // 36: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	26,  // 37: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	26,  // 38: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	26,  // 39: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	6,   // 40: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 41: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 42: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	137, // 43: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 44: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	8,   // 45: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	6,   // 46: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 47: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 48: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 49: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	49,  // 50: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	6,   // 51: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	49,  // 52: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	145, // 53: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	8,   // 54: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	144, // 55: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	8,   // 56: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	144, // 57: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	8,   // 58: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 59: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	144, // 60: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	144, // 61: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	70,  // 62: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	70,  // 63: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	70,  // 64: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	13,  // 65: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	13,  // 66: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	16,  // 67: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	144, // 68: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	13,  // 69: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	13,  // 70: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	13,  // 71: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	144, // 72: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	89,  // 73: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	144, // 74: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	144, // 75: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	90,  // 76: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	91,  // 77: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	90,  // 78: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	138, // 79: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	139, // 80: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	140, // 81: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	99,  // 82: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	98,  // 83: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	141, // 84: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	12,  // 85: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	145, // 86: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	18,  // 87: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	144, // 88: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	144, // 89: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	145, // 90: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	4,   // 91: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	105, // 92: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	105, // 93: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	8,   // 94: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	145, // 95: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	114, // 96: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	114, // 97: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	91,  // 98: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 99: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	114, // 100: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	142, // 101: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	8,   // 102: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	8,   // 103: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	8,   // 104: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	5,   // 105: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	145, // 106: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	123, // 107: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	91,  // 108: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 109: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	145, // 110: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	145, // 111: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	144, // 112: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	132, // 113: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	143, // 114: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	35,  // 115: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	37,  // 116: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	39,  // 117: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	41,  // 118: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	43,  // 119: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	45,  // 120: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	47,  // 121: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	50,  // 122: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	52,  // 123: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	54,  // 124: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	56,  // 125: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	58,  // 126: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	60,  // 127: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	62,  // 128: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	64,  // 129: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	66,  // 130: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	68,  // 131: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	106, // 132: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	108, // 133: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	110, // 134: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	112, // 135: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	115, // 136: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	117, // 137: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	119, // 138: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	121, // 139: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	128, // 140: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	124, // 141: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	126, // 142: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	71,  // 143: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	73,  // 144: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	75,  // 145: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	77,  // 146: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	79,  // 147: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	81,  // 148: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	83,  // 149: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	85,  // 150: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	87,  // 151: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	96,  // 152: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	130, // 153: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	92,  // 154: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	94,  // 155: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	100, // 156: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	20,  // 157: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	22,  // 158: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	24,  // 159: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	27,  // 160: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	29,  // 161: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	31,  // 162: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	33,  // 163: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	102, // 164: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	36,  // 165: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	38,  // 166: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	40,  // 167: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	42,  // 168: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	44,  // 169: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	46,  // 170: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	48,  // 171: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	51,  // 172: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	53,  // 173: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	55,  // 174: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	57,  // 175: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	59,  // 176: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	61,  // 177: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	63,  // 178: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	65,  // 179: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	67,  // 180: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	69,  // 181: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	107, // 182: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	109, // 183: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	111, // 184: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	113, // 185: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	116, // 186: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	118, // 187: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	120, // 188: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	122, // 189: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	129, // 190: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	125, // 191: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	127, // 192: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	72,  // 193: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	74,  // 194: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	76,  // 195: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	78,  // 196: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	80,  // 197: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	82,  // 198: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	84,  // 199: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	86,  // 200: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	88,  // 201: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	97,  // 202: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	131, // 203: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	93,  // 204: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	95,  // 205: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	101, // 206: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	21,  // 207: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	23,  // 208: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	25,  // 209: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	28,  // 210: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	30,  // 211: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	32,  // 212: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	34,  // 213: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	103, // 214: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	165, // [165:215] is the sub-list for method output_type
+	115, // [115:165] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -9523,14 +10110,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[80].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[88].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   130,
+			NumMessages:   138,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -55,6 +55,7 @@ func newDevCommand() *cobra.Command {
 		Example: "  evac dev exec -- evac status\n  evac dev exec -- bash",
 		Args:    cobra.MinimumNArgs(1), RunE: withState(executeInCluster),
 	}
+	execute.Flags().Bool("player", false, "run in the network of players, which reaches only the pools' public addresses")
 	execute.Flags().SetInterspersed(false)
 	command.AddCommand(up, execute, newDevDashboardCommand(&stateDirectory),
 		&cobra.Command{Use: "down", Short: "Stop the cluster and delete its data", Args: cobra.NoArgs, RunE: withState(stopCluster)},
@@ -62,6 +63,9 @@ func newDevCommand() *cobra.Command {
 	)
 	return command
 }
+
+// devZoneVMCount sizes the address pools of each zone: two /26s.
+const devZoneVMCount = 100
 
 type devOptions struct {
 	hostCount, zoneCount, gatewayCount, groupSize int
@@ -212,6 +216,11 @@ func startSupervisor(ctx context.Context, state devState) error {
 	return err
 }
 
+// getPlayerFilePath returns the file that has the path of the player namespace.
+func (s devState) getPlayerFilePath() string {
+	return filepath.Join(s.getPath(devDataDirectoryName), "player-namespace.json")
+}
+
 // superviseCluster runs the cluster inside the sandbox until it receives a signal.
 func superviseCluster(command *cobra.Command, state devState, _ []string) (err error) {
 	var config devConfig
@@ -243,8 +252,15 @@ func superviseCluster(command *cobra.Command, state devState, _ []string) (err e
 	cluster, err := testbed.StartCluster(startCtx, local, testbed.ClusterConfig{
 		Executable: executable, SecretDirectory: state.getPath(devDataDirectoryName),
 		GroupSize: config.GroupSize, Standby: config.Standby, ObjectStore: config.ObjectStore, LogLevel: config.LogLevel,
+		GatewayZones: testbed.AssignGatewayZones(config.Gateways, config.Hosts),
 	}, config.Hosts, config.Gateways)
+	if err == nil {
+		err = cluster.CreateAddressPools(startCtx, testbed.ListZones(config.Hosts), devZoneVMCount)
+	}
 	if err != nil {
+		return err
+	}
+	if err := writeJSONFile(state.getPlayerFilePath(), local.GetPlayerNamespacePath()); err != nil {
 		return err
 	}
 	if err := writeJSONFile(state.getPath(devReadyFileName), cluster.ListAPIAddresses()); err != nil {
@@ -279,7 +295,7 @@ func stopCluster(command *cobra.Command, state devState, _ []string) error {
 	return state.removeCluster()
 }
 
-func executeInCluster(_ *cobra.Command, state devState, arguments []string) error {
+func executeInCluster(command *cobra.Command, state devState, arguments []string) error {
 	pid, err := state.findInitProcess()
 	if err != nil {
 		return err
@@ -303,7 +319,13 @@ func executeInCluster(_ *cobra.Command, state devState, arguments []string) erro
 	if err != nil {
 		return err
 	}
-	err = testbed.ExecInClientNamespace(pid, arguments, os.Environ())
+	namespacePath := testbed.ClientNamespacePath
+	if isPlayer, _ := command.Flags().GetBool("player"); isPlayer {
+		if err := readJSONFile(state.getPlayerFilePath(), &namespacePath); err != nil {
+			return err
+		}
+	}
+	err = testbed.ExecInNamespace(pid, namespacePath, arguments, os.Environ())
 	if errors.Is(err, exec.ErrNotFound) {
 		const commandNotFoundStatus = 127
 		return exitError{err, commandNotFoundStatus}

@@ -118,6 +118,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`)
 	found.compareField("driver", old.Driver == spec.Driver, old.Driver, spec.Driver)
 	found.compareField("address", spec.Address == "" || spec.Address == old.Address || spec.Address == existing.Address, existing.Address, spec.Address)
+	found.compareField("zone", spec.Zone == "" || spec.Zone == old.Zone || spec.Zone == existing.HomeZone, `"`+existing.HomeZone+`"`, `"`+spec.Zone+`"`)
 	if len(found) > 0 {
 		return Change{desired, ActionReplace, strings.Join(found, ", "), existing}
 	}
@@ -137,6 +138,9 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("snapshot_schedule", oldSchedule == schedule, oldSchedule, schedule)
 	found.compareField("ingress", slices.Equal(old.Ingress, spec.Ingress), fmt.Sprintf("%q", old.Ingress), fmt.Sprintf("%q", spec.Ingress))
 	found.compareField("address", old.Address == spec.Address, `"`+old.Address+`"`, `"`+spec.Address+`"`)
+	found.compareField("zone", old.Zone == spec.Zone, `"`+old.Zone+`"`, `"`+spec.Zone+`"`)
+	found.compareField("publish", slices.Equal(old.Publish, spec.Publish), old.Publish, spec.Publish)
+	found.compareField("outbound", old.Outbound == spec.Outbound, `"`+old.Outbound+`"`, `"`+spec.Outbound+`"`)
 	found.compareField("priority", old.Priority == spec.Priority, old.Priority, spec.Priority)
 	found.compareField("labels", maps.Equal(old.Labels, spec.Labels), formatPairs(old.Labels), formatPairs(spec.Labels))
 	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)

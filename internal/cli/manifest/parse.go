@@ -2,6 +2,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -75,6 +76,9 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
 		"probe":               func(v yamlfile.Value) { spec.Probe = parseProbe(parser, v) },
 		"ingress":             func(v yamlfile.Value) { spec.Ingress = parseIngress(parser, v) },
 		"address":             func(v yamlfile.Value) { spec.Address = parser.ParseText(v) },
+		"zone":                func(v yamlfile.Value) { spec.Zone = parseName(parser, v) },
+		"publish":             func(v yamlfile.Value) { spec.Publish = parseTexts(parser, v) },
+		"outbound":            func(v yamlfile.Value) { spec.Outbound = parser.ParseText(v) },
 		"failover_timeout": func(v yamlfile.Value) {
 			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(parser.ParseDuration(v))
 		},
@@ -101,7 +105,9 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
 	if record.Boot = apiserver.ParseBootData(spec); count > 0 {
 		record.Name += fmt.Sprint("-", count)
 	}
-	if err := record.Validate(); err != nil {
+	accessErr := apiserver.ParsePublicAccess(spec, &record)
+	apiserver.ConvertPublicAccess(record, spec)
+	if err := cmp.Or(accessErr, record.Validate()); err != nil {
 		parser.RecordError(item.Node.Line, "%v", err)
 	} else if spec.Driver == defaultDriver {
 		// Only the cluster can validate the options of other drivers.

@@ -88,9 +88,9 @@ func (c *Client) ParseRequestedAddress(text string) (netip.Addr, error) {
 	return address, nil
 }
 
-// ClaimRequestedAddress gives entry the address of its spec, and returns the updated entry.
-func (c *Client) ClaimRequestedAddress(ctx context.Context, entry Entry) (Entry, error) {
-	address, err := c.ParseRequestedAddress(entry.Record.Spec.Address)
+// ClaimRequestedAddress gives entry the address in text, and returns the updated entry.
+func (c *Client) ClaimRequestedAddress(ctx context.Context, entry Entry, text string) (Entry, error) {
+	address, err := c.ParseRequestedAddress(text)
 	if err != nil {
 		return Entry{}, err
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID, replaceme
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	isRequested := entry.Record.Spec.Address != "" || replacement != nil && replacement.Spec.Address == entry.Record.Address.String()
+	isRequested := entry.Record.Spec.Address != "" || replacement != nil && cmp.Or(replacement.Spec.Address, replacement.KeptAddress) == entry.Record.Address.String()
 	key := entryKey{Name: name, VM: vm, RetainsAddress: entry.State == EntryActive && isRequested, Replacement: replacement}
 	key.ReportsAbandonment = entry.State != EntryActive
 	// The entry goes last, because only it lists the lenders.

@@ -13,9 +13,19 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
-// homeZoneTimeout bounds the wait for the loads of a home zone's hosts. That zone may just have failed, and
-// the preference saves only money.
-const homeZoneTimeout = 300 * time.Millisecond
+// The home zone saves only money, so it must risk no VM. journal/packets/home-zones.md has the reasons for these values.
+const (
+	// homeZoneTimeout bounds the wait for the loads of a home zone's hosts. That zone may just have failed.
+	homeZoneTimeout = 300 * time.Millisecond
+	// An evacuation within a zone must leave 1/homeZoneSlackDivisor of its time unused, and at least minHomeZoneSlack.
+	homeZoneSlackDivisor = 3
+	minHomeZoneSlack     = 40 * time.Second
+)
+
+// HasTimeForHomeZone reports whether VMs whose whole copies take copyTime may stay in their zone, with timeLeft to a deadline.
+func HasTimeForHomeZone(copyTime, timeLeft time.Duration) bool {
+	return copyTime <= timeLeft-max(timeLeft/homeZoneSlackDivisor, minHomeZoneSlack)
+}
 
 // GetHomeZone returns the zone that demand prefers because of its address, or "". The spread of an anti-affinity
 // group outranks the home zone.

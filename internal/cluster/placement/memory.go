@@ -87,6 +87,11 @@ func (p *Placer) ReserveRelocation(ctx context.Context, demand Demand, excluded 
 }
 
 func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concessions, excluded []ids.HostID) (vmrecord.Owner, error) {
+	if zone := p.GetHomeZone(demand); zone != "" {
+		if owner, isReserved := p.ReserveInZone(ctx, demand, zone, excluded...); isReserved {
+			return owner, nil
+		}
+	}
 	search := memorySearch{placer: p, demand: demand, startTime: time.Now(), noticeZones: p.getNoticeZones(), zones: p.ListPreferredZones(demand)}
 	for pass := 1; pass <= maxReservationPasses; pass++ {
 		search.asked, search.contended = nil, false

@@ -8,5 +8,5 @@
 // lease on its target's link (leases.go), whose renewals report what that link offers.
 //
 // A host that is not leaving moves VMs only to make room (relocation.go), to restore anti-affinity
-// (antiaffinity.go) or to be ready for its own notice (rebalance.go).
+// (antiaffinity.go), to be ready for its own notice (rebalance.go) or to return them to their home zones (home_zone.go).
 package evacuation

@@ -117,7 +117,7 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 		return estimateLeaseDuration(assigned.Lease, reply.Offer, busyTargets[target.Host])
 	}
 	for excluded := e.reservations.listExcluded(record, true); time.Since(startTime) < searchTime && !bestReply.IsGranted; {
-		candidate, err := e.Placer.ReserveAlternative(e.ctx, e.getEvacuationDemand(record), vm.Target.Host, excluded...)
+		candidate, err := e.Placer.ReserveAlternative(e.ctx, e.getAlternativeDemand(record, vm.Target.Host), vm.Target.Host, excluded...)
 		if err != nil {
 			break
 		}

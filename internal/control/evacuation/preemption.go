@@ -35,9 +35,9 @@ type yieldRequest struct {
 // yieldMemoryMethod returns false if the source knows of a priority or a deadline that the target has missed.
 var yieldMemoryMethod = transport.Method[yieldRequest, bool]{Name: "evacuation.yield-memory", Class: linksched.ClassControl}
 
-// getEvacuationDemand returns the demand of a local VM that has to leave.
+// getEvacuationDemand returns the demand of a local VM that has to leave. See reserveInHomeZones for its home zone.
 func (e *Evacuator) getEvacuationDemand(record vmrecord.Record) placement.Demand {
-	demand := supervisor.GetDemand(record, true)
+	demand := ignoreHomeZone(supervisor.GetDemand(record, true))
 	if !e.hasDeadline() {
 		demand.Priority = drainPriority
 	}

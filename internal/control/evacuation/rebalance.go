@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -17,11 +18,14 @@ import (
 const rebalanceInterval = 30 * time.Second
 
 // rebalanceVMs moves VMs away, one at a time, while a wave has left this host in its evacuation reserve or
-// unable to meet its expected notice. That fills the replacement hosts. It also spreads busy writers.
+// unable to meet its expected notice. That fills the replacement hosts. It also spreads busy writers, and returns
+// VMs to their home zones.
 func (e *Evacuator) rebalanceVMs() {
+	var traffic trafficMeter
 	for wasQuiet := false; workqueue.Sleep(e.ctx, rebalanceInterval+rand.N(rebalanceInterval)) == nil; wasQuiet = e.isQuiet() {
+		traffic.addSample(time.Now(), e.Supervisor.ListInstances())
 		for hasMoved := wasQuiet; hasMoved; {
-			hasMoved = e.canRebalance() && (e.relieveHost() || e.moveBusyWriter())
+			hasMoved = e.canRebalance() && (e.relieveHost() || e.moveBusyWriter() || e.returnHome(traffic.rates))
 		}
 	}
 }
@@ -62,21 +66,29 @@ func (e *Evacuator) relieveHost() bool {
 	return e.announceAndMove(instance, target, e.canRebalance)
 }
 
-// reserveForRebalancing reserves memory on a host whose load, the VM included, satisfies isSuitable. That host
-// must await no other VM: all hosts prefer the same empty one, and would divide its link until no pre-copy converges.
+// reserveForRebalancing reserves memory on a host that confirmQuietTarget accepts, in the VM's home zone if it can.
 func (e *Evacuator) reserveForRebalancing(record vmrecord.Record, isSuitable func(placement.Load) bool) (target vmrecord.Owner, isReserved bool) {
-	target, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, false), e.Transport.GetHost(), e.reservations.listExcluded(record, true)...)
-	if err != nil {
-		return target, false
+	demand, excluded := supervisor.GetDemand(record, false), append(e.reservations.listExcluded(record, true), e.Transport.GetHost())
+	if zone := e.Placer.GetHomeZone(demand); zone != "" {
+		if target, isReserved = e.Placer.ReserveInZone(e.ctx, demand, zone, excluded...); isReserved && e.confirmQuietTarget(record.ID, target, isSuitable) {
+			return target, true
+		}
 	}
+	target, err := e.Placer.ReserveAlternative(e.ctx, ignoreHomeZone(demand), e.Transport.GetHost(), excluded...)
+	return target, err == nil && e.confirmQuietTarget(record.ID, target, isSuitable)
+}
+
+// confirmQuietTarget cancels the reservation of vm unless the load of target, the VM included, satisfies isSuitable. That host
+// must await no other VM: all hosts prefer the same empty one, and would divide its link until no pre-copy converges.
+func (e *Evacuator) confirmQuietTarget(vm ids.VMID, target vmrecord.Owner, isSuitable func(placement.Load) bool) bool {
 	isAcceptable := func(candidate placement.Candidate) bool {
 		return candidate.Load.IncomingMigrationCount+len(candidate.Load.Memory.Reservations) <= 1 && isSuitable(candidate.Load)
 	}
 	if !slices.ContainsFunc(e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: target.Host}}, isAcceptable), isAcceptable) {
-		e.Placer.CancelReservation(e.ctx, target.Host, record.ID)
-		return target, false
+		e.Placer.CancelReservation(e.ctx, target.Host, vm)
+		return false
 	}
-	return target, true
+	return true
 }
 
 // compareForQuietMove puts the lowest priority first, and then the smallest VM.

@@ -26,6 +26,8 @@ const (
 type reservation struct {
 	target    vmrecord.Owner
 	renewTime time.Time
+	// isForHomeZone is set if the target was chosen only among the hosts of the VM's home zone.
+	isForHomeZone bool
 }
 
 // reservations holds room on other hosts for every VM that waits for its turn, from the notice
@@ -188,7 +190,8 @@ func (r *reservations) reserveByPriority(ctx context.Context, waiting []vmrecord
 		for count < len(waiting) && waiting[count].Spec.Priority == waiting[0].Spec.Priority {
 			count++
 		}
-		r.reserveOnHolders(ctx, waiting[:count])
+		r.reserveInHomeZones(ctx, waiting[:count])
+		r.reserveOnHolders(ctx, waiting[:count], r.evacuator.mayLeaveZone)
 		for _, record := range waiting[:count] {
 			r.reserveCapacity(ctx, record)
 		}
@@ -249,7 +252,7 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 		workqueue.Notify(r.wake)
 		return
 	}
-	r.held[record.ID] = reservation{target: target, renewTime: time.Now()}
+	r.held[record.ID] = reservation{target: target, renewTime: time.Now(), isForHomeZone: held.isForHomeZone}
 }
 
 // listExcluded returns the hosts that must not become the target of record's VM. With isSelective it
@@ -284,7 +287,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	r.awaitingRelocation[record.ID] = errors.Is(err, placement.ErrRelocationPossible)
 	r.mu.Unlock()
 	if err == nil {
-		r.addReservation(record.ID, target)
+		r.addReservation(record.ID, reservation{target: target})
 	} else if errors.Is(err, placement.ErrMakingRoom) {
 		r.evacuator.endShortage(record)
 	} else if !r.mayRegainTarget() {
@@ -292,9 +295,10 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	}
 }
 
-func (r *reservations) addReservation(vm ids.VMID, target vmrecord.Owner) {
+func (r *reservations) addReservation(vm ids.VMID, added reservation) {
+	added.renewTime = time.Now()
 	r.mu.Lock()
-	r.held[vm] = reservation{target: target, renewTime: time.Now()}
+	r.held[vm] = added
 	r.mu.Unlock()
 	r.evacuator.Wake()
 }

@@ -17,7 +17,7 @@ import (
 // reserveOnHolders asks the standby holders of each VM that has no reservation. A holder that is the target has the
 // pages without any link. The survivors of a wave lack room for some VMs, so those that lose most elsewhere go first:
 // a VM with one holder would load all pages over one link, and one with a fallback in another zone loses little.
-func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.Record) {
+func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.Record, acceptsZone zoneFilter) {
 	oneHolder, severalHolders, withFallback := holderPreferences{}, holderPreferences{}, holderPreferences{}
 	for _, record := range waiting {
 		switch status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch}); {
@@ -31,20 +31,23 @@ func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.
 		}
 	}
 	for _, holders := range [...]holderPreferences{oneHolder, severalHolders, withFallback} {
-		r.reserveByPreference(ctx, waiting, holders)
+		r.reserveByPreference(ctx, waiting, holders, acceptsZone)
 	}
 }
+
+// zoneFilter reports whether record's VM may go to a standby holder in zone.
+type zoneFilter func(record vmrecord.Record, zone string) bool
 
 // holderPreferences holds the standby.Status.Targets of some VMs.
 type holderPreferences map[ids.VMID][standby.MaxHolderCount]ids.HostID
 
 // reserveByPreference asks each holder in the order of waiting, so that the VMs for which it has no room, and whose
 // pages must cross a link, are the smallest.
-func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmrecord.Record, holders holderPreferences) {
+func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmrecord.Record, holders holderPreferences, acceptsZone zoneFilter) {
 	for rank := range standby.MaxHolderCount {
 		recordsByHolder := map[ids.HostID][]vmrecord.Record{}
 		for _, record := range waiting {
-			if holder := holders[record.ID][rank]; holder != 0 && r.shouldReserveOn(record, holder) {
+			if holder := holders[record.ID][rank]; holder != 0 && r.shouldReserveOn(record, holder, acceptsZone) {
 				recordsByHolder[holder] = append(recordsByHolder[holder], record)
 			}
 		}
@@ -59,18 +62,18 @@ func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmreco
 func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, records []vmrecord.Record) {
 	for _, record := range records {
 		if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, holder, r.evacuator.getEvacuationDemand(record)); err == nil {
-			r.addReservation(record.ID, target)
+			r.addReservation(record.ID, reservation{target: target})
 		} else if !errors.Is(err, placement.ErrNoCapacity) {
 			return
 		}
 	}
 }
 
-func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID) bool {
+func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID, acceptsZone zoneFilter) bool {
 	// If every host is a last resort, the holder is no worse than the others.
 	members := r.evacuator.Placer.Members
 	member, _ := members.GetMember(host)
-	if hoststate.FromGossip(member).IsAvoided() && hoststate.IsAnyGossiped(members, hoststate.State.IsPreferred) || !r.evacuator.mayLeaveZone(record, member.Zone) {
+	if hoststate.FromGossip(member).IsAvoided() && hoststate.IsAnyGossiped(members, hoststate.State.IsPreferred) || !acceptsZone(record, member.Zone) {
 		return false
 	}
 	// Any other target needs all pages over a link, so one failure excludes a holder only for its backoff.

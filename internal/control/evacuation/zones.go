@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
@@ -61,9 +62,7 @@ func (e *Evacuator) repairZones(client *catalog.Client) {
 	for _, spread := range placement.ComputeSpreads(records, e.Placer.Members) {
 		fullest, targets := spread.FindImbalance(zones)
 		if len(targets) > 0 && !slices.ContainsFunc(spread[fullest], func(record vmrecord.Record) bool { return record.Migration != nil }) {
-			record := slices.MinFunc(spread[fullest], func(a, b vmrecord.Record) int {
-				return compareForQuietMove(supervisor.InstanceStatus{Record: a}, supervisor.InstanceStatus{Record: b})
-			})
+			record, targets := selectZoneMove(spread[fullest], targets, client.GetAddressPools())
 			moves[record.Owner.Host] = append(moves[record.Owner.Host], zoneMove{migration.Key{VM: record.ID, Epoch: record.Epoch}, targets})
 		}
 	}
@@ -76,6 +75,19 @@ func (e *Evacuator) repairZones(client *catalog.Client) {
 		})
 	}
 	calls.Wait()
+}
+
+// selectZoneMove returns which of members should move, and to which of zones. A move to a home zone comes first.
+func selectZoneMove(members []vmrecord.Record, zones []string, pools addresspool.Set) (vmrecord.Record, []string) {
+	members = slices.SortedStableFunc(slices.Values(members), func(a, b vmrecord.Record) int {
+		return compareForQuietMove(supervisor.InstanceStatus{Record: a}, supervisor.InstanceStatus{Record: b})
+	})
+	for _, record := range members {
+		if homeZone := pools.GetHomeZone(record.Address); slices.Contains(zones, homeZone) {
+			return record, []string{homeZone}
+		}
+	}
+	return members[0], zones
 }
 
 // handleZoneMove reports whether the VM has left. The move is optional, so it yields to evacuations.

@@ -1,19 +1,23 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/addressrecord"
 )
 
-// inheritsAddress is true if the spec requests the address of the replaced VM, which is claimed after its deletion.
+// getRequestedAddress returns "" if any address will do.
+func (r Request) getRequestedAddress() string { return cmp.Or(r.Spec.Address, r.keptAddress) }
+
+// inheritsAddress is true if the creation requests the address of the replaced VM, which is claimed after its deletion.
 func (c *creation) inheritsAddress() bool {
-	return c.replaced.ID != 0 && c.Spec.Address == c.replaced.Address.String()
+	return c.replaced.ID != 0 && c.getRequestedAddress() == c.replaced.Address.String()
 }
 
 func (p *Provisioner) claimRequestedAddress(ctx context.Context, c *creation) error {
-	entry, err := p.Catalog.ClaimRequestedAddress(ctx, c.entry)
+	entry, err := p.Catalog.ClaimRequestedAddress(ctx, c.entry, c.getRequestedAddress())
 	if err == nil {
 		c.entry = entry
 	}

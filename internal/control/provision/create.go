@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -35,6 +37,8 @@ type Request struct {
 
 	// replacedVM, unless it is zero, limits the creation to the time in which that VM has a catalog.PendingReplacement.
 	replacedVM ids.VMID
+	// keptAddress is the vmrecord.Replacement.KeptAddress.
+	keptAddress string
 	// predecessors is the vmrecord.Record.Predecessors.
 	predecessors []ids.VMID
 }
@@ -52,7 +56,8 @@ type creation struct {
 	// zones is set by chooseZones.
 	zones []string
 
-	// allocateResources sets entry and owner. owner is zero unless memory is reserved on it.
+	// allocateResources sets pools, entry and owner. owner is zero unless memory is reserved on it.
+	pools addresspool.Set
 	entry catalog.Entry
 	owner vmrecord.Owner
 	// imageID is zero unless the disk is a clone of origin.
@@ -63,10 +68,15 @@ type creation struct {
 func (c *creation) getDemand() placement.Demand {
 	cpu := placement.GetCPUDemand(vmrecord.Record{Spec: c.Spec})
 	cpu.MustFit = cpu.Count > 0
-	return placement.Demand{
+	demand := placement.Demand{
 		VM: c.vm, MemoryBytes: c.Spec.MemoryBytes, Priority: c.Spec.Priority, AntiAffinityGroup: c.Spec.AntiAffinityGroup,
 		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver, Zones: c.zones, CPU: cpu,
 	}
+	demand.Address, _ = netip.ParseAddr(c.getRequestedAddress()) // A spec may request none.
+	if c.Spec.Zone != "" {
+		demand.Zones = []string{c.Spec.Zone}
+	}
+	return demand
 }
 
 // CreateVM returns the entry of a VM, and whether this call created it.
@@ -124,6 +134,9 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 	if err := p.loadOrigin(ctx, c); err != nil {
 		return err
 	}
+	if c.pools, err = p.LoadPools(ctx, c.Spec); err != nil {
+		return err
+	}
 	// The probe keeps requests that cannot fit out of the catalog's log.
 	if c.needsOwner() && !c.replaced.HasOwner() {
 		if err := p.Placer.ProbeMemory(ctx, c.getDemand()); err != nil {
@@ -149,13 +162,17 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 	}
 	summary.Record.Spec.Name = c.entryName
 	summary.SetDisk(diskrecord.NewRecord(c.Spec.DiskBytes, diskHosts))
-	if c.entry, err = p.Catalog.Register(ctx, summary, c.replacedVM); err != nil {
+	registerEntry := p.Catalog.Register
+	if c.needsPoolAddress() || c.keptAddress != "" {
+		registerEntry = p.Catalog.RegisterWithoutAddress
+	}
+	if c.entry, err = registerEntry(ctx, summary, c.replacedVM); err != nil {
 		return err
 	}
 	if c.entry.Record.ID != c.vm {
 		return fmt.Errorf("%w: another creation took the name", errRetry)
 	}
-	if c.Spec.Address != "" && !c.inheritsAddress() {
+	if c.getRequestedAddress() != "" && !c.inheritsAddress() {
 		if err := p.claimRequestedAddress(ctx, c); err != nil {
 			p.cancelCreation(ctx, c, false)
 			return err
@@ -163,6 +180,12 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 	}
 	if c.needsOwner() {
 		if c.owner, err = p.reserveMemory(ctx, c); err != nil {
+			p.cancelCreation(ctx, c, false)
+			return err
+		}
+	}
+	if c.needsPoolAddress() {
+		if err := p.claimPoolAddress(ctx, c); err != nil {
 			p.cancelCreation(ctx, c, false)
 			return err
 		}

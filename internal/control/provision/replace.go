@@ -40,6 +40,9 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	if request.predecessors, err = p.prepareInheritance(ctx, replaced, request.IsRetained); err != nil {
 		return catalog.Entry{}, fmt.Errorf("VM %s is unchanged, because its snapshots could not be kept for its replacement: %w", name, err)
 	}
+	if request, err = p.keepEndpoints(ctx, request, replaced); err != nil {
+		return catalog.Entry{}, fmt.Errorf("VM %s is unchanged: %w", name, err)
+	}
 	c := &creation{Request: request, vm: vm, entryName: catalog.GetStagingName(name, vm), replaced: replaced}
 	allocationCtx, cancel := context.WithTimeout(ctx, CreateTimeout)
 	defer cancel()
@@ -81,7 +84,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 // it would bring back a VM whose deletion was acknowledged.
 func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precondition Precondition) error {
 	var wasProposed bool
-	c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, CreateTime: time.Now(), Predecessors: c.predecessors}
+	c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, KeptAddress: c.keptAddress, CreateTime: time.Now(), Predecessors: c.predecessors}
 	change := intentChange{intent: vmrecord.IntentDeleted, successor: c.vm, replacement: c.replaced.Replacement}
 	record, err := p.proposeIntent(ctx, c.replaced, change, precondition.recordVerdict(&wasProposed))
 	isDeleted := err == nil || errors.Is(err, multiraft.ErrGroupNotFound)
@@ -94,7 +97,7 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precond
 // ResumeReplacement creates the VM of a replacement that has been pending for age.
 func (p *Provisioner) ResumeReplacement(ctx context.Context, pending catalog.PendingReplacement, age time.Duration) error {
 	spec := pending.Replacement.Spec
-	_, _, err := p.CreateVM(ctx, Request{Spec: spec, IsStopped: pending.Replacement.IsStopped, replacedVM: pending.ReplacedVM, predecessors: pending.Replacement.Predecessors})
+	_, _, err := p.CreateVM(ctx, Request{Spec: spec, IsStopped: pending.Replacement.IsStopped, replacedVM: pending.ReplacedVM, keptAddress: pending.Replacement.KeptAddress, predecessors: pending.Replacement.Predecessors})
 	if age < refusalTimeout || !slices.ContainsFunc(refusalClasses, func(class error) bool { return errors.Is(err, class) }) {
 		return err
 	}

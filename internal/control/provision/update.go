@@ -26,7 +26,7 @@ func (p *Provisioner) UpdateSpec(ctx context.Context, entry catalog.Entry, spec 
 		return record, err
 	}
 	return p.ChangeRecord(ctx, record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
-		return vmrecord.UpdateSpec(record.Revision, spec), cmp.Or(precondition(record), record.GetDesiredSpec().ValidateUpdate(spec))
+		return vmrecord.UpdateSpec(record.Revision, spec.WithSlotsOf(record.Spec)), cmp.Or(precondition(record), record.GetDesiredSpec().ValidateUpdate(spec))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/placement"
 	"evac/internal/network/linksched"
 )
 
@@ -30,10 +31,6 @@ const (
 	// divergenceSampleCount is the number of maintenance intervals over which the divergence is averaged.
 	divergenceSampleCount = 60
 )
-
-// MaxHomeZoneFraction is the part of a notice within which whole copies of a host's guests must fit its link for them
-// to stay in their home zone. See journal/packets/home-zones.md.
-const MaxHomeZoneFraction = 2.0 / 3
 
 // divergenceMeter measures by how many wire bytes per second a guest would depart from a replica without refresh.
 type divergenceMeter struct {
@@ -142,7 +139,7 @@ func (d *deadlineModel) countZoneReplicas(guest guestDemand, previousCount int) 
 
 // keepsGuestsAtHome reports whether a notice is expected, and leaves the time to evacuate within the zone.
 func (d *deadlineModel) keepsGuestsAtHome() bool {
-	return d.notice > 0 && d.computeNoticeFraction(d.fullBytes) <= MaxHomeZoneFraction
+	return placement.HasTimeForHomeZone(time.Duration(d.computeNoticeFraction(d.fullBytes)*float64(d.notice)), d.notice)
 }
 
 func (d *deadlineModel) computeRefreshLoad(guest exposure) float64 {

@@ -104,6 +104,8 @@ func getSubject(request any) string {
 		return request.GetSpec().GetName()
 	case interface{ GetId() string }:
 		return request.GetId()
+	case interface{ GetPrefix() string }:
+		return request.GetPrefix()
 	case interface{ GetHost() string }:
 		return request.GetHost()
 	}

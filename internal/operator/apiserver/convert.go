@@ -24,13 +24,13 @@ func (s *Server) listHostNames(hosts []ids.HostID) []string {
 }
 
 func convertSpec(spec vmrecord.Spec) *evacv1.VMSpec {
-	return &evacv1.VMSpec{
+	return ConvertPublicAccess(spec, &evacv1.VMSpec{
 		Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Priority: spec.Priority,
 		Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
-		Probe: ConvertProbe(spec.Probe), FailoverTimeout: ConvertOptionalDuration(spec.FailoverTimeout), Ingress: spec.Ingress, Address: spec.Address,
+		Probe: ConvertProbe(spec.Probe), FailoverTimeout: ConvertOptionalDuration(spec.FailoverTimeout), Ingress: spec.Ingress, Address: spec.Address, Zone: spec.Zone,
 		Image: spec.Image, SnapshotSchedule: ConvertSnapshotSchedule(spec.SnapshotSchedule),
 		SshKeys: spec.Boot.SSHKeys, UserData: spec.Boot.UserData, DnsServers: spec.Boot.DNSServers,
-	}
+	})
 }
 
 // convertVM describes a VM whose groups have just answered.
@@ -52,7 +52,9 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 		Groups: []*evacv1.Group{s.convertGroup(ids.KindVM, multiraft.GroupInfo{Leader: summary.Leader, Voters: summary.Voters})},
 	}
 	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
-	vm.Restarting = record.IsRestarting
+	owner, _ := s.Members.GetMember(record.Owner.Host)
+	vm.Restarting, vm.HostZone, vm.HomeZone = record.IsRestarting, owner.Zone, s.Catalog.GetAddressPools().GetHomeZone(record.Address)
+	s.addEndpoints(vm, record)
 	if record.NextSpec != nil {
 		vm.ActiveSpec = convertSpec(record.Spec)
 	}

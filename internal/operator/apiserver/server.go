@@ -20,6 +20,7 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -139,6 +140,9 @@ var errorCodes = []struct {
 	{pki.ErrInvalidToken, connect.CodeUnauthenticated},
 	{pki.ErrTooManyKeys, connect.CodeFailedPrecondition},
 	{keysync.ErrNotReady, connect.CodeFailedPrecondition},
+	{addresspool.ErrInvalid, connect.CodeInvalidArgument},
+	{addresspool.ErrOverlap, connect.CodeAlreadyExists},
+	{addresspool.ErrNotFound, connect.CodeNotFound},
 	{catalog.ErrAddressTaken, connect.CodeAlreadyExists},
 	{provision.ErrExists, connect.CodeAlreadyExists},
 	{placement.ErrNoCapacity, connect.CodeResourceExhausted},

@@ -6,6 +6,8 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/placement"
 )
 
@@ -24,9 +26,13 @@ func (s *Server) readSettings(ctx context.Context) (*evacv1.Settings, error) {
 	if err != nil {
 		return nil, err
 	}
+	privateNetworks, err := s.readPrivateNetworks(ctx)
+	if err != nil {
+		return nil, err
+	}
 	isRebalancingPaused, err := s.Provisioner.ReadRebalancingPause(ctx)
 	return &evacv1.Settings{
-		ObjectStoreUrl: store.URL, ObjectStoreFetchRate: store.FetchRate,
+		ObjectStoreUrl: store.URL, ObjectStoreFetchRate: store.FetchRate, PrivateNetworks: privateNetworks,
 		GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk, PauseRebalancing: isRebalancingPaused,
 	}, err
 }
@@ -47,6 +53,9 @@ func validateSettings(request *evacv1.UpdateSettingsRequest) error {
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
+	if _, err := addresspool.ParseNetworks(request.PrivateNetworks); err != nil && len(request.PrivateNetworks) > 0 {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	if rate := request.GetObjectStoreFetchRate(); request.ObjectStoreFetchRate != nil && rate <= 0 {
 		return newError(connect.CodeInvalidArgument, "the object store's fetch rate is %d bytes per second, expected a positive one", rate)
 	}
@@ -64,6 +73,11 @@ func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSetti
 	}
 	if request.GroupSize != nil {
 		if err := s.Provisioner.SetGroupSize(ctx, int(request.GetGroupSize())); err != nil {
+			return nil, err
+		}
+	}
+	if networks, err := addresspool.ParseNetworks(request.PrivateNetworks); err == nil {
+		if err := catalog.PrivateNetworks.SetValue(ctx, s.Catalog, networks); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,9 +41,9 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 		Driver: ParseDriverName(message.GetDriver()), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
 		Image: message.GetImage(), SnapshotSchedule: ParseSnapshotSchedule(message.GetSnapshotSchedule()),
 		FailoverTimeout: message.GetFailoverTimeout().AsDuration(), Boot: ParseBootData(message),
-		Ingress: vmrecord.NormalizeIngress(message.GetIngress()), Address: message.GetAddress(),
+		Ingress: vmrecord.NormalizeIngress(message.GetIngress()), Address: message.GetAddress(), Zone: message.GetZone(),
 	}
-	if err := spec.Validate(); err != nil {
+	if err := cmp.Or(ParsePublicAccess(message, &spec), spec.Validate()); err != nil {
 		return spec, err
 	}
 	if spec.Address != "" {
@@ -137,6 +138,14 @@ func (s *Server) ValidateVMSpec(ctx context.Context, request *evacv1.ValidateVMS
 	spec, err := s.parseSpec(ctx, request.Spec)
 	if err == nil && !request.Update && spec.Image != "" {
 		_, err = s.Provisioner.FindOrigin(ctx, spec)
+	}
+	if err == nil && !request.Update {
+		_, err = s.Provisioner.LoadPools(ctx, spec)
+	}
+	if err == nil && request.Update && spec.UsesPublicAddress() {
+		if entry, findErr := s.findVM(ctx, spec.Name); findErr == nil {
+			err = s.validatePoolUpdate(ctx, entry.Record, spec)
+		}
 	}
 	return &evacv1.ValidateVMSpecResponse{}, err
 }
@@ -243,6 +252,9 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 	}
 	if current := entry.Record; spec.Address != "" && spec.Address != current.Spec.Address && spec.Address != current.Address.String() {
 		return nil, newError(connect.CodeFailedPrecondition, "VM %s has the address %s, which only a replacement can change", spec.Name, current.Address)
+	}
+	if err := s.validatePoolUpdate(ctx, entry.Record, spec); err != nil {
+		return nil, err
 	}
 	precondition := s.requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
 	if entry.Record, err = s.Provisioner.UpdateSpec(ctx, entry, spec, precondition); err != nil {

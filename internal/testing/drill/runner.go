@@ -80,6 +80,9 @@ type runner struct {
 // An error means that the drill could not run; broken promises are in the history only.
 // Of several machines, only machine 0 writes a history; the others serve it until it has finished.
 func Run(ctx context.Context, config Config) (err error) {
+	if config.Machines != nil && config.Plan.PublicClients {
+		return errors.New("public_clients needs a drill on one machine, because several are not routed by pool")
+	}
 	if config.Machines != nil && config.Machines.Index != 0 {
 		return serveCoordinator(ctx, config)
 	}
@@ -119,8 +122,19 @@ func Run(ctx context.Context, config Config) (err error) {
 func (r *runner) startCluster(ctx context.Context) (err error) {
 	r.progress.printLine("drill %s: seed %d, scale 1/%d; starting %d hosts and %d gateways",
 		r.plan.Name, r.plan.Seed, r.plan.Scale, len(r.plan.Hosts), len(r.plan.Gateways))
-	r.cluster, err = testbed.LaunchCluster(ctx, r.launcher, r.plan.Hosts, r.plan.Gateways)
-	return err
+	if r.cluster, err = testbed.LaunchCluster(ctx, r.launcher, r.plan.Hosts, r.plan.Gateways); err != nil || !r.plan.AddressPools {
+		return err
+	}
+	zones := testbed.ListZones(r.plan.Hosts)
+	if r.config.Machines != nil {
+		zones = zones[:min(len(zones), len(r.plan.Gateways))] // Without a hook, a gateway serves only its own zone.
+	}
+	if r.plan.PublicClients {
+		if err := r.cluster.MakeClientsPublic(ctx); err != nil {
+			return err
+		}
+	}
+	return r.cluster.CreateAddressPools(ctx, zones, len(r.plan.VMs))
 }
 
 func (r *runner) runUnderLoad(ctx context.Context) (err error) {

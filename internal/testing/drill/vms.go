@@ -90,7 +90,7 @@ func (r *runner) createVMs(ctx context.Context, vms []scenario.VM) ([]load.VM, e
 			switch {
 			case err == nil:
 				accepted = append(accepted, load.VM{
-					Name: vm.Name, Address: netip.AddrPortFrom(address, load.ServicePort), FirstHost: host,
+					Name: vm.Name, Address: address, FirstHost: host,
 					DiskBytes: vm.DiskBytes, DiskUsedBytes: vm.DiskUsedBytes, Load: convertLoad(vm.Load),
 				})
 			case connect.CodeOf(err) == connect.CodeResourceExhausted:
@@ -109,17 +109,21 @@ func (r *runner) createVMs(ctx context.Context, vms []scenario.VM) ([]load.VM, e
 	return accepted, err
 }
 
-func (r *runner) createVM(ctx context.Context, vm scenario.VM) (address netip.Addr, host string, err error) {
+func (r *runner) createVM(ctx context.Context, vm scenario.VM) (address netip.AddrPort, host string, err error) {
 	record := history.Create{
 		Start: history.Now(), VM: vm.Name, Group: vm.Group, MemoryBytes: vm.MemoryBytes, DiskBytes: vm.DiskBytes, Outcome: history.CreateAccepted,
 	}
+	var published []string
+	if r.plan.PublicClients {
+		published = []string{fmt.Sprint("tcp/", load.ServicePort)}
+	}
 	response, err := callCluster(ctx, r, createTimeout, (*client.Client).CreateVM, &evacv1.CreateVMRequest{Spec: &evacv1.VMSpec{
 		Name: vm.Name, MemoryBytes: vm.MemoryBytes, DiskBytes: vm.DiskBytes, Priority: vm.Priority, FailoverTimeout: durationpb.New(vm.FailoverTimeout),
-		Labels: map[string]string{"group": vm.Group}, DriverOptions: vm.GetDriverOptions(),
+		Labels: map[string]string{"group": vm.Group}, DriverOptions: vm.GetDriverOptions(), Publish: published,
 	}})
 	record.End = history.Now()
 	if err == nil {
-		address, err = netip.ParseAddr(response.Vm.GetAddress())
+		address, err = getServiceAddress(response.Vm)
 	}
 	if err != nil {
 		record.Outcome, record.Message = history.CreateFailed, err.Error()
@@ -129,6 +133,16 @@ func (r *runner) createVM(ctx context.Context, vm scenario.VM) (address netip.Ad
 	}
 	r.history.Append(record)
 	return address, response.GetVm().GetHost(), err
+}
+
+// getServiceAddress returns the endpoint of vm if it has published its service.
+func getServiceAddress(vm *evacv1.VM) (netip.AddrPort, error) {
+	if len(vm.Spec.Publish) == 0 {
+		return netip.ParseAddrPort(fmt.Sprintf("%s:%d", vm.Address, load.ServicePort))
+	} else if len(vm.Endpoints) == 0 {
+		return netip.AddrPort{}, errors.New("the VM has no endpoint for its published port")
+	}
+	return netip.ParseAddrPort(fmt.Sprintf("%s:%d", vm.Endpoints[0].Address, vm.Endpoints[0].Port))
 }
 
 // startLoads puts vms under load and returns when all are. It waits for a slow machine, and returns

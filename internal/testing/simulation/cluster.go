@@ -70,6 +70,8 @@ type Options struct {
 	AllowWaitingVMs bool
 	// GatewayCount (2) gateways all receive every packet.
 	GatewayCount int
+	// HasGatewayZones assigns the gateways to the zones round-robin.
+	HasGatewayZones bool
 	// MemoryBytes (8 MiB), DiskBytes (2 MiB) and LinkBytesPerSecond (8 MB/s) are per host.
 	MemoryBytes, DiskBytes, LinkBytesPerSecond int64
 	// Workload (IdleWorkload) is the initial workload of each VM.

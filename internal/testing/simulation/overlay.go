@@ -36,7 +36,11 @@ func (c *Cluster) startGateway() *gateway {
 	id := ids.New[ids.HostID]()
 	peers, err := c.network.NewTransport(id)
 	c.RequireNoError(err)
-	directory := c.members.Join(membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway, Versions: version.Supported})
+	member := membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway, Versions: version.Supported}
+	if c.options.HasGatewayZones {
+		member.Zone = fmt.Sprint("zone-", len(c.gateways)%c.options.ZoneCount)
+	}
+	directory := c.members.Join(member)
 	ctx, cancel := context.WithCancel(context.Background())
 	c.tasks.Go(func() { membership.RelayCatalogGeneration(ctx, directory, id) })
 	archive := multiraft.LoadFenceArchive(multiraft.FenceArchiveConfig{

@@ -10,6 +10,7 @@
 //	start-holder                starts a process that accepts connections on port 7001; "ok"
 //	kill-holder                 kills that process, which closes them all; "ok"
 //	greet ADDRESS:PORT          sends a datagram from UDP port 7000; "ok"
+//	dial ADDRESS:PORT           opens a connection, whose lines it answers too; "ok"
 //	any other line              the same line
 //
 // It also echoes datagrams on UDP port 7000.
@@ -141,6 +142,12 @@ func (w *workload) executeCommand(line, bootID string) string {
 		destination, _ := netip.ParseAddrPort(arguments) // The write rejects an invalid address.
 		_, err := echoSocket.WriteToUDPAddrPort([]byte("hello"), destination)
 		return formatResult(err)
+	case "dial":
+		connection, err := net.Dial("tcp4", arguments)
+		if err == nil {
+			go w.answerLines(connection, bootID)
+		}
+		return formatResult(err)
 	case "uptime":
 		return fmt.Sprint(time.Since(startTime).Nanoseconds())
 	case "start-holder":
@@ -195,6 +202,13 @@ func echoDatagrams(socket *net.UDPConn) (err error) {
 	return err
 }
 
+func (w *workload) answerLines(connection net.Conn, bootID string) {
+	defer connection.Close()
+	for lines := bufio.NewScanner(connection); lines.Scan(); {
+		fmt.Fprintln(connection, w.executeCommand(lines.Text(), bootID))
+	}
+}
+
 func main() {
 	if len(os.Args) > 1 {
 		log.Fatal(holdConnections())
@@ -218,11 +232,6 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		go func() {
-			defer connection.Close()
-			for lines := bufio.NewScanner(connection); lines.Scan(); {
-				fmt.Fprintln(connection, w.executeCommand(lines.Text(), strings.TrimSpace(string(bootID))))
-			}
-		}()
+		go w.answerLines(connection, strings.TrimSpace(string(bootID)))
 	}
 }

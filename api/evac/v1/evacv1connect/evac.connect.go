@@ -108,6 +108,15 @@ const (
 	// EvacServiceDeleteRetainedObjectsProcedure is the fully-qualified name of the EvacService's
 	// DeleteRetainedObjects RPC.
 	EvacServiceDeleteRetainedObjectsProcedure = "/evac.v1.EvacService/DeleteRetainedObjects"
+	// EvacServiceCreateAddressPoolsProcedure is the fully-qualified name of the EvacService's
+	// CreateAddressPools RPC.
+	EvacServiceCreateAddressPoolsProcedure = "/evac.v1.EvacService/CreateAddressPools"
+	// EvacServiceListAddressPoolsProcedure is the fully-qualified name of the EvacService's
+	// ListAddressPools RPC.
+	EvacServiceListAddressPoolsProcedure = "/evac.v1.EvacService/ListAddressPools"
+	// EvacServiceDeleteAddressPoolsProcedure is the fully-qualified name of the EvacService's
+	// DeleteAddressPools RPC.
+	EvacServiceDeleteAddressPoolsProcedure = "/evac.v1.EvacService/DeleteAddressPools"
 	// EvacServiceListHostsProcedure is the fully-qualified name of the EvacService's ListHosts RPC.
 	EvacServiceListHostsProcedure = "/evac.v1.EvacService/ListHosts"
 	// EvacServiceGetHostProcedure is the fully-qualified name of the EvacService's GetHost RPC.
@@ -214,6 +223,13 @@ type EvacServiceClient interface {
 	// Returns the objects of this cluster that no VM uses, and that are kept because they may be an only copy.
 	ListRetainedObjects(context.Context, *v1.ListRetainedObjectsRequest) (*v1.ListRetainedObjectsResponse, error)
 	DeleteRetainedObjects(context.Context, *v1.DeleteRetainedObjectsRequest) (*v1.DeleteRetainedObjectsResponse, error)
+	// Makes each /26 of a prefix a pool. Repeating a call succeeds. ALREADY_EXISTS if one of them is a
+	// pool with other settings, and FAILED_PRECONDITION if the zone has no running node.
+	CreateAddressPools(context.Context, *v1.CreateAddressPoolsRequest) (*v1.CreateAddressPoolsResponse, error)
+	ListAddressPools(context.Context, *v1.ListAddressPoolsRequest) (*v1.ListAddressPoolsResponse, error)
+	// Deletes the pools inside a prefix. Their VMs keep their addresses, and have no home zone.
+	// FAILED_PRECONDITION if a VM uses one of their public addresses.
+	DeleteAddressPools(context.Context, *v1.DeleteAddressPoolsRequest) (*v1.DeleteAddressPoolsResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -437,6 +453,25 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(evacServiceMethods.ByName("DeleteRetainedObjects")),
 			connect.WithClientOptions(opts...),
 		),
+		createAddressPools: connect.NewClient[v1.CreateAddressPoolsRequest, v1.CreateAddressPoolsResponse](
+			httpClient,
+			baseURL+EvacServiceCreateAddressPoolsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("CreateAddressPools")),
+			connect.WithClientOptions(opts...),
+		),
+		listAddressPools: connect.NewClient[v1.ListAddressPoolsRequest, v1.ListAddressPoolsResponse](
+			httpClient,
+			baseURL+EvacServiceListAddressPoolsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListAddressPools")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		deleteAddressPools: connect.NewClient[v1.DeleteAddressPoolsRequest, v1.DeleteAddressPoolsResponse](
+			httpClient,
+			baseURL+EvacServiceDeleteAddressPoolsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DeleteAddressPools")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[v1.ListHostsRequest, v1.ListHostsResponse](
 			httpClient,
 			baseURL+EvacServiceListHostsProcedure,
@@ -593,6 +628,9 @@ type evacServiceClient struct {
 	restoreBackup         *connect.Client[v1.RestoreBackupRequest, v1.RestoreBackupResponse]
 	listRetainedObjects   *connect.Client[v1.ListRetainedObjectsRequest, v1.ListRetainedObjectsResponse]
 	deleteRetainedObjects *connect.Client[v1.DeleteRetainedObjectsRequest, v1.DeleteRetainedObjectsResponse]
+	createAddressPools    *connect.Client[v1.CreateAddressPoolsRequest, v1.CreateAddressPoolsResponse]
+	listAddressPools      *connect.Client[v1.ListAddressPoolsRequest, v1.ListAddressPoolsResponse]
+	deleteAddressPools    *connect.Client[v1.DeleteAddressPoolsRequest, v1.DeleteAddressPoolsResponse]
 	listHosts             *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
 	getHost               *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
 	revokeHost            *connect.Client[v1.RevokeHostRequest, v1.RevokeHostResponse]
@@ -854,6 +892,33 @@ func (c *evacServiceClient) DeleteRetainedObjects(ctx context.Context, req *v1.D
 	return nil, err
 }
 
+// CreateAddressPools calls evac.v1.EvacService.CreateAddressPools.
+func (c *evacServiceClient) CreateAddressPools(ctx context.Context, req *v1.CreateAddressPoolsRequest) (*v1.CreateAddressPoolsResponse, error) {
+	response, err := c.createAddressPools.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAddressPools calls evac.v1.EvacService.ListAddressPools.
+func (c *evacServiceClient) ListAddressPools(ctx context.Context, req *v1.ListAddressPoolsRequest) (*v1.ListAddressPoolsResponse, error) {
+	response, err := c.listAddressPools.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteAddressPools calls evac.v1.EvacService.DeleteAddressPools.
+func (c *evacServiceClient) DeleteAddressPools(ctx context.Context, req *v1.DeleteAddressPoolsRequest) (*v1.DeleteAddressPoolsResponse, error) {
+	response, err := c.deleteAddressPools.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListHosts calls evac.v1.EvacService.ListHosts.
 func (c *evacServiceClient) ListHosts(ctx context.Context, req *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -1088,6 +1153,13 @@ type EvacServiceHandler interface {
 	// Returns the objects of this cluster that no VM uses, and that are kept because they may be an only copy.
 	ListRetainedObjects(context.Context, *v1.ListRetainedObjectsRequest) (*v1.ListRetainedObjectsResponse, error)
 	DeleteRetainedObjects(context.Context, *v1.DeleteRetainedObjectsRequest) (*v1.DeleteRetainedObjectsResponse, error)
+	// Makes each /26 of a prefix a pool. Repeating a call succeeds. ALREADY_EXISTS if one of them is a
+	// pool with other settings, and FAILED_PRECONDITION if the zone has no running node.
+	CreateAddressPools(context.Context, *v1.CreateAddressPoolsRequest) (*v1.CreateAddressPoolsResponse, error)
+	ListAddressPools(context.Context, *v1.ListAddressPoolsRequest) (*v1.ListAddressPoolsResponse, error)
+	// Deletes the pools inside a prefix. Their VMs keep their addresses, and have no home zone.
+	// FAILED_PRECONDITION if a VM uses one of their public addresses.
+	DeleteAddressPools(context.Context, *v1.DeleteAddressPoolsRequest) (*v1.DeleteAddressPoolsResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -1307,6 +1379,25 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(evacServiceMethods.ByName("DeleteRetainedObjects")),
 		connect.WithHandlerOptions(opts...),
 	)
+	evacServiceCreateAddressPoolsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceCreateAddressPoolsProcedure,
+		svc.CreateAddressPools,
+		connect.WithSchema(evacServiceMethods.ByName("CreateAddressPools")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListAddressPoolsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListAddressPoolsProcedure,
+		svc.ListAddressPools,
+		connect.WithSchema(evacServiceMethods.ByName("ListAddressPools")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDeleteAddressPoolsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDeleteAddressPoolsProcedure,
+		svc.DeleteAddressPools,
+		connect.WithSchema(evacServiceMethods.ByName("DeleteAddressPools")),
+		connect.WithHandlerOptions(opts...),
+	)
 	evacServiceListHostsHandler := connect.NewUnaryHandlerSimple(
 		EvacServiceListHostsProcedure,
 		svc.ListHosts,
@@ -1488,6 +1579,12 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceListRetainedObjectsHandler.ServeHTTP(w, r)
 		case EvacServiceDeleteRetainedObjectsProcedure:
 			evacServiceDeleteRetainedObjectsHandler.ServeHTTP(w, r)
+		case EvacServiceCreateAddressPoolsProcedure:
+			evacServiceCreateAddressPoolsHandler.ServeHTTP(w, r)
+		case EvacServiceListAddressPoolsProcedure:
+			evacServiceListAddressPoolsHandler.ServeHTTP(w, r)
+		case EvacServiceDeleteAddressPoolsProcedure:
+			evacServiceDeleteAddressPoolsHandler.ServeHTTP(w, r)
 		case EvacServiceListHostsProcedure:
 			evacServiceListHostsHandler.ServeHTTP(w, r)
 		case EvacServiceGetHostProcedure:
@@ -1645,6 +1742,18 @@ func (UnimplementedEvacServiceHandler) ListRetainedObjects(context.Context, *v1.
 
 func (UnimplementedEvacServiceHandler) DeleteRetainedObjects(context.Context, *v1.DeleteRetainedObjectsRequest) (*v1.DeleteRetainedObjectsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteRetainedObjects is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) CreateAddressPools(context.Context, *v1.CreateAddressPoolsRequest) (*v1.CreateAddressPoolsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.CreateAddressPools is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListAddressPools(context.Context, *v1.ListAddressPoolsRequest) (*v1.ListAddressPoolsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListAddressPools is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DeleteAddressPools(context.Context, *v1.DeleteAddressPoolsRequest) (*v1.DeleteAddressPoolsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteAddressPools is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {

@@ -56,6 +56,8 @@ type Replacement struct {
 	// VM is the ID of the first attempt to create it, and CreateTime the time of the request.
 	VM         ids.VMID  `cbor:"3,keyasint,omitempty"`
 	CreateTime time.Time `cbor:"4,keyasint,omitzero"`
+	// KeptAddress is that of the deleted VM if the new one keeps its public ports, and otherwise empty.
+	KeptAddress string `cbor:"420,keyasint,omitempty"`
 	// Predecessors is that of the new VM's record.
 	Predecessors []ids.VMID `cbor:"5,keyasint,omitempty"`
 }

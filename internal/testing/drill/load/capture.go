@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/testing/drill/history"
+	"evac/internal/testing/drill/testbed"
 )
 
 // The kernel hands over a block of the ring when it is full or captureBlockTimeout old, so the ring
@@ -29,7 +30,7 @@ const (
 )
 
 type flowKey struct {
-	address        [4]byte
+	source         netip.AddrPort
 	identification uint16
 }
 
@@ -138,16 +139,25 @@ func (c *packetCapture) consumeBlock(block []byte) bool {
 	return true
 }
 
-// parseServicePacket returns false unless packet is a TCP segment from ServicePort.
+// parseServicePacket returns false unless packet is a TCP segment from ServicePort or from a public address.
 func parseServicePacket(packet []byte) (flowKey, bool) {
 	if len(packet) < 20 || packet[0]>>4 != 4 || packet[9] != unix.IPPROTO_TCP {
 		return flowKey{}, false
 	}
 	headerBytes := int(packet[0]&0x0f) * 4
-	if len(packet) < headerBytes+2 || binary.BigEndian.Uint16(packet[headerBytes:]) != ServicePort {
+	if len(packet) < headerBytes+2 {
 		return flowKey{}, false
 	}
-	return flowKey{[4]byte(packet[12:16]), binary.BigEndian.Uint16(packet[4:])}, true
+	source := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[12:])), binary.BigEndian.Uint16(packet[headerBytes:]))
+	return flowKey{source, binary.BigEndian.Uint16(packet[4:])}, source.Port() == ServicePort || testbed.PublicNetwork.Contains(source.Addr())
+}
+
+// formatServiceAddress returns the text by which a history matches a VM with its captured packets.
+func formatServiceAddress(address netip.AddrPort) string {
+	if address.Port() == ServicePort {
+		return address.Addr().String()
+	}
+	return address.String()
 }
 
 func (c *packetCapture) recordPacket(packet []byte, arrival history.Time) {
@@ -157,7 +167,7 @@ func (c *packetCapture) recordPacket(packet []byte, arrival history.Time) {
 	}
 	flow := c.flows[key]
 	if flow == nil {
-		flow = &history.PacketFlow{Address: netip.AddrFrom4(key.address).String(), Identification: key.identification, First: arrival}
+		flow = &history.PacketFlow{Address: formatServiceAddress(key.source), Identification: key.identification, First: arrival}
 		c.flows[key] = flow
 	}
 	flow.Last = max(flow.Last, arrival)

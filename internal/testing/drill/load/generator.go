@@ -112,7 +112,7 @@ func (g *Generator) addVM(vm VM) ([]pendingReply, error) {
 	if err == nil {
 		g.vms[vm.Name] = driven
 		g.config.History.Append(history.Client{
-			Time: history.Now(), VM: vm.Name, Address: vm.Address.Addr().String(), SeededBlockCount: vm.getSeededBlockCount(),
+			Time: history.Now(), VM: vm.Name, Address: formatServiceAddress(vm.Address), SeededBlockCount: vm.getSeededBlockCount(),
 		})
 	}
 	return replies, err

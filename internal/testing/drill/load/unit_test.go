@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"evac/internal/testing/drill/history"
+	"evac/internal/testing/drill/testbed"
 )
 
 func TestZipfSharesOfSessionsAddUp(t *testing.T) {
@@ -90,7 +91,7 @@ func FuzzParseServicePacket(f *testing.F) {
 	f.Add([]byte{0x45, 0, 0, 40, 0, 7, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, 0x18, 0xeb})
 	f.Add([]byte{0x4f, 0, 0, 40, 0, 7, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2})
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		if _, found := parseServicePacket(packet); found && !bytes.Contains(packet, []byte{ServicePort >> 8, ServicePort & 0xff}) {
+		if key, found := parseServicePacket(packet); found && !testbed.PublicNetwork.Contains(key.source.Addr()) && !bytes.Contains(packet, []byte{ServicePort >> 8, ServicePort & 0xff}) {
 			t.Fatalf("packet %x was accepted without the service port", packet)
 		}
 	})

@@ -102,6 +102,8 @@ func (p *parser) parseScenario(root yamlfile.Value) *Scenario {
 		},
 		"expected_notice": func(v yamlfile.Value) { s.ExpectedNotice = p.parsePositiveDuration(v) },
 		"gateways":        func(v yamlfile.Value) { s.Gateways = p.ParseInteger(v, 1, MaxGatewayCount) },
+		"address_pools":   func(v yamlfile.Value) { s.AddressPools = p.ParseBoolean(v) },
+		"public_clients":  func(v yamlfile.Value) { s.PublicClients = p.ParseBoolean(v) },
 		"warmup":          func(v yamlfile.Value) { s.Warmup = p.parseDuration(v) },
 		"duration":        func(v yamlfile.Value) { s.Duration = p.parseDuration(v) },
 		"hosts": func(v yamlfile.Value) {

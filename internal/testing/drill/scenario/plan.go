@@ -35,6 +35,8 @@ type Plan struct {
 	ZoneRTT         time.Duration
 	GroupSize       int
 	Gateways        []string
+	AddressPools    bool
+	PublicClients   bool
 	Hosts           []Host
 	VMs             []VM
 	Warmup          time.Duration
@@ -140,9 +142,13 @@ func (s *Scenario) Resolve() (*Plan, error) {
 	if s.Scale < 1 || s.Scale > MaxScale {
 		return nil, fmt.Errorf("scale %d must be between 1 and %d", s.Scale, MaxScale)
 	}
+	if s.PublicClients && !s.AddressPools {
+		return nil, fmt.Errorf("%s: public_clients needs address_pools", s.File)
+	}
 	plan := &Plan{
 		Name: s.Name, Seed: s.Seed, Scale: s.Scale, Standby: s.Standby, ExpectedNotice: s.ExpectedNotice, ZoneRTT: s.ZoneRTT,
-		GroupSize: s.GroupSize, Warmup: s.Warmup, Duration: s.Duration, Expect: s.Expect, ObjectStore: s.ObjectStore,
+		GroupSize: s.GroupSize, Warmup: s.Warmup, Duration: s.Duration, Expect: s.Expect, ObjectStore: s.ObjectStore, AddressPools: s.AddressPools,
+		PublicClients: s.PublicClients,
 	}
 	r := resolver{
 		parser: parser{yamlfile.Parser{File: s.File}}, scenario: s,

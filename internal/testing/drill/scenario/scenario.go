@@ -40,10 +40,13 @@ type Scenario struct {
 	ZoneRTT        time.Duration
 	GroupSize      int
 	Gateways       int
-	Hosts          []HostGroup
-	VMs            []VMGroup
-	Warmup         time.Duration
-	Duration       time.Duration
+	AddressPools   bool
+	// PublicClients reach the VMs at published ports.
+	PublicClients bool
+	Hosts         []HostGroup
+	VMs           []VMGroup
+	Warmup        time.Duration
+	Duration      time.Duration
 	// Events are ordered by At; events with equal times keep the order of the file.
 	Events []Event
 	Expect Expectations
@@ -214,7 +217,7 @@ type Expectations struct {
 
 func newDefaultScenario(file string) *Scenario {
 	return &Scenario{
-		File: file, Seed: 1, Scale: 256, Standby: true, ExpectedNotice: 2 * time.Minute, GroupSize: 5, Gateways: 2,
+		File: file, Seed: 1, Scale: 256, Standby: true, ExpectedNotice: 2 * time.Minute, GroupSize: 5, Gateways: 2, AddressPools: true,
 		Warmup: 60 * time.Second, Duration: 150 * time.Second,
 	}
 }

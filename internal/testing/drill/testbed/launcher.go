@@ -56,6 +56,8 @@ type ClusterConfig struct {
 	CrossZoneBytesPerDay int64
 	ExpectedNotice       time.Duration
 	EnableFailpoints     bool
+	// GatewayZones holds the zones of the gateways that have one. Those also get the testbed's pool hook.
+	GatewayZones map[string]string
 	// LogLevel is passed to the agents unless it is empty.
 	LogLevel string
 }
@@ -123,7 +125,15 @@ func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 
 // AddGateway implements Launcher.
 func (l *LocalLauncher) AddGateway(name string) (Node, error) {
-	return l.addNode(NodeSpec{Name: name, IsGateway: true}, []string{"gateway"})
+	arguments := []string{"gateway"}
+	if zone := l.config.GatewayZones[name]; zone != "" {
+		hook, err := l.testbed.GetPoolHook()
+		if err != nil {
+			return Node{}, err
+		}
+		arguments = append(arguments, "--zone", zone, "--pool-hook", hook)
+	}
+	return l.addNode(NodeSpec{Name: name, IsGateway: true}, arguments)
 }
 
 func (l *LocalLauncher) addNode(spec NodeSpec, arguments []string) (Node, error) {

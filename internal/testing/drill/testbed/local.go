@@ -43,7 +43,9 @@ type Config struct {
 type Local struct {
 	config Config
 	fabric *namespace
-	delay  *zoneDelay // nil without ZoneRTT
+	// clients is the namespace of the process.
+	clients, players *namespace
+	delay            *zoneDelay // nil without ZoneRTT
 	// tunnels is nil without Config.Span.
 	tunnels *spanTunnels
 	// clientAddress is the first address of the client namespace.
@@ -91,22 +93,28 @@ func NewLocal(config Config) (*Local, error) {
 	if config.Span != nil {
 		clientAddresses = listClientAddresses(config.Span.Index)
 	}
-	if err := configureClientNamespace(config.ClientsUseReno, config.Span != nil, clientAddresses); err != nil {
+	if err := configureClientNamespace(config.ClientsUseReno, clientAddresses); err != nil {
 		return nil, fmt.Errorf("configure client namespace: %w", err)
 	}
 	if err := errors.Join(os.MkdirAll(config.DataDirectory, 0o700), os.MkdirAll(config.LogDirectory, 0o700)); err != nil {
 		return nil, err
 	}
-	fabric, err := createFabric()
+	clients, err := openNamespace(threadNamespacePath)
 	if err != nil {
 		return nil, err
 	}
+	fabric, err := createFabric()
+	if err != nil {
+		clients.close()
+		return nil, err
+	}
 	l := &Local{
-		config: config, fabric: fabric, nodes: map[string]*localNode{}, clientAddress: clientAddresses[0],
+		config: config, fabric: fabric, clients: clients, nodes: map[string]*localNode{}, clientAddress: clientAddresses[0],
 		lastHostAddress: nodeNetwork.Addr(), lastGatewayAddress: gatewayNetwork.Addr(),
 	}
 	if config.Span != nil {
-		if l.tunnels, err = createTunnels(config.Span, fabric); err != nil {
+		if l.tunnels, err = createTunnels(config.Span, fabric, clients); err != nil {
+			clients.close()
 			fabric.close()
 			return nil, err
 		}
@@ -114,6 +122,9 @@ func NewLocal(config Config) (*Local, error) {
 		if err := l.updateClientRouteLocked(); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
+	}
+	if l.players, err = createPlayerNamespace(l.clientAddress); err != nil {
+		return nil, errors.Join(err, l.Close())
 	}
 	if config.ZoneRTT > 0 {
 		l.delay = &zoneDelay{fabric: fabric, oneWay: config.ZoneRTT / 2, tables: map[string]int{}}
@@ -397,6 +408,10 @@ func (l *Local) Close() error {
 		l.delay.close()
 	}
 	l.fabric.close()
+	l.clients.close()
+	if l.players != nil {
+		l.players.close()
+	}
 	if l.touchedMemory != nil {
 		err, l.touchedMemory = errors.Join(err, unix.Munmap(l.touchedMemory)), nil
 	}

@@ -39,6 +39,11 @@ func createNamespace() (*namespace, error) {
 
 func (n *namespace) getDescriptor() int { return int(n.file.Fd()) }
 
+// getPath returns a path that the other processes of the sandbox can open.
+func (n *namespace) getPath() string {
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.getDescriptor())
+}
+
 func (n *namespace) close() { _ = n.file.Close() }
 
 // runInside calls function on a thread in the namespace. Sockets that it opens and processes that

@@ -63,7 +63,7 @@ func configureNamespace(forwarding bool, localAddresses ...netip.Addr) error {
 
 // configureClientNamespace prepares the sandbox's own namespace. It refuses a namespace that is in
 // use, so that it can never change the machine's network.
-func configureClientNamespace(usesReno, forwarding bool, clientAddresses []netip.Addr) error {
+func configureClientNamespace(usesReno bool, clientAddresses []netip.Addr) error {
 	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func configureClientNamespace(usesReno, forwarding bool, clientAddresses []netip
 	}
 	return errors.Join(
 		err,
-		configureNamespace(forwarding, clientAddresses...),
+		configureNamespace(true, clientAddresses...),
 		writeNetworkSettings(map[string]string{
 			"ipv4/ip_local_port_range":       "1024 65535",
 			"ipv4/tcp_tw_reuse":              "1",
@@ -152,7 +152,7 @@ func (a *attachment) configureLinks(fabric *namespace, node Node, clientAddress 
 		if a.nodeLink, err = configureNodeLink(fabricLinkName, node.Address, routerAddress, nodeNetwork); err != nil {
 			return err
 		}
-		if _, err := configureNodeLink(managementLinkName, node.Address, clientAddress, clientNetwork); err != nil {
+		if _, err := configureNodeLink(managementLinkName, node.Address, clientAddress, clientNetwork, netip.PrefixFrom(PlayerAddress, 32)); err != nil {
 			return err
 		}
 		if node.LinkBytesPerSecond > 0 {
@@ -161,7 +161,7 @@ func (a *attachment) configureLinks(fabric *namespace, node Node, clientAddress 
 			}
 		}
 		// A gateway whose TUN device is gone must not answer clients with ICMP errors.
-		return addFallbackRoute(VMNetwork, unix.RTN_BLACKHOLE)
+		return errors.Join(addFallbackRoute(VMNetwork, unix.RTN_BLACKHOLE), addFallbackRoute(PublicNetwork, unix.RTN_BLACKHOLE))
 	})
 }
 
@@ -181,7 +181,7 @@ func (a *attachment) createPeerLink(name, nodeLinkName string, nodeAddress netip
 	return link, errors.Join(addNeighbour(link, nodeAddress, nodeHardwareAddress), netlink.RouteAdd(route))
 }
 
-func configureNodeLink(name string, nodeAddress, nextHop netip.Addr, destination netip.Prefix) (netlink.Link, error) {
+func configureNodeLink(name string, nodeAddress, nextHop netip.Addr, destinations ...netip.Prefix) (netlink.Link, error) {
 	link, err := netlink.LinkByName(name)
 	if err != nil {
 		return nil, err
@@ -190,10 +190,12 @@ func configureNodeLink(name string, nodeAddress, nextHop netip.Addr, destination
 		netlink.AddrAdd(link, &netlink.Addr{IPNet: convertAddress(nodeAddress)}),
 		netlink.LinkSetUp(link),
 		addNeighbour(link, nextHop, peerHardwareAddress),
-		netlink.RouteAdd(&netlink.Route{
-			LinkIndex: link.Attrs().Index, Dst: convertPrefix(destination), Gw: nextHop.AsSlice(), Flags: int(netlink.FLAG_ONLINK),
-		}),
 	)
+	for _, destination := range destinations {
+		err = errors.Join(err, netlink.RouteAdd(&netlink.Route{
+			LinkIndex: link.Attrs().Index, Dst: convertPrefix(destination), Gw: nextHop.AsSlice(), Flags: int(netlink.FLAG_ONLINK),
+		}))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("configure %s: %w", name, err)
 	}

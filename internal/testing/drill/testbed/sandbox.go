@@ -182,12 +182,16 @@ func killSandboxProcesses() error {
 	}
 }
 
-// ExecInClientNamespace replaces the calling process by a command in the client namespace of the
+// ClientNamespacePath is a path inside a sandbox.
+const ClientNamespacePath = "/proc/1/ns/net"
+
+// ExecInNamespace replaces the calling process by a command in the network namespace that has namespacePath in the
 // sandbox whose init process is initPID. It returns only on failure.
-func ExecInClientNamespace(initPID int, command, environment []string) error {
+func ExecInNamespace(initPID int, namespacePath string, command, environment []string) error {
+	namespacePath = fmt.Sprintf("/proc/%d/root%s", initPID, namespacePath)
 	if os.Geteuid() != 0 {
 		// Only a single-threaded process can join a user namespace, and a Go process never is one.
-		command = append([]string{"nsenter", "--target", fmt.Sprint(initPID), "--user", "--net", "--preserve-credentials", "--"}, command...)
+		command = append([]string{"nsenter", "--target", fmt.Sprint(initPID), "--user", "--net=" + namespacePath, "--preserve-credentials", "--"}, command...)
 	}
 	path, err := exec.LookPath(command[0])
 	if err != nil {
@@ -197,10 +201,10 @@ func ExecInClientNamespace(initPID int, command, environment []string) error {
 	if os.Geteuid() != 0 {
 		return execute()
 	}
-	clientNamespace, err := openNamespace(fmt.Sprintf("/proc/%d/ns/net", initPID))
+	entered, err := openNamespace(namespacePath)
 	if err != nil {
 		return err
 	}
-	defer clientNamespace.close()
-	return clientNamespace.runInside(execute)
+	defer entered.close()
+	return entered.runInside(execute)
 }

@@ -71,14 +71,9 @@ type spanTunnels struct {
 	nextGatewayMachine *netlink.NexthopInfo
 }
 
-func createTunnels(span *Span, fabric *namespace) (*spanTunnels, error) {
-	clients, err := openNamespace(threadNamespacePath)
-	if err != nil {
-		return nil, err
-	}
-	defer clients.close()
+func createTunnels(span *Span, fabric, clients *namespace) (*spanTunnels, error) {
 	t := &spanTunnels{span: span, fabric: fabric}
-	err = (&namespace{file: span.Network}).runInside(func() (err error) {
+	err := (&namespace{file: span.Network}).runInside(func() (err error) {
 		link, err := findLinkTo(span.Addresses[(span.Index+1)%len(span.Addresses)])
 		if err != nil {
 			return err

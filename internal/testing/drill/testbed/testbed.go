@@ -8,8 +8,8 @@
 // network, so testbeds do not interfere with each other, and the kernel frees everything when the
 // sandbox ends.
 //
-//	           client namespace (10.101.0.1-8)
-//	    | mgmt0                          | mgmt0: multipath route to the VM network
+//	           client namespace (10.101.0.1-8) ---- player namespace (198.51.100.2)
+//	    | mgmt0                          | mgmt0: multipath route to the VM network, and one route per pool
 //	host namespace ...               gateway namespace ...
 //	    | eth0, capped both ways         | eth0
 //	           fabric namespace (routes 10.100.0.0/16)
@@ -145,6 +145,8 @@ type Testbed interface {
 	Controller
 	// AddNode assigns an address and an empty data directory. The node is not started.
 	AddNode(spec NodeSpec) (Node, error)
+	// GetPoolHook returns the gateways' --pool-hook, or "" if the testbed cannot route by pool.
+	GetPoolHook() (string, error)
 	// Start connects the node and runs command on it. For a gateway, it returns once clients are
 	// routed to it.
 	Start(ctx context.Context, name string, command []string) error
