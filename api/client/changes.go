@@ -77,3 +77,8 @@ func (c *Client) DrainHost(ctx context.Context, request *evacv1.DrainHostRequest
 func (c *Client) CordonHost(ctx context.Context, request *evacv1.CordonHostRequest) (*evacv1.CordonHostResponse, error) {
 	return sendChange(ctx, c, request, c.EvacServiceClient.CordonHost)
 }
+
+// UpdateSettings is the API call with its preconditions filled in.
+func (c *Client) UpdateSettings(ctx context.Context, request *evacv1.UpdateSettingsRequest) (*evacv1.UpdateSettingsResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.UpdateSettings)
+}

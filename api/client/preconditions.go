@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ type preconditions struct {
 	name            string
 	vmID, hostID    *string
 	revision, epoch *uint64
+	// isSettings is true if revision is that of the cluster's settings.
+	isSettings bool
 }
 
 func getPreconditions(request any) preconditions {
@@ -59,11 +62,13 @@ func getPreconditions(request any) preconditions {
 	case *evacv1.RecoverGroupsRequest:
 		return preconditions{name: r.Vm, vmID: &r.VmId}
 	case *evacv1.RevokeHostRequest:
-		return preconditions{name: r.Name, hostID: &r.HostId}
+		return preconditions{name: r.Name, hostID: &r.HostId, revision: &r.Revision}
 	case *evacv1.DrainHostRequest:
-		return preconditions{name: r.Name, hostID: &r.HostId}
+		return preconditions{name: r.Name, hostID: &r.HostId, revision: &r.Revision}
 	case *evacv1.CordonHostRequest:
-		return preconditions{name: r.Name, hostID: &r.HostId}
+		return preconditions{name: r.Name, hostID: &r.HostId, revision: &r.Revision}
+	case *evacv1.UpdateSettingsRequest:
+		return preconditions{isSettings: true, revision: &r.Revision}
 	}
 	return preconditions{}
 }
@@ -82,10 +87,15 @@ func setIfMissing[Value comparable](field *Value, value Value) {
 // fillPreconditions sets the fields that the caller has left empty.
 func (c *Client) fillPreconditions(ctx context.Context, fields preconditions, getVM func(context.Context, string) (*evacv1.VM, error)) error {
 	switch {
+	case fields.isSettings && isMissing(fields.revision):
+		response, err := c.GetSettings(ctx, &evacv1.GetSettingsRequest{})
+		*fields.revision = response.GetSettings().GetRevision()
+		return err
 	case fields.name == "":
-	case isMissing(fields.hostID):
+	case fields.hostID != nil && (isMissing(fields.hostID) || isMissing(fields.revision)):
 		response, err := c.GetHost(ctx, &evacv1.GetHostRequest{Name: fields.name})
-		*fields.hostID = response.GetHost().GetId()
+		setIfMissing(fields.hostID, response.GetHost().GetId())
+		setIfMissing(fields.revision, response.GetHost().GetRevision())
 		return err
 	case isMissing(fields.vmID) || isMissing(fields.revision) || isMissing(fields.epoch):
 		vm, err := getVM(ctx, fields.name)
@@ -118,7 +128,7 @@ func (c *Client) readVM(ctx context.Context, name string) (*evacv1.VM, error) {
 }
 
 // sendChange sends a copy of request with all preconditions. If a revision or epoch that the caller
-// did not supply is outdated, it reads the current one and tries again, always with the first VM ID.
+// did not supply is outdated, it reads the current one and tries again, always with the first VM or host ID.
 func sendChange[Request proto.Message, Response any](ctx context.Context, c *Client, request Request, call func(context.Context, Request) (*Response, error)) (*Response, error) {
 	request = proto.CloneOf(request)
 	given, getVM := getPreconditions(request), c.FindVM
@@ -132,7 +142,10 @@ func sendChange[Request proto.Message, Response any](ctx context.Context, c *Cli
 		if !isMissing(given.revision) && !isMissing(given.epoch) || !waitAfterConflict(ctx, err, conflictCount) {
 			return response, err
 		}
-		*given.vmID, getVM = *fields.vmID, c.readVM
+		if id := cmp.Or(fields.vmID, fields.hostID); id != nil {
+			*cmp.Or(given.vmID, given.hostID) = *id
+		}
+		getVM = c.readVM
 	}
 }
 

@@ -30,7 +30,9 @@ func TestEveryUnaryCallSendsItsPreconditions(t *testing.T) {
 			case *evacv1.ListImagesRequest:
 				return connect.NewResponse(&evacv1.ListImagesResponse{Images: []*evacv1.Image{{Id: "6", Name: vm.Spec.Name}}}), nil
 			case *evacv1.GetHostRequest:
-				return connect.NewResponse(&evacv1.GetHostResponse{Host: &evacv1.Host{Id: "4"}}), nil
+				return connect.NewResponse(&evacv1.GetHostResponse{Host: &evacv1.Host{Id: "4", Revision: 7}}), nil
+			case *evacv1.GetSettingsRequest:
+				return connect.NewResponse(&evacv1.GetSettingsResponse{Settings: &evacv1.Settings{Revision: 8}}), nil
 			}
 			return nil, errors.ErrUnsupported
 		}
@@ -49,6 +51,9 @@ func TestEveryUnaryCallSendsItsPreconditions(t *testing.T) {
 			if field := fields.ByName(fieldName); field != nil {
 				request.Interface().(proto.Message).ProtoReflect().Set(field, value)
 			}
+		}
+		if retained, ok := request.Interface().(*evacv1.DeleteRetainedObjectsRequest); ok {
+			retained.VmId = vm.Id // The VM no longer has a name, so its ID is the subject of the call.
 		}
 		call.Call([]reflect.Value{reflect.ValueOf(t.Context()), request})
 		for _, fieldName := range []protoreflect.Name{"vm_id", "host_id", "revision", "epoch", "version", "image_id"} {

@@ -1224,7 +1224,9 @@ type Host struct {
 	CpuCapacity  int32 `protobuf:"varint,200,opt,name=cpu_capacity,json=cpuCapacity,proto3" json:"cpu_capacity,omitempty"`
 	CpuUsedCount int32 `protobuf:"varint,201,opt,name=cpu_used_count,json=cpuUsedCount,proto3" json:"cpu_used_count,omitempty"`
 	// Unset if the host cannot run qemu guests.
-	Platform      *Platform `protobuf:"bytes,202,opt,name=platform,proto3" json:"platform,omitempty"`
+	Platform *Platform `protobuf:"bytes,202,opt,name=platform,proto3" json:"platform,omitempty"`
+	// Increases with every RevokeHost, DrainHost and CordonHost. Zero if the host does not answer.
+	Revision      uint64 `protobuf:"varint,410,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1504,13 @@ func (x *Host) GetPlatform() *Platform {
 		return x.Platform
 	}
 	return nil
+}
+
+func (x *Host) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // A guest moves live only between hosts that agree in the first four fields and have its CPU model.
@@ -1922,7 +1931,6 @@ type Instance struct {
 	// The latest attempt of the VM's probe has passed.
 	ProbePassed bool `protobuf:"varint,200,opt,name=probe_passed,json=probePassed,proto3" json:"probe_passed,omitempty"`
 	// It has failed. Neither is set before the first attempt after a boot, a migration or an agent restart.
-	// This field needs cluster version 3.
 	ProbeFailed   bool `protobuf:"varint,201,opt,name=probe_failed,json=probeFailed,proto3" json:"probe_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5616,6 +5624,7 @@ type RevokeHostRequest struct {
 	// Withdraws the injected notices instead. A notice from the cloud stays.
 	Withdraw      bool   `protobuf:"varint,3,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	HostId        string `protobuf:"bytes,13,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Revision      uint64 `protobuf:"varint,410,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5678,6 +5687,13 @@ func (x *RevokeHostRequest) GetHostId() string {
 	return ""
 }
 
+func (x *RevokeHostRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type RevokeHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -5726,6 +5742,7 @@ type DrainHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	HostId        string                 `protobuf:"bytes,13,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,410,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5772,6 +5789,13 @@ func (x *DrainHostRequest) GetHostId() string {
 		return x.HostId
 	}
 	return ""
+}
+
+func (x *DrainHostRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type DrainHostResponse struct {
@@ -5823,6 +5847,7 @@ type CordonHostRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cordoned      bool                   `protobuf:"varint,2,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	HostId        string                 `protobuf:"bytes,13,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,410,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5876,6 +5901,13 @@ func (x *CordonHostRequest) GetHostId() string {
 		return x.HostId
 	}
 	return ""
+}
+
+func (x *CordonHostRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type CordonHostResponse struct {
@@ -6171,8 +6203,10 @@ type Settings struct {
 	ObjectStoreFetchRate int64 `protobuf:"varint,181,opt,name=object_store_fetch_rate,json=objectStoreFetchRate,proto3" json:"object_store_fetch_rate,omitempty"`
 	// The IPv4 prefixes that have a route to the VM network. Only packets of other networks use public addresses.
 	PrivateNetworks []string `protobuf:"bytes,420,rep,name=private_networks,json=privateNetworks,proto3" json:"private_networks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Increases with every UpdateSettings, and with other changes of the whole cluster, such as a new image.
+	Revision      uint64 `protobuf:"varint,410,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -6245,6 +6279,13 @@ func (x *Settings) GetPrivateNetworks() []string {
 		return x.PrivateNetworks
 	}
 	return nil
+}
+
+func (x *Settings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // A directory in a bucket with the S3 API, and the secrets for its objects. No call returns them.
@@ -6420,6 +6461,7 @@ type UpdateSettingsRequest struct {
 	ObjectStoreFetchRate *int64             `protobuf:"varint,181,opt,name=object_store_fetch_rate,json=objectStoreFetchRate,proto3,oneof" json:"object_store_fetch_rate,omitempty"`
 	// Replaces the list, unless it is empty. The connections of networks that enter or leave it break.
 	PrivateNetworks []string `protobuf:"bytes,420,rep,name=private_networks,json=privateNetworks,proto3" json:"private_networks,omitempty"`
+	Revision        uint64   `protobuf:"varint,410,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -6494,6 +6536,13 @@ func (x *UpdateSettingsRequest) GetPrivateNetworks() []string {
 		return x.PrivateNetworks
 	}
 	return nil
+}
+
+func (x *UpdateSettingsRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type UpdateSettingsResponse struct {
@@ -9016,7 +9065,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x03 \x01(\tR\bseverity\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\x96\v\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xb3\v\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -9059,7 +9108,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"conditions\x12\"\n" +
 	"\fcpu_capacity\x18\xc8\x01 \x01(\x05R\vcpuCapacity\x12%\n" +
 	"\x0ecpu_used_count\x18\xc9\x01 \x01(\x05R\fcpuUsedCount\x12.\n" +
-	"\bplatform\x18\xca\x01 \x01(\v2\x11.evac.v1.PlatformR\bplatform\"\xd9\x01\n" +
+	"\bplatform\x18\xca\x01 \x01(\v2\x11.evac.v1.PlatformR\bplatform\x12\x1b\n" +
+	"\brevision\x18\x9a\x03 \x01(\x04R\brevision\"\xd9\x01\n" +
 	"\bPlatform\x12 \n" +
 	"\vaccelerator\x18\x01 \x01(\tR\vaccelerator\x12%\n" +
 	"\x0efirmware_bytes\x18\x02 \x01(\x03R\rfirmwareBytes\x12\x1d\n" +
@@ -9352,23 +9402,26 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"a\n" +
 	"\x0fGetHostResponse\x12!\n" +
 	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\x12+\n" +
-	"\x06detail\x18\x02 \x01(\v2\x13.evac.v1.HostDetailR\x06detail\"\x8f\x01\n" +
+	"\x06detail\x18\x02 \x01(\v2\x13.evac.v1.HostDetailR\x06detail\"\xac\x01\n" +
 	"\x11RevokeHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\x06notice\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06notice\x12\x1a\n" +
 	"\bwithdraw\x18\x03 \x01(\bR\bwithdraw\x12\x17\n" +
-	"\ahost_id\x18\r \x01(\tR\x06hostId\"7\n" +
+	"\ahost_id\x18\r \x01(\tR\x06hostId\x12\x1b\n" +
+	"\brevision\x18\x9a\x03 \x01(\x04R\brevision\"7\n" +
 	"\x12RevokeHostResponse\x12!\n" +
-	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\"?\n" +
+	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\"\\\n" +
 	"\x10DrainHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ahost_id\x18\r \x01(\tR\x06hostId\"6\n" +
+	"\ahost_id\x18\r \x01(\tR\x06hostId\x12\x1b\n" +
+	"\brevision\x18\x9a\x03 \x01(\x04R\brevision\"6\n" +
 	"\x11DrainHostResponse\x12!\n" +
-	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\"\\\n" +
+	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\"y\n" +
 	"\x11CordonHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bcordoned\x18\x02 \x01(\bR\bcordoned\x12\x17\n" +
-	"\ahost_id\x18\r \x01(\tR\x06hostId\"7\n" +
+	"\ahost_id\x18\r \x01(\tR\x06hostId\x12\x1b\n" +
+	"\brevision\x18\x9a\x03 \x01(\x04R\brevision\"7\n" +
 	"\x12CordonHostResponse\x12!\n" +
 	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\"v\n" +
 	"\x15PlanEvacuationRequest\x12\x14\n" +
@@ -9388,7 +9441,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\x8f\x02\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\xac\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05R\tgroupSize\x12(\n" +
@@ -9396,7 +9449,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11pause_rebalancing\x18\x03 \x01(\bR\x10pauseRebalancing\x12)\n" +
 	"\x10object_store_url\x18\xb4\x01 \x01(\tR\x0eobjectStoreUrl\x126\n" +
 	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03R\x14objectStoreFetchRate\x12*\n" +
-	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworks\"\xbc\x01\n" +
+	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworks\x12\x1b\n" +
+	"\brevision\x18\x9a\x03 \x01(\x04R\brevision\"\xbc\x01\n" +
 	"\x11ObjectStoreAccess\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
 	"\bdata_key\x18\x02 \x01(\fR\adataKey\x12\"\n" +
@@ -9405,7 +9459,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11use_instance_role\x18\x05 \x01(\bR\x0fuseInstanceRole\"\x14\n" +
 	"\x12GetSettingsRequest\"D\n" +
 	"\x13GetSettingsResponse\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x9b\x03\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\xb8\x03\n" +
 	"\x15UpdateSettingsRequest\x12\"\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01\x12-\n" +
@@ -9413,7 +9467,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11pause_rebalancing\x18\x03 \x01(\bH\x02R\x10pauseRebalancing\x88\x01\x01\x12>\n" +
 	"\fobject_store\x18\xb4\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\vobjectStore\x12;\n" +
 	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03H\x03R\x14objectStoreFetchRate\x88\x01\x01\x12*\n" +
-	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworksB\r\n" +
+	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworks\x12\x1b\n" +
+	"\brevision\x18\x9a\x03 \x01(\x04R\brevisionB\r\n" +
 	"\v_group_sizeB\x13\n" +
 	"\x11_accept_disk_riskB\x14\n" +
 	"\x12_pause_rebalancingB\x1a\n" +

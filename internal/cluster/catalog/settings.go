@@ -73,9 +73,15 @@ func (s Setting[T]) Update(ctx context.Context, c *Client, change func(current T
 			return value, err
 		}
 		current := values[s.Name]
-		updated := settingValue{Revision: max(current.Revision+1, uint64(time.Now().UnixMicro())), Data: data}
-		if bytes.Equal(updated.Data, current.Data) {
+		updated := settingValue{Revision: max(uint64(values.getRevision())+1, uint64(time.Now().UnixMicro())), Data: data}
+		switch operatorRequest := getSettingsRequest(ctx); {
+		case operatorRequest == nil && bytes.Equal(updated.Data, current.Data):
 			return value, nil
+		case operatorRequest == nil:
+		case operatorRequest.isSuperseded(s.Name, current):
+			return value, fmt.Errorf("a later request has set %s: %w", s.Name, errSettingChanged)
+		default:
+			operatorRequest.ownRevisions[s.Name] = updated.Revision
 		}
 		request := command{SetSetting: &settingCommand{Name: s.Name, ExpectedRevision: current.Revision, Value: updated}}
 		if err = c.proposeCommand(ctx, settingsShard, request); err == nil {

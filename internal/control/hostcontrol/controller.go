@@ -29,7 +29,6 @@ import (
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/objectstore"
 	"evac/internal/memory/standby"
-	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
 
@@ -40,9 +39,6 @@ const (
 	discardLeadTime = 2 * time.Second
 	discardLagTime  = time.Minute
 )
-
-// ChangeMethod applies a Change on the called host and returns its status afterwards.
-var ChangeMethod = transport.Method[Change, Status]{Name: "host.change", Class: linksched.ClassControl}
 
 // Config holds the controller's dependencies.
 type Config struct {
@@ -110,6 +106,7 @@ type Controller struct {
 	// mu guards the fields below, and orders the application of inputs to the components.
 	mu               sync.Mutex
 	inputs           stateInputs
+	revision         revision
 	loggedConditions string
 	retention        retention
 }
@@ -131,10 +128,7 @@ func Start(config Config) *Controller {
 		c.saveState()
 		return struct{}{}, nil
 	})
-	ChangeMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, change Change) (Status, error) {
-		c.ApplyChange(change)
-		return c.GetStatus(StatusRequest{}), nil
-	})
+	ChangeMethod.Handle(c.Transport, c.handleChange)
 	StatusMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, request StatusRequest) (Status, error) {
 		return c.GetStatus(request), nil
 	})
@@ -173,6 +167,7 @@ func (c *Controller) restoreState() {
 	if !c.HasNoticeSource {
 		saved.isCordonedByCloud, saved.isDrainedByCloud = false, false
 	}
+	c.revision = saved.revision
 	c.outbox.addEvents(saved.pendingEvents)
 	for _, disk := range saved.recordedDisks {
 		c.recordedDisks.followDisk(disk)
@@ -190,6 +185,7 @@ func (c *Controller) saveState() {
 	defer func() { <-c.saveTurn }()
 	c.mu.Lock()
 	current := savedState{stateInputs: c.inputs.rebaseTimes(time.Now(), 0), pendingEvents: extractEvents(c.outbox.listPending())}
+	current.revision = c.revision
 	c.mu.Unlock()
 	current.boot = c.ReadBoot()
 	if current.getState().IsLeaving() {
@@ -214,8 +210,11 @@ func (c *Controller) saveOnSignal() {
 // ApplyChange alters the host's state, tells the components and the other hosts, and then saves it.
 // Only an operator's change waits for that: a stalled volume must block neither the next poll nor a shutdown.
 func (c *Controller) ApplyChange(change Change) {
+	c.mu.Lock()
+	hasEffect := c.updateInputsLocked(change)
+	c.mu.Unlock()
 	switch {
-	case !c.updateInputs(change):
+	case !hasEffect:
 	case change.Cloud != nil || !change.exitDeadline.IsZero():
 		workqueue.Notify(c.saveSignal)
 	default:
@@ -223,10 +222,8 @@ func (c *Controller) ApplyChange(change Change) {
 	}
 }
 
-// updateInputs reports whether change had an effect.
-func (c *Controller) updateInputs(change Change) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// updateInputsLocked reports whether change had an effect.
+func (c *Controller) updateInputsLocked(change Change) bool {
 	inputs := c.inputs.applyChange(change, time.Now())
 	if inputs == c.inputs || c.ctx.Err() != nil {
 		return false

@@ -143,7 +143,10 @@ func (c *Controller) runWhileLeaving(since time.Time, action func()) {
 
 // GetStatus returns the host's current status.
 func (c *Controller) GetStatus(request StatusRequest) Status {
+	// The revision is read first, so that it is never later than the state.
+	revision := c.getRevision()
 	status := c.buildStatus(request)
+	status.Revision = revision
 	if status.Released && !c.isReleaseReported.Load() {
 		status.Released = false
 		workqueue.Notify(c.releaseSignal)

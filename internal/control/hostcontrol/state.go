@@ -169,6 +169,7 @@ type savedState struct {
 	pendingEvents []catalog.Event
 	recordedDisks []ids.VMID
 	boot          Boot
+	revision      revision
 }
 
 type stateFile struct {
@@ -178,9 +179,10 @@ type stateFile struct {
 	// RecordedDisks holds the disks whose records may name the host while it is leaving.
 	RecordedDisks []ids.VMID `json:"recorded_disks,omitempty"`
 	// The remaining fields are absent from the files of cluster version 2.
-	IsCordonedByCloud bool `json:"cloud_cordon,omitempty"`
-	IsDrainedByCloud  bool `json:"cloud_drain,omitempty"`
-	Boot              Boot `json:"boot,omitzero"`
+	IsCordonedByCloud bool     `json:"cloud_cordon,omitempty"`
+	IsDrainedByCloud  bool     `json:"cloud_drain,omitempty"`
+	Boot              Boot     `json:"boot,omitzero"`
+	Revision          revision `json:"revision,omitempty"`
 }
 
 // loadState drops deadlines that have passed: a host that starts after one has outlived it.
@@ -202,6 +204,7 @@ func loadState(files vfs.FS, directory string, now time.Time, boot Boot) (savedS
 	}
 	content.isCordonedByCloud, content.isDrainedByCloud = content.IsCordonedByCloud, content.IsDrainedByCloud
 	saved := savedState{stateInputs: content.rebaseTimes(now, boot.measureClockStep(content.Boot)).dropPastDeadlines(now)}
+	saved.revision = content.Revision
 	if saved.getState().IsLeaving() {
 		saved.recordedDisks = content.RecordedDisks
 	}
@@ -213,7 +216,7 @@ func loadState(files vfs.FS, directory string, now time.Time, boot Boot) (savedS
 
 // saveState replaces the state file atomically and durably.
 func saveState(files vfs.FS, directory string, state savedState) error {
-	content := stateFile{stateInputs: state.stateInputs, RecordedDisks: state.recordedDisks, Boot: state.boot}
+	content := stateFile{stateInputs: state.stateInputs, RecordedDisks: state.recordedDisks, Boot: state.boot, Revision: state.revision}
 	content.IsCordonedByCloud, content.IsDrainedByCloud = state.isCordonedByCloud, state.isDrainedByCloud
 	if content.Version = stateFileVersion; len(state.pendingEvents) > 0 {
 		content.PendingEvents = wire.Encode(state.pendingEvents)

@@ -33,6 +33,8 @@ type Status struct {
 	Load                        placement.Load
 	Cordoned, Draining, Revoked bool          `cbor:",omitempty"`
 	TimeToDeadline              time.Duration `cbor:",omitempty"`
+	// Revision is the precondition of a ChangeRequest.
+	Revision uint64 `cbor:"410,keyasint,omitempty"`
 	// RequestingExit is set while a shutdown decides whether to start its drain, and afterwards.
 	RequestingExit bool `cbor:",omitempty"`
 

@@ -117,6 +117,7 @@ func convertHost(report clusterstate.Host) *evacv1.Host {
 		return host
 	}
 	host.MemoryUsedBytes, host.MemoryReserveBytes, host.DiskUsedBytes = status.Load.Memory.UsedBytes, status.Load.Memory.ReserveBytes, status.Load.DiskUsedBytes
+	host.Revision = status.Revision
 	host.MemoryStandbyBytes = status.Load.Memory.CachedBytes
 	cpu := status.Load.Memory.CPU
 	if host.CpuCapacity, host.CpuUsedCount = int32(cpu.Capacity), int32(cpu.UsedCount); cpu.Host != nil {

@@ -2,11 +2,13 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/hostcontrol"
@@ -74,7 +76,14 @@ func (s *Server) GetHost(ctx context.Context, request *evacv1.GetHostRequest) (*
 	return &evacv1.GetHostResponse{Host: convertHost(report), Detail: detail}, nil
 }
 
-func (s *Server) changeHost(ctx context.Context, name, expectedID string, change hostcontrol.Change) (*evacv1.Host, error) {
+type hostChangeRequest interface {
+	GetName() string
+	GetHostId() string
+	GetRevision() uint64
+}
+
+func (s *Server) changeHost(ctx context.Context, request hostChangeRequest, change hostcontrol.Change) (*evacv1.Host, error) {
+	name, expectedID := request.GetName(), request.GetHostId()
 	member, err := s.findAgent(name)
 	if err == nil && expectedID != "" {
 		err = validateID("host_id", name, member.ID, expectedID)
@@ -84,8 +93,17 @@ func (s *Server) changeHost(ctx context.Context, name, expectedID string, change
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	status, err := hostcontrol.ChangeMethod.Call(ctx, s.Transport, member.ID, change)
-	if err != nil {
+	conditional := hostcontrol.ChangeRequest{Change: change, ExpectedRevision: request.GetRevision()}
+	if delay := time.Since(getArrival(ctx).earliestSendTime); delay > maxRequestDelay {
+		conditional.MaxDelay = delay
+	}
+	status, err := hostcontrol.ChangeMethod.Call(ctx, s.Transport, member.ID, conditional)
+	switch {
+	case errors.Is(err, hostcontrol.ErrOutdatedRevision):
+		return nil, newRefusal(connect.CodeAborted, client.RefusalOutdated, "host %s: %v; the request was not executed", name, err)
+	case errors.Is(err, hostcontrol.ErrChangedAfterSend):
+		return nil, newRefusal(connect.CodeUnavailable, client.RefusalDelayed, "host %s: %v, so it was not executed; repeat it, or set revision", name, err)
+	case err != nil:
 		return nil, fmt.Errorf("host %s does not answer: %w", name, err)
 	}
 	return convertHost(clusterstate.Host{Member: member, IsReachable: true, Status: status}), nil
@@ -101,24 +119,24 @@ func validateNotice(notice time.Duration) error {
 // RevokeHost implements the API call of the same name.
 func (s *Server) RevokeHost(ctx context.Context, request *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
 	if request.Withdraw {
-		host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{WithdrawNotice: true})
+		host, err := s.changeHost(ctx, request, hostcontrol.Change{WithdrawNotice: true})
 		return &evacv1.RevokeHostResponse{Host: host}, err
 	}
 	if err := validateNotice(request.Notice.AsDuration()); err != nil {
 		return nil, err
 	}
-	host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{Revoke: true, Notice: request.Notice.AsDuration()})
+	host, err := s.changeHost(ctx, request, hostcontrol.Change{Revoke: true, Notice: request.Notice.AsDuration()})
 	return &evacv1.RevokeHostResponse{Host: host}, err
 }
 
 // DrainHost implements the API call of the same name.
 func (s *Server) DrainHost(ctx context.Context, request *evacv1.DrainHostRequest) (*evacv1.DrainHostResponse, error) {
-	host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{Drain: true})
+	host, err := s.changeHost(ctx, request, hostcontrol.Change{Drain: true})
 	return &evacv1.DrainHostResponse{Host: host}, err
 }
 
 // CordonHost implements the API call of the same name.
 func (s *Server) CordonHost(ctx context.Context, request *evacv1.CordonHostRequest) (*evacv1.CordonHostResponse, error) {
-	host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{Cordon: request.Cordoned, Uncordon: !request.Cordoned})
+	host, err := s.changeHost(ctx, request, hostcontrol.Change{Cordon: request.Cordoned, Uncordon: !request.Cordoned})
 	return &evacv1.CordonHostResponse{Host: host}, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
@@ -14,6 +15,11 @@ import (
 func (s *Server) readSettings(ctx context.Context) (*evacv1.Settings, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	// The revision is read first, so that it is never later than the values.
+	revision, err := s.Catalog.ReadSettingsRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
 	groupSize, err := s.Provisioner.ReadGroupSize(ctx)
 	if err != nil {
 		return nil, err
@@ -32,7 +38,7 @@ func (s *Server) readSettings(ctx context.Context) (*evacv1.Settings, error) {
 	}
 	isRebalancingPaused, err := s.Provisioner.ReadRebalancingPause(ctx)
 	return &evacv1.Settings{
-		ObjectStoreUrl: store.URL, ObjectStoreFetchRate: store.FetchRate, PrivateNetworks: privateNetworks,
+		Revision: uint64(revision), ObjectStoreUrl: store.URL, ObjectStoreFetchRate: store.FetchRate, PrivateNetworks: privateNetworks,
 		GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk, PauseRebalancing: isRebalancingPaused,
 	}, err
 }
@@ -62,9 +68,29 @@ func validateSettings(request *evacv1.UpdateSettingsRequest) error {
 	return nil
 }
 
+// beginSettingsRequest refuses a request that may precede a change of the settings, and returns the context for its updates.
+func (s *Server) beginSettingsRequest(ctx context.Context, expectedRevision uint64) (context.Context, error) {
+	revision, err := s.Catalog.ReadSettingsRevision(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case expectedRevision == 0 && s.mayPrecedeChange(ctx, change{storedTime: revision.GetTime()}):
+		return nil, newRefusal(connect.CodeUnavailable, client.RefusalDelayed,
+			"the settings may have been changed after the request was sent, so it was not executed; repeat it, or set revision")
+	case expectedRevision != 0 && expectedRevision != uint64(revision):
+		return nil, newRefusal(connect.CodeAborted, client.RefusalOutdated,
+			"the settings have changed: their revision is %d, expected %d; the request was not executed", revision, expectedRevision)
+	}
+	return catalog.BeginSettingsRequest(ctx, revision), nil
+}
+
 // UpdateSettings implements the API call of the same name. After its first commit, only an outage can fail it.
 func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSettingsRequest) (*evacv1.UpdateSettingsResponse, error) {
 	if err := validateSettings(request); err != nil {
+		return nil, err
+	}
+	ctx, err := s.beginSettingsRequest(ctx, request.Revision)
+	if err != nil {
 		return nil, err
 	}
 	// This goes first, because the store or the current setting can still refuse it.

@@ -70,14 +70,16 @@ func (r *runner) deliverNotice(ctx context.Context, host *node, onFirstAttempt f
 	for {
 		r.mu.Lock()
 		remaining, isAnswering, isGone := time.Until(host.notice.deadline), host.isAnswering(), host.isGone
-		hostID := host.status.GetHost().GetId() // It saves the client a lookup.
+		hostID := host.status.GetHost().GetId()
 		r.mu.Unlock()
 		if remaining <= 0 || isGone {
 			return err
 		}
 		if err = nil; isAnswering {
 			callCtx, cancel := context.WithTimeout(ctx, time.Second)
-			_, err = r.cluster.GetClient(host.name).RevokeHost(callCtx, &evacv1.RevokeHostRequest{Name: host.name, HostId: hostID, Notice: durationpb.New(remaining)})
+			// A lookup of the revision would postpone the deadline by its duration.
+			request := &evacv1.RevokeHostRequest{Name: host.name, HostId: hostID, Notice: durationpb.New(remaining)}
+			_, err = r.cluster.GetClient(host.name).EvacServiceClient.RevokeHost(callCtx, request)
 			cancel()
 			host.requestPoll()
 			if err == nil {
