@@ -69,8 +69,10 @@ func newController(config Config, disk ids.VMID) *controller {
 // maintainDisk performs one pass, and returns the delay until the next. Zero waits for an event.
 func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record, voters []ids.HostID) time.Duration {
 	if record.GetVersion() != c.published.GetVersion() {
-		c.publishRecord(record)
 		c.passDelay, c.settledSignature = 0, nil
+	}
+	if record.IsLaterThan(c.published) {
+		c.publishRecord(record)
 	}
 	if record.Deleted {
 		return 0

@@ -54,6 +54,12 @@
 // A leader closes the log of a dead writer by the same steps, between diskrecord.SuspendWriter and diskrecord.CloseLog.
 // A writer that has stopped for good needs none of them: its commit point is the head.
 //
+// # Checkpoints
+//
+// A checkpoint is a copy that covers every write up to its stamp, and merges like any other. A replica uploads one at its stamp
+// Applied, and only while it has no hole after the previous checkpoint and no block after Applied. A checkpoint does not count
+// as a copy for invariant 7.
+//
 // # Deletion of files
 //
 // A host deletes a replica on a record that does not list it, unless an earlier request has named a later version of

@@ -190,6 +190,11 @@ func (r *Record) adoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) {
 	}
 }
 
+func (o Operation) isAboutCheckpoints() bool {
+	return o >= operationCommitCheckpoint && o <= operationSuspendCheckpoints ||
+		slices.Contains([]Operation{operationHoldCheckpoint, operationReservePin, operationMovePin}, o)
+}
+
 func (r *Record) applyCheckpointCommand(command Command) error {
 	c, checkpoint := &r.Checkpoints, command.Checkpoint
 	c.Revision++
@@ -222,13 +227,14 @@ func (r *Record) commitCheckpoint(command Command) error {
 	if len(command.Hosts) != 1 || checkpoint.Manifest == "" {
 		return fmt.Errorf("checkpoint has the uploaders %v and the manifest %q: %w", command.Hosts, checkpoint.Manifest, ErrInvalidCommand)
 	}
-	switch uploader, _ := r.GetReplica(command.Hosts[0]); {
+	// With a log, any listed replica may upload what its coverage proves.
+	switch uploader, isListed := r.GetReplica(command.Hosts[0]); {
 	case checkpoint.Manifest == c.Latest.Manifest:
 		return nil
 	case checkpoint.Version != c.GetNextVersion() || checkpoint.Stamp.IsBefore(c.Latest.Stamp) || c.IsSuspended() && !command.IsRewritten:
 		return fmt.Errorf("version %d at %s, expected version %d at %s or later: %w",
 			checkpoint.Version, checkpoint.Stamp, c.GetNextVersion(), c.Latest.Stamp, ErrStaleCheckpoint)
-	case !uploader.Complete || uploader.JoinVersion != command.Expected.SetVersion:
+	case !isListed, uploader.JoinVersion != command.Expected.SetVersion, !uploader.Complete && !r.Log.IsEnabled:
 		return fmt.Errorf("uploader %s has left the replica set: %w", command.Hosts[0], ErrStaleCheckpoint)
 	}
 	// A replica that lacks the batch has been rolled back, and the checkpoint could not supply its absent blocks.

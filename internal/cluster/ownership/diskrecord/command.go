@@ -256,8 +256,7 @@ func (r *Record) applyCommand(command Command) error {
 		return nil
 	case r.Deleted && command.Operation != operationSuspendCheckpoints:
 		return ErrDeleted
-	case command.Operation >= operationCommitCheckpoint && command.Operation <= operationSuspendCheckpoints,
-		command.Operation == operationHoldCheckpoint, command.Operation == operationReservePin, command.Operation == operationMovePin:
+	case command.Operation.isAboutCheckpoints():
 		return r.applyCheckpointCommand(command)
 	case command.Operation == operationAttachUnlessLost && r.Lost && r.Detached:
 		return fmt.Errorf("disk is lost after the final batch %s: %w", r.Acknowledged, ErrVersionMismatch)

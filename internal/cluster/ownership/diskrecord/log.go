@@ -61,6 +61,14 @@ func NewLogRecord(sizeBytes int64, hosts []ids.HostID) Record {
 	return record
 }
 
+// NewClonedLogRecord is NewLogRecord for a disk that starts from origin, whose stamp is OriginStamp. Its replicas fill that
+// part of the history from origin.
+func NewClonedLogRecord(sizeBytes int64, hosts []ids.HostID, origin Checkpoint) Record {
+	record := NewLogRecord(sizeBytes, hosts)
+	record.Log.Start, record.Checkpoints.Latest = OriginStamp, origin
+	return record
+}
+
 // GetEntryOutcome decides the entry with stamp. An outdated record is safe: it leaves more entries undecided.
 func (r Record) GetEntryOutcome(stamp Stamp) EntryOutcome {
 	switch order := stamp.GetWriter().Compare(r.Log.Writer); {

@@ -104,8 +104,8 @@ func SetImporting(expected Version, isImporting bool) Command {
 	return Command{Operation: operationSetImporting, Expected: expected, Log: LogArguments{IsImporting: isImporting}}
 }
 
-// applyLogCommand is applyCommand for a record with Log.IsEnabled. Every change increments the version, so a
-// compare-and-swap that has been rejected once is rejected for good.
+// applyLogCommand is applyCommand for a record with Log.IsEnabled. Every change but those of Checkpoints increments
+// the version, so a compare-and-swap that has been rejected once is rejected for good.
 func (r *Record) applyLogCommand(command Command) error {
 	switch {
 	case command.Operation == operationMarkDeleted:
@@ -113,6 +113,8 @@ func (r *Record) applyLogCommand(command Command) error {
 		return nil
 	case r.Deleted:
 		return ErrDeleted
+	case command.Operation.isAboutCheckpoints():
+		return r.applyCheckpointCommand(command)
 	case command.Operation == operationAttachWriter:
 		return r.attachWriter(command)
 	case command.Expected != r.GetVersion():

@@ -165,6 +165,22 @@ func TestSuspendedDeviceAttachesAsALaterWriter(t *testing.T) {
 	}
 }
 
+func TestAnyListedReplicaOfALogUploadsCheckpoints(t *testing.T) {
+	record := applySteps(t, NewClonedLogRecord(1<<20, []ids.HostID{1, 2}, Checkpoint{Version: 1, Stamp: OriginStamp, Manifest: "origin"}),
+		func(Version) Command { return AttachWriter(1, 1, 11, 0, Handoff{}) },
+		func(v Version) Command { return OpenLog(v, OriginStamp, makeMembers(1, 2)) },
+		func(v Version) Command { return AddReplicas(v, 3) })
+	next, version := Checkpoint{Version: 2, Stamp: makeStamp(firstWriter, 1), Manifest: "next"}, record.GetVersion()
+	if err := Apply(&record, CommitCheckpoint(Replica{Host: 4}, next, false)); !errors.Is(err, ErrStaleCheckpoint) {
+		t.Errorf("the checkpoint of an unlisted host gives %v", err)
+	}
+	record = applySteps(t, record,
+		func(Version) Command { return CommitCheckpoint(record.Replicas[2], next, false) }, func(Version) Command { return AddPin("pin", 2) })
+	if pinned, _ := record.Checkpoints.GetPin("pin"); pinned != next || record.GetVersion() != version {
+		t.Errorf("the record is %+v, expected version %s and a pin of %+v", record, version, next)
+	}
+}
+
 func drawLogCommand(t *rapid.T, record Record, drawStamp func() Stamp) Command {
 	hosts := rapid.SliceOfN(rapid.SampledFrom([]ids.HostID{1, 2, 3, 4}), 0, 3)
 	v, stamp, members := record.GetVersion(), drawStamp(), makeMembers(hosts.Draw(t, "members")...)

@@ -1,0 +1,29 @@
+package disklog
+
+// listCheckpointSteps lets any host extend the latest checkpoint, or merge it like another copy. A checkpoint does not count
+// as a copy for a deletion or a trim.
+func (m *model) listCheckpointSteps(s, next *state, hostIndex int, emit emitFunc) {
+	h, latest := &s.hosts[hostIndex], s.checkpoint.coverage.getHighest()
+	isCovered := h.coverage.hasAll(makeInterval(latest, h.applied)) || m.mutation == uploadWithHole
+	hasLaterBlock := h.blockStamp > h.applied && m.mutation != uploadWithLaterBlock
+	if s.budget.checkpoints > 0 && h.applied > latest && isCovered && !hasLaterBlock {
+		*next = *s
+		next.budget.checkpoints--
+		next.checkpoint = copyMessage{makeInterval(0, h.applied), max(s.checkpoint.blockStamp, h.blockStamp)}
+		emit(next, describeStep("host %d uploads a checkpoint at %d", hostIndex, int(h.applied)))
+	}
+	if !h.coverage.hasAll(s.checkpoint.coverage) {
+		*next = *s
+		fetcher := &next.hosts[hostIndex]
+		if fetcher.blockStamp = max(h.blockStamp, s.checkpoint.blockStamp); m.mutation == fetchOverwritesLaterStamp {
+			fetcher.blockStamp = s.checkpoint.blockStamp
+		}
+		fetcher.coverage |= s.checkpoint.coverage
+		emit(next, describeStep("host %d merges the checkpoint", hostIndex))
+	}
+}
+
+// isCheckpointExact reports whether the latest checkpoint is the disk as of its stamp.
+func (s *state) isCheckpointExact() bool {
+	return s.checkpoint.blockStamp == (s.committed & s.blockWrites & s.checkpoint.coverage).getHighest()
+}
