@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -24,10 +26,11 @@ var shutdownWaitTime = time.Minute
 type guestOutcome string
 
 const (
-	outcomeUnknown    guestOutcome = "whose outcome is unknown"
-	outcomeMigrated   guestOutcome = "migrated live"
-	outcomeStopped    guestOutcome = "stopped meanwhile"
-	outcomeMemoryLost guestOutcome = "that lost their memory"
+	outcomeUnknown              guestOutcome = "whose outcome is unknown"
+	outcomeMigrated             guestOutcome = "migrated live"
+	outcomeMigratedAfterWarning guestOutcome = "migrated live after a warning, which restart if they still obey it"
+	outcomeStopped              guestOutcome = "stopped meanwhile"
+	outcomeMemoryLost           guestOutcome = "that lost their memory"
 )
 
 // observedGuest is a guest that ran on an evacuated host.
@@ -90,31 +93,40 @@ func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
 	return outcome
 }
 
-// mayObeyWarning reports whether events show a warning of a restart, on which the guest may be powering off.
-func (s *session) mayObeyWarning(ctx context.Context, guest observedGuest, events []*evacv1.Event) bool {
-	vmID := guest.findVMID(events)
-	if !slices.ContainsFunc(events, func(event *evacv1.Event) bool {
-		return event.Type == string(vmrecord.EventRestartExpected) && event.VmId == vmID && event.Epoch >= guest.epoch
-	}) {
-		return false
+// mayObeyWarning reports whether the guest may still power off on a warning of a restart. It reads the VM's record,
+// because the event of a warning is dropped if it reaches the catalog after the move.
+func (s *session) mayObeyWarning(ctx context.Context, guest observedGuest) (bool, error) {
+	vm, err := s.FindVM(ctx, guest.vm)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return false, nil
 	}
-	vm, _ := s.FindVM(ctx, guest.vm) // Without an answer, it may have any driver.
-	return vm.GetSpec().GetDriver() != defaultDriver
+	return vm.GetRestartOnPowerOffUntil() != nil && vm.GetSpec().GetDriver() != defaultDriver, err
 }
 
 // waitForOutcome returns outcomeUnknown if no event shows the outcome before ctx ends. The guest's outcome is final
 // once its VM has left all of evacuatedHosts and, if it may be shutting down, shutdownWaitTime has passed since startTime.
 func (s *session) waitForOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []*evacv1.Host, startTime time.Time) guestOutcome {
-	outcome, events := s.pollOutcome(ctx, guest, evacuatedHosts, startTime)
-	wasStopped := slices.ContainsFunc(evacuatedHosts, func(host *evacv1.Host) bool { return slices.Contains(host.StoppedVms, guest.vm) })
-	if wasStopped && outcome == outcomeUnknown || outcome == outcomeMigrated && (wasStopped || s.mayObeyWarning(ctx, guest, events)) {
-		outcome, _ = s.pollOutcome(ctx, guest, evacuatedHosts, startTime.Add(shutdownWaitTime))
+	outcome := s.pollOutcome(ctx, guest, evacuatedHosts, startTime)
+	mayShutDown := slices.ContainsFunc(evacuatedHosts, func(host *evacv1.Host) bool { return slices.Contains(host.StoppedVms, guest.vm) })
+	if outcome == outcomeMigrated && !mayShutDown {
+		wasWarned, err := s.mayObeyWarning(ctx, guest)
+		mayShutDown = wasWarned || err != nil
 	}
-	return outcome
+	if !mayShutDown || outcome != outcomeUnknown && outcome != outcomeMigrated {
+		return outcome
+	}
+	if outcome = s.pollOutcome(ctx, guest, evacuatedHosts, startTime.Add(shutdownWaitTime)); outcome != outcomeMigrated {
+		return outcome
+	}
+	if wasWarned, err := s.mayObeyWarning(ctx, guest); wasWarned || err != nil {
+		return outcomeMigratedAfterWarning
+	}
+	// A restart since the last poll has also cleared the warning.
+	return s.pollOutcome(ctx, guest, evacuatedHosts, time.Now())
 }
 
-// pollOutcome returns outcomeMigrated only from shutdownEnd on. It also returns the events that show the outcome.
-func (s *session) pollOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []*evacv1.Host, shutdownEnd time.Time) (guestOutcome, []*evacv1.Event) {
+// pollOutcome returns outcomeMigrated only from shutdownEnd on.
+func (s *session) pollOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []*evacv1.Host, shutdownEnd time.Time) guestOutcome {
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(shutdownEnd), 0)+outcomeTimeout)
 	defer cancel()
 	for {
@@ -123,11 +135,11 @@ func (s *session) pollOutcome(ctx context.Context, guest observedGuest, evacuate
 		latestHost := findLatestHost(events)
 		isSafe := !slices.ContainsFunc(evacuatedHosts, func(host *evacv1.Host) bool { return host.Name == latestHost }) && !time.Now().Before(shutdownEnd)
 		if outcome := guest.findOutcome(events); outcome != outcomeUnknown && (outcome != outcomeMigrated || isSafe) {
-			return outcome, events
+			return outcome
 		}
 		// A guest whose turn comes after the waits for others still gets one attempt.
 		if time.Since(shutdownEnd) > outcomeTimeout || workqueue.Sleep(ctx, readinessPollInterval) != nil {
-			return outcomeUnknown, nil
+			return outcomeUnknown
 		}
 	}
 }
@@ -169,7 +181,7 @@ func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, track
 	}) {
 		namesByOutcome[outcome] = append(namesByOutcome[outcome], names[index])
 	}
-	for _, outcome := range []guestOutcome{outcomeMigrated, outcomeStopped, outcomeUnknown} {
+	for _, outcome := range []guestOutcome{outcomeMigrated, outcomeMigratedAfterWarning, outcomeStopped, outcomeUnknown} {
 		if names := namesByOutcome[outcome]; len(names) > 0 {
 			printLine(s.messages, "VMs %s: %s", outcome, formatCountedNames(names))
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
 )
@@ -23,6 +25,10 @@ func (f *evacuationService) GetHost(context.Context, *evacv1.GetHostRequest) (*e
 	return &evacv1.GetHostResponse{
 		Host: &evacv1.Host{Name: "a", Id: "1"}, Detail: &evacv1.HostDetail{Instances: []*evacv1.Instance{{Vm: "lobby", Epoch: 4, Running: true}}},
 	}, nil
+}
+
+func (*evacuationService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	return &evacv1.ListVMsResponse{Vms: []*evacv1.VM{{Spec: &evacv1.VMSpec{Name: "lobby", Driver: "qemu"}}}}, nil
 }
 
 func (*evacuationService) RevokeHost(context.Context, *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
@@ -96,6 +102,7 @@ func TestRevokeWaitsForGuestThatMovedDuringItsShutdown(t *testing.T) {
 }
 
 // warningService has warned lobby of a restart before its move, and has not pressed its power button.
+// The event of the warning was dropped.
 type warningService struct {
 	shutdownService
 	driver string
@@ -106,13 +113,16 @@ func (f *warningService) RevokeHost(ctx context.Context, request *evacv1.RevokeH
 }
 
 func (f *warningService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
-	return &evacv1.ListVMsResponse{Vms: []*evacv1.VM{{Spec: &evacv1.VMSpec{Name: "lobby", Driver: f.driver}}}}, nil
+	return &evacv1.ListVMsResponse{Vms: []*evacv1.VM{{Spec: &evacv1.VMSpec{Name: "lobby", Driver: f.driver}, RestartOnPowerOffUntil: timestamppb.New(time.Now().Add(time.Hour))}}}, nil
 }
 
-func (f *warningService) ListEvents(ctx context.Context, request *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
-	response, err := f.shutdownService.ListEvents(ctx, request)
-	response.Events = slices.Insert(response.Events, 0, &evacv1.Event{VmId: "current", Type: "restart_expected", Host: "a", Epoch: 4})
-	return response, err
+func TestRevokeSaysThatAWarnedGuestCanStillRestart(t *testing.T) {
+	defer func(waitTime time.Duration) { shutdownWaitTime = waitTime }(shutdownWaitTime)
+	shutdownWaitTime = time.Second
+	startService(t, &warningService{driver: "qemu"})
+	if _, message := runCommand(t, 0, "host", "revoke", "a"); !strings.Contains(message, "restart if they still obey it: 1 (lobby)") {
+		t.Errorf("the report lacks the warning of lobby: %s", message)
+	}
 }
 
 func TestRevokeWaitsForGuestThatMovedAfterAWarning(t *testing.T) {

@@ -11,3 +11,9 @@ The command printed `migrated live` and exited with 0, and the VM restarted 15 s
 was dropped because it reached the catalog after the move.
 
 **Test.** `TestRevokeWaitsForGuestThatMovedAfterAWarning`.
+
+## Reading the record
+
+Both misses were wrong answers. The VM's record already had the time until which a power-off counts as a missed deadline, so the API now shows it, and the command reads that
+in place of the event. Waiting until that time was rejected: it is a minute after the deadline, and a notice can last for a day. After its minute the command
+lists such a VM apart, as one that restarts if it still obeys the warning. `TestRevokeSaysThatAWarnedGuestCanStillRestart` checks that.

@@ -705,6 +705,9 @@ type VM struct {
 	ActiveSpec *VMSpec `protobuf:"bytes,200,opt,name=active_spec,json=activeSpec,proto3" json:"active_spec,omitempty"`
 	// The guest shuts down for a RestartVM: the state is STOPPING, and the VM will run again.
 	Restarting bool `protobuf:"varint,201,opt,name=restarting,proto3" json:"restarting,omitempty"`
+	// Set after the warning restart_expected, also if it was withdrawn or the guest has moved. If the guest powers
+	// off before this time, the VM restarts with the cause missed_deadline.
+	RestartOnPowerOffUntil *timestamppb.Timestamp `protobuf:"bytes,410,opt,name=restart_on_power_off_until,json=restartOnPowerOffUntil,proto3" json:"restart_on_power_off_until,omitempty"`
 	// The zone of the address's pool, or empty. host_zone is that of the owner.
 	HomeZone string `protobuf:"bytes,420,opt,name=home_zone,json=homeZone,proto3" json:"home_zone,omitempty"`
 	HostZone string `protobuf:"bytes,421,opt,name=host_zone,json=hostZone,proto3" json:"host_zone,omitempty"`
@@ -862,6 +865,13 @@ func (x *VM) GetRestarting() bool {
 		return x.Restarting
 	}
 	return false
+}
+
+func (x *VM) GetRestartOnPowerOffUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestartOnPowerOffUntil
+	}
+	return nil
 }
 
 func (x *VM) GetHomeZone() string {
@@ -9017,7 +9027,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\x92\x06\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xeb\x06\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -9040,7 +9050,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"activeSpec\x12\x1f\n" +
 	"\n" +
 	"restarting\x18\xc9\x01 \x01(\bR\n" +
-	"restarting\x12\x1c\n" +
+	"restarting\x12W\n" +
+	"\x1arestart_on_power_off_until\x18\x9a\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x16restartOnPowerOffUntil\x12\x1c\n" +
 	"\thome_zone\x18\xa4\x03 \x01(\tR\bhomeZone\x12\x1c\n" +
 	"\thost_zone\x18\xa5\x03 \x01(\tR\bhostZone\x12&\n" +
 	"\x0epublic_address\x18\xa6\x03 \x01(\tR\rpublicAddress\x120\n" +
@@ -9952,212 +9963,213 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	145, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	6,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	9,   // 14: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
-	2,   // 15: evac.v1.Host.state:type_name -> evac.v1.HostState
-	144, // 16: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	144, // 17: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	144, // 18: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	15,  // 19: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	145, // 20: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	12,  // 21: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	14,  // 22: evac.v1.Host.platform:type_name -> evac.v1.Platform
-	3,   // 23: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	17,  // 24: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	144, // 25: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	135, // 26: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	145, // 27: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	136, // 28: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	145, // 29: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	145, // 30: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	145, // 31: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	145, // 32: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	144, // 33: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	19,  // 34: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	19,  // 35: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	145, // 36: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	26,  // 37: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	26,  // 38: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	26,  // 39: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	6,   // 40: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 41: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 42: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	137, // 43: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 44: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	8,   // 45: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	6,   // 46: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 47: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 48: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 49: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	49,  // 50: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	6,   // 51: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	49,  // 52: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	145, // 53: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
-	8,   // 54: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	144, // 55: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	8,   // 56: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	144, // 57: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	8,   // 58: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 59: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	144, // 60: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	144, // 61: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	70,  // 62: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	70,  // 63: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	70,  // 64: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	13,  // 65: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	13,  // 66: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	16,  // 67: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	144, // 68: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	13,  // 69: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	13,  // 70: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	13,  // 71: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	144, // 72: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	89,  // 73: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	144, // 74: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	144, // 75: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	90,  // 76: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	91,  // 77: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	90,  // 78: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	138, // 79: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	139, // 80: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	140, // 81: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	99,  // 82: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	98,  // 83: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	141, // 84: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	12,  // 85: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	145, // 86: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	18,  // 87: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	144, // 88: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	144, // 89: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	145, // 90: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	4,   // 91: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	105, // 92: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	105, // 93: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	8,   // 94: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	145, // 95: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	114, // 96: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	114, // 97: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	91,  // 98: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 99: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	114, // 100: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	142, // 101: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	8,   // 102: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	8,   // 103: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	8,   // 104: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	5,   // 105: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	145, // 106: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	123, // 107: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	91,  // 108: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 109: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	145, // 110: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	145, // 111: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	144, // 112: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	132, // 113: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	143, // 114: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	35,  // 115: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	37,  // 116: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	39,  // 117: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	41,  // 118: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	43,  // 119: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	45,  // 120: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	47,  // 121: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	50,  // 122: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	52,  // 123: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	54,  // 124: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	56,  // 125: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	58,  // 126: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	60,  // 127: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	62,  // 128: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	64,  // 129: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	66,  // 130: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	68,  // 131: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	106, // 132: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	108, // 133: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	110, // 134: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	112, // 135: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	115, // 136: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	117, // 137: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	119, // 138: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	121, // 139: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	128, // 140: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	124, // 141: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	126, // 142: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	71,  // 143: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	73,  // 144: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	75,  // 145: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	77,  // 146: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	79,  // 147: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	81,  // 148: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	83,  // 149: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	85,  // 150: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	87,  // 151: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	96,  // 152: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	130, // 153: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	92,  // 154: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	94,  // 155: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	100, // 156: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	20,  // 157: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	22,  // 158: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	24,  // 159: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	27,  // 160: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	29,  // 161: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	31,  // 162: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	33,  // 163: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	102, // 164: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	36,  // 165: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	38,  // 166: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	40,  // 167: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	42,  // 168: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	44,  // 169: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	46,  // 170: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	48,  // 171: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	51,  // 172: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	53,  // 173: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	55,  // 174: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	57,  // 175: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	59,  // 176: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	61,  // 177: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	63,  // 178: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	65,  // 179: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	67,  // 180: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	69,  // 181: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	107, // 182: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	109, // 183: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	111, // 184: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	113, // 185: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	116, // 186: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	118, // 187: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	120, // 188: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	122, // 189: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	129, // 190: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	125, // 191: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	127, // 192: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	72,  // 193: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	74,  // 194: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	76,  // 195: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	78,  // 196: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	80,  // 197: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	82,  // 198: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	84,  // 199: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	86,  // 200: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	88,  // 201: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	97,  // 202: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	131, // 203: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	93,  // 204: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	95,  // 205: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	101, // 206: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	21,  // 207: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	23,  // 208: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	25,  // 209: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	28,  // 210: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	30,  // 211: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	32,  // 212: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	34,  // 213: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	103, // 214: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	165, // [165:215] is the sub-list for method output_type
-	115, // [115:165] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	145, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
+	9,   // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
+	2,   // 16: evac.v1.Host.state:type_name -> evac.v1.HostState
+	144, // 17: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	144, // 18: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	144, // 19: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	15,  // 20: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	145, // 21: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	12,  // 22: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	14,  // 23: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	3,   // 24: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	17,  // 25: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	144, // 26: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	135, // 27: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	145, // 28: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	136, // 29: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	145, // 30: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	145, // 31: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	145, // 32: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	145, // 33: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	144, // 34: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	19,  // 35: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	19,  // 36: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	145, // 37: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	26,  // 38: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	26,  // 39: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	26,  // 40: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	6,   // 41: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 42: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 43: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	137, // 44: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 45: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	8,   // 46: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	6,   // 47: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 48: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 49: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	8,   // 50: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	49,  // 51: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	6,   // 52: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	49,  // 53: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	145, // 54: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	8,   // 55: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	144, // 56: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	8,   // 57: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	144, // 58: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	8,   // 59: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 60: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	144, // 61: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	144, // 62: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	70,  // 63: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	70,  // 64: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	70,  // 65: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	13,  // 66: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	13,  // 67: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	16,  // 68: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	144, // 69: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	13,  // 70: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	13,  // 71: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	13,  // 72: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	144, // 73: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	89,  // 74: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	144, // 75: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	144, // 76: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	90,  // 77: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	91,  // 78: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	90,  // 79: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	138, // 80: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	139, // 81: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	140, // 82: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	99,  // 83: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	98,  // 84: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	141, // 85: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	12,  // 86: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	145, // 87: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	18,  // 88: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	144, // 89: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	144, // 90: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	145, // 91: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	4,   // 92: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	105, // 93: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	105, // 94: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	8,   // 95: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	145, // 96: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	114, // 97: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	114, // 98: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	91,  // 99: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 100: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	114, // 101: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	142, // 102: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	8,   // 103: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	8,   // 104: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	8,   // 105: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	5,   // 106: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	145, // 107: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	123, // 108: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	91,  // 109: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 110: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	145, // 111: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	145, // 112: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	144, // 113: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	132, // 114: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	143, // 115: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	35,  // 116: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	37,  // 117: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	39,  // 118: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	41,  // 119: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	43,  // 120: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	45,  // 121: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	47,  // 122: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	50,  // 123: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	52,  // 124: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	54,  // 125: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	56,  // 126: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	58,  // 127: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	60,  // 128: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	62,  // 129: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	64,  // 130: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	66,  // 131: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	68,  // 132: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	106, // 133: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	108, // 134: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	110, // 135: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	112, // 136: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	115, // 137: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	117, // 138: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	119, // 139: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	121, // 140: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	128, // 141: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	124, // 142: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	126, // 143: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	71,  // 144: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	73,  // 145: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	75,  // 146: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	77,  // 147: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	79,  // 148: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	81,  // 149: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	83,  // 150: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	85,  // 151: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	87,  // 152: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	96,  // 153: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	130, // 154: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	92,  // 155: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	94,  // 156: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	100, // 157: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	20,  // 158: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	22,  // 159: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	24,  // 160: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	27,  // 161: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	29,  // 162: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	31,  // 163: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	33,  // 164: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	102, // 165: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	36,  // 166: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	38,  // 167: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	40,  // 168: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	42,  // 169: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	44,  // 170: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	46,  // 171: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	48,  // 172: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	51,  // 173: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	53,  // 174: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	55,  // 175: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	57,  // 176: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	59,  // 177: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	61,  // 178: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	63,  // 179: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	65,  // 180: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	67,  // 181: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	69,  // 182: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	107, // 183: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	109, // 184: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	111, // 185: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	113, // 186: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	116, // 187: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	118, // 188: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	120, // 189: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	122, // 190: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	129, // 191: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	125, // 192: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	127, // 193: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	72,  // 194: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	74,  // 195: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	76,  // 196: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	78,  // 197: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	80,  // 198: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	82,  // 199: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	84,  // 200: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	86,  // 201: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	88,  // 202: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	97,  // 203: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	131, // 204: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	93,  // 205: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	95,  // 206: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	101, // 207: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	21,  // 208: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	23,  // 209: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	25,  // 210: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	28,  // 211: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	30,  // 212: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	32,  // 213: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	34,  // 214: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	103, // 215: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	166, // [166:216] is the sub-list for method output_type
+	116, // [116:166] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

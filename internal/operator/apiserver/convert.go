@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -70,6 +71,9 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 			Host: s.getHostName(replica.Host), Zone: member.Zone, Complete: replica.Complete,
 			Backed: slices.Contains(summary.BackedHosts, replica.Host),
 		})
+	}
+	if time.Now().Before(record.ExpectedShutdownEnd) {
+		vm.RestartOnPowerOffUntil = timestamppb.New(record.ExpectedShutdownEnd)
 	}
 	return vm
 }
