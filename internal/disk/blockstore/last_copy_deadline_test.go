@@ -95,3 +95,16 @@ func TestCheckpointFollowsWritesOfDiskShortOfCopies(t *testing.T) {
 		})
 	}
 }
+
+// All four copies begin on host 4, whose link needs longer for them than the notice lasts.
+func TestLastCopiesSpreadOverFreeLinksWithinAShortNotice(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 7, pinsGroups: true, linkRate: testSizeBytes}, func(t *testing.T, c *testCluster) {
+		disks := []ids.VMID{1, 2, 3, 4}
+		requireNoError(t, c.getObserver().DeleteDisk(t.Context(), testDisk))
+		for _, disk := range disks {
+			c.createDisk(disk, 1, 2, 3)
+			requireNoError(t, c.getObserver().Attach(disk, testSizeBytes, 1).WriteAt(c.newContext(time.Minute), slices.Repeat(makeBlock(1), testBlockCount), 0))
+		}
+		c.requireLastingCopyAt(c.revokeHolders(3*time.Second), disks...)
+	})
+}

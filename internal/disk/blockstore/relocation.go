@@ -22,6 +22,8 @@ import (
 const (
 	// relocationDelay is how long a rebuild waits before it may move. Small disks are done by then.
 	relocationDelay = 3 * time.Second
+	// maxWaitDivisor limits the wait of a first copy to an eighth of the time to its deadline.
+	maxWaitDivisor = 8
 	// urgentRelocationInterval is the time between two searches for a disk without a lasting copy.
 	urgentRelocationInterval = 250 * time.Millisecond
 	// relocationSampleSize bounds the hosts that one search asks.
@@ -62,6 +64,8 @@ type pendingRebuild struct {
 	copiedBytes    int64
 	sizeBytes      int64
 	remainingBytes int64
+	// timeToDeadline is the longest remaining lifetime of the complete replicas, or zero if all have failed.
+	timeToDeadline time.Duration
 }
 
 // listPendingRebuilds returns the local rebuilds in the order in which they get the link.
@@ -71,7 +75,7 @@ func (s *Store) listPendingRebuilds() []pendingRebuild {
 		record := worker.getRecord()
 		if plan := worker.planRebuild(record); plan.joinVersion != 0 {
 			rebuilds = append(rebuilds, pendingRebuild{
-				disk: worker.disk, rank: plan.rank, since: worker.getPreparationTime(),
+				disk: worker.disk, rank: plan.rank, since: worker.getPreparationTime(), timeToDeadline: s.getLongestLifetime(record.ListCompleteHosts()),
 				copiedBytes: worker.copiedBytes.Load(), sizeBytes: record.SizeBytes, remainingBytes: worker.remainingBytes.Load(),
 			})
 		}
@@ -105,15 +109,23 @@ func (s *Store) handleBacklog(_ context.Context, _ ids.HostID, request backlogRe
 	rebuilds := s.listPendingRebuilds()
 	response := backlogResponse{IsIdle: request.isAcceptable(s.config.Transport.GetScheduler().GetOffer(request.buildLease()))}
 	if index := slices.IndexFunc(rebuilds, func(rebuild pendingRebuild) bool { return rebuild.disk == request.Disk }); index > 0 {
-		rebuild := rebuilds[index]
-		waitTime := time.Since(rebuild.since)
-		if rebuild.rank == 0 { // A last copy moves as soon as the wait is foreseeable.
-			waitTime += s.estimateLinkTime(rebuilds[0].remainingBytes)
-		}
-		response.QueueIndex = index
-		response.IsWaiting = waitTime > relocationDelay && rebuild.copiedBytes < rebuild.sizeBytes/4
+		response.QueueIndex, response.IsWaiting = index, isWaiting(rebuilds[:index+1], s.estimateLinkTime)
 	}
 	return response, nil
+}
+
+// isWaiting reports whether the last rebuild of queue should move to a free link. A first copy moves as soon as its wait is
+// foreseeable, and tolerates only a part of the time to its deadline.
+func isWaiting(queue []pendingRebuild, estimateLinkTime func(int64) time.Duration) bool {
+	rebuild, maxWaitTime := queue[len(queue)-1], relocationDelay
+	waitTime := time.Since(rebuild.since)
+	if rebuild.rank == copyrank.First {
+		maxWaitTime = min(maxWaitTime, cmp.Or(rebuild.timeToDeadline, hoststate.UnlimitedLifetime)/maxWaitDivisor)
+		for _, preceding := range queue[:len(queue)-1] {
+			waitTime += estimateLinkTime(max(preceding.remainingBytes, 0))
+		}
+	}
+	return waitTime > maxWaitTime && rebuild.copiedBytes < rebuild.sizeBytes/4
 }
 
 // handleClaim succeeds for only one of several controllers that saw the host idle.
