@@ -276,7 +276,7 @@ func (w *replicaWorker) mayFillFromPeers() bool {
 func (w *replicaWorker) fillFromStore(ctx context.Context, replica *replicastore.Replica, extents []int64) (lossErr error) {
 	s, start := w.store, time.Now()
 	maxCount := max(computeLinkBytes(s.getLinkRate(), fetchLinkTime, checkpoint.MaxReadExtentCount*extentBytes), minFetchBytes) / extentBytes
-	for len(extents) > 0 && (time.Since(start) < fillStepTime || lossErr != nil) && !s.isLeaving(s.host) {
+	for len(extents) > 0 && (time.Since(start) < fillStepTime || lossErr != nil) && s.mayUseObjectStore(w.getRecord()) {
 		count, _ := slices.BinarySearch(extents, extents[0]+maxCount)
 		fetched, err := w.fetchExtents(ctx, extents[0], extents[count-1]+1, getFetchPriority)
 		if err == nil {

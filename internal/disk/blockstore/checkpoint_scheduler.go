@@ -112,18 +112,17 @@ func (s *Store) runCheckpointScheduler() {
 				s.startObjectTask(&b.confirmation, nil, local.worker.confirmBacking)
 			}
 		}
-		members = slices.DeleteFunc(members, func(local localMember) bool { return !local.member.Complete || local.status.Rebuilding })
+		members = slices.DeleteFunc(members, func(local localMember) bool {
+			return !local.member.Complete || local.status.Rebuilding || !s.mayUseObjectStore(local.record)
+		})
 		if s.HasObjectStore() {
 			s.startUploads(members)
-		}
-		// A leaving host spends its link on its guests and on the copies that replace it.
-		if !s.isLeaving(s.host) {
-			if s.HasObjectStore() {
+			s.startVerifications(members)
+			if !s.isLeaving(s.host) {
 				s.startObjectScrubs(members)
-				s.startVerifications(members)
 			}
-			s.startFills(members) // A recovery may have lost the store's setting. Other replicas then supply the blocks.
 		}
+		s.startFills(members) // A recovery may have lost the store's setting. Other replicas then supply the blocks.
 	}
 }
 
@@ -140,14 +139,14 @@ func (s *Store) getCheckpointRank(record diskrecord.Record) copyrank.Rank {
 	return copyrank.Third
 }
 
-// mayUpload is true on a leaving host only for a disk that has no other destination.
-func (s *Store) mayUpload(record diskrecord.Record) bool {
+// mayUseObjectStore reports whether the local replica uploads and fetches. A leaving host spends its link on its guests and on
+// the copies that replace it, unless the disk has no staying host.
+func (s *Store) mayUseObjectStore(record diskrecord.Record) bool {
 	return !s.isLeaving(s.host) || s.getCheckpointRank(record) == copyrank.First
 }
 
 // startUploads serves the checkpoints by rank, and then the oldest first.
 func (s *Store) startUploads(members []localMember) {
-	members = slices.DeleteFunc(slices.Clone(members), func(local localMember) bool { return !s.mayUpload(local.record) })
 	ranks := map[*replicaWorker]copyrank.Rank{}
 	for _, local := range members {
 		ranks[local.worker] = s.getCheckpointRank(local.record)

@@ -347,7 +347,7 @@ func (a *upload) runPass(ctx context.Context, plan checkpoint.Plan, minStamp dis
 	a.pin, a.pinTime = pin, pinTime
 	for _, extent := range pin.ListExtents() {
 		blocks, err := pin.ReadExtent(extent)
-		if err == nil && a.tailBytes.Load() > 0 && !s.mayUpload(a.worker.getRecord()) {
+		if err == nil && a.tailBytes.Load() > 0 && !s.mayUseObjectStore(a.worker.getRecord()) {
 			err = fmt.Errorf("host %s is leaving", s.host)
 		}
 		if err == nil {

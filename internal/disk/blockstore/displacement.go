@@ -47,11 +47,13 @@ func (s *Store) confirmLifetimes(ctx context.Context, hosts []ids.HostID) func(i
 	}
 }
 
-// rankLocalCopy counts the other full replicas that last as long. A rebuild that has begun before the local one makes that a second copy.
+// rankLocalCopy counts the other full replicas that last as long. A backed replica, or a rebuild that has begun before
+// the local one, makes that only a second copy.
 func (s *Store) rankLocalCopy(record diskrecord.Record, lastsAsLong func(ids.HostID) bool) copyrank.Rank {
 	precedingCount := len(filterHosts(subtractHosts(record.ListFullHosts(), s.host), lastsAsLong))
 	rebuilding := filterHosts(listRebuildingHosts(record), func(host ids.HostID) bool { return lastsAsLong(host) && !s.isSuspect(host) })
-	if precedingCount == 0 && slices.Index(rebuilding, s.host) > 0 {
+	hasOtherCopy := slices.ContainsFunc(subtractHosts(record.ListCompleteHosts(), s.host), lastsAsLong) || slices.Index(rebuilding, s.host) > 0
+	if precedingCount == 0 && hasOtherCopy {
 		return copyrank.Second
 	}
 	return copyrank.ComputeRank(precedingCount)

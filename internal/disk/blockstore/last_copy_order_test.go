@@ -149,3 +149,11 @@ func TestConcurrentDisplacementsLeaveOneCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestBackedReplicaOnDrainingHostBecomesFull(t *testing.T) {
+	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
+		c.giveNotice(time.Time{}, 4, 5, 6, 7)
+		c.giveNotice(time.Now().Add(time.Minute), 1, 2, 3)
+		c.waitUntil("two draining hosts have full replicas", func() bool { return len(subtractHosts(c.readRecord().ListFullHosts(), 1, 2, 3)) == 2 })
+	})
+}
