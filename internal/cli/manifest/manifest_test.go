@@ -67,6 +67,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{"1GB", "1GB\n    dns_servers: ['::1']", `:2: invalid VM spec: DNS server "::1" is not`},
 		{"name: lobby", "count: 10\n    name: " + strings.Repeat("a", 61), ":2: invalid VM spec: name"},
 		{"vms:\n", "vms:\n  - {name: a, count: 20000, memory: 1GiB, disk: 1GiB}\n", ":3: the manifest has more than 20000 VMs"},
+		{"1GB", "1GB\n    publish: [443]", `:2: invalid VM spec: published port "443"`},
 		{"1GB", "1GB\n    count: 2\n    address: 10.200.0.9", ":2: 2 VMs cannot share"},
 		{"1GB", "1GB\n    user_data: !!binary aGk=", `:5: the tag "!!binary" is not supported`},
 		{"1.10", "!include version.txt", `:5: the tag "!include" is not supported`},
@@ -84,7 +85,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 }
 
 func TestListChangesChoosesLeastDestructiveAction(t *testing.T) {
-	existing := []*evacv1.VM{{Spec: parseSample(t)[0].Spec, State: evacv1.VMState_VM_STATE_RUNNING}}
+	existing := []*evacv1.VM{{Spec: parseSample(t)[0].Spec, HomeZone: "a", State: evacv1.VMState_VM_STATE_RUNNING}}
 	for _, test := range []struct {
 		replacement []string
 		pruneLabels map[string]string
@@ -92,6 +93,11 @@ func TestListChangesChoosesLeastDestructiveAction(t *testing.T) {
 	}{
 		{[]string{"1MiB/s", "1024 KiB/s"}, map[string]string{"app": "lobby"}, ""},
 		{[]string{"1GB", "1GB\n    probe: {port: 6379}"}, nil, "update "},
+		{[]string{"1GB", "1GB\n    publish: [udp/7777]"}, nil, "update "},
+		{[]string{"1GB", "1GB\n    outbound: nat"}, nil, "update "},
+		{[]string{"1GB", "1GB\n    outbound: none"}, nil, ""},
+		{[]string{"1GB", "1GB\n    zone: a"}, nil, "update "},
+		{[]string{"1GB", "1GB\n    zone: b"}, nil, "replace "},
 		{[]string{"1.10", "1.11"}, nil, "update "},
 		{[]string{"1MiB/s", "2MiB/s"}, nil, "update "},
 		{[]string{"1GB", "1GiB"}, nil, "update "},

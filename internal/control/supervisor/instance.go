@@ -212,8 +212,8 @@ func (i *instance) updateRecord(record vmrecord.Record) {
 		if record.Spec = record.Spec.WithResources(i.record.Spec); !record.Spec.Equal(i.record.Spec) {
 			i.Ledger.UpdateAllocations(GetDemand(record, false))
 			i.OnChange()
-			i.ingressChanged.Notify()
 		}
+		i.ingressChanged.Notify() // Equal specs can differ in the slots of their published ports.
 		if record.Spec.Probe != i.record.Spec.Probe {
 			i.restartProbe()
 		}
