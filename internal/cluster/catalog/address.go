@@ -41,6 +41,8 @@ type claimCommand struct {
 	// Address is zero to claim any free address.
 	Address netip.Addr   `cbor:"4,keyasint"`
 	Scope   AddressScope `cbor:"5,keyasint,omitzero"`
+	// DisplacedVM, unless it is zero, loses Address if its claim is provisional.
+	DisplacedVM ids.VMID `cbor:"430,keyasint,omitempty"`
 }
 
 type addressCommand struct {
@@ -182,6 +184,8 @@ func (s shardState) claimAddress(request claimCommand) (addressClaim, error) {
 	err := s.rejectRemoved(request.VM)
 	switch {
 	case err != nil, slices.Contains(claimed, claim.Address):
+	case request.DisplacedVM != 0 && s.getProvisionalHolder(claim.Address) == request.DisplacedVM:
+		s.putClaim(claim.Address, request.VM)
 	case claim.Address.IsValid() && s.isClaimed(claim.Address):
 		err = fmt.Errorf("address %s: %w", claim.Address, ErrAddressTaken)
 	case claim.Address.IsValid():
@@ -190,6 +194,9 @@ func (s shardState) claimAddress(request claimCommand) (addressClaim, error) {
 		claim.Address = claimed[0]
 	default:
 		claim.Address, err = s.allocateAddress(request.Shard, request.Network, request.Scope, request.VM)
+	}
+	if err == nil {
+		s.confirmClaim(claim.Address)
 	}
 	return claim, err
 }

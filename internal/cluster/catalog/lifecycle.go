@@ -204,6 +204,7 @@ func (s shardState) removeEntry(key entryKey) error {
 func (s shardState) releaseAddresses(vm ids.VMID) {
 	for _, address := range s.listClaimedAddresses(vm) {
 		s.Delete(addressPrefix + address.String())
+		s.confirmClaim(address)
 	}
 }
 

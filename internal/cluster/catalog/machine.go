@@ -31,6 +31,7 @@ const (
 	downHostPrefix        = "down-host/"         // + role, "/" and name: HostEntry
 	replacementPrefix     = "replacement/"       // + name: PendingReplacement
 	nextPoolAddressPrefix = "next-pool-address/" // + prefix of a pool: an index among its addresses in this shard
+	provisionalPrefix     = "provisional/"       // + address: the VM ID to which a rebuild has given it, until that VM confirms it
 	rebuiltGenerationKey  = "rebuilt-generation"
 	eventGenerationKey    = "event-generation"
 
@@ -62,7 +63,8 @@ type command struct {
 	AddHost        *HostEntry      `cbor:"16,keyasint,omitempty"`
 	RemoveHost     ids.HostID      `cbor:"17,keyasint,omitempty"`
 
-	CancelReplacement *entryKey `cbor:"320,keyasint,omitempty"`
+	CancelReplacement *entryKey     `cbor:"320,keyasint,omitempty"`
+	Yield             *yieldCommand `cbor:"450,keyasint,omitempty"`
 
 	// The other fields are not operations.
 
@@ -85,6 +87,8 @@ type query struct {
 	VM               ids.VMID `cbor:"6,keyasint,omitempty"`
 	// FreeAddressIn asks whether the shard has a free address in that network.
 	FreeAddressIn *netip.Prefix `cbor:"7,keyasint,omitempty"`
+	// ProvisionalAddress asks for the result of getProvisionalHolder.
+	ProvisionalAddress netip.Addr `cbor:"430,keyasint,omitzero"`
 
 	// Shard is the shard that is asked.
 	Shard Shard `cbor:"8,keyasint,omitempty"`
@@ -147,6 +151,8 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.SetAddress != nil:
 		entry, err := shard.setAddress(*request.SetAddress)
 		return wire.Encode(entry), err
+	case request.Yield != nil:
+		return nil, shard.yieldEntry(*request.Yield)
 	case request.Adopt != nil:
 		return nil, shard.adoptVM(*request.Adopt)
 	case request.FinishRebuild != nil:
@@ -177,6 +183,8 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 		result, err = shard.getEntryByID(request.VM)
 	case request.FreeAddressIn != nil:
 		_, _, result = shard.findFreeAddress(request.Shard, *request.FreeAddressIn, request.Scope)
+	case request.ProvisionalAddress.IsValid():
+		result = shard.getProvisionalHolder(request.ProvisionalAddress)
 	case request.ListEntries:
 		var entries [][]byte
 		state.Scan(entryPrefix, func(_ string, value []byte) bool {

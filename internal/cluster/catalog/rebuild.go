@@ -37,6 +37,8 @@ type adoptCommand struct {
 	// OwnsName and OwnsAddress are false if another VM of the inventory takes precedence.
 	OwnsName    bool `cbor:"3,keyasint,omitempty"`
 	OwnsAddress bool `cbor:"4,keyasint,omitempty"`
+	// IsProvisional lets the claim of the address yield. Versions 1 to 3 did not set it.
+	IsProvisional bool `cbor:"430,keyasint,omitempty"`
 }
 
 type finishCommand struct {
@@ -45,6 +47,8 @@ type finishCommand struct {
 	// gave to VMs of which no live agent knows.
 	SkippedAddressCount uint64 `cbor:"2,keyasint,omitempty"`
 	Event               Event  `cbor:"3,keyasint"`
+	// ReportsReplacements appends an event for each pending replacement that the rebuild drops. Versions 1 to 3 did not set it.
+	ReportsReplacements bool `cbor:"430,keyasint,omitempty"`
 }
 
 // RebuildShard completes the forced recovery of a shard that this host leads, from the replicas on all
@@ -83,7 +87,7 @@ func (c *Client) RebuildShard(ctx context.Context, shard Shard) (isRebuilt bool,
 		addressCount := shard.countAddresses(c.Network)
 		message := fmt.Sprintf("shard %d was rebuilt with %d VMs; its earlier events can be repeated, with the same IDs", shard, len(existing))
 		err = c.proposeCommand(ctx, shard, command{Generation: generation, FinishRebuild: &finishCommand{
-			Settings: found.Settings, SkippedAddressCount: addressCount/4 + rand.N(addressCount/2+1),
+			Settings: found.Settings, SkippedAddressCount: addressCount/4 + rand.N(addressCount/2+1), ReportsReplacements: true,
 			Event: Event{ID: NewEventID(), Event: vmrecord.Event{Time: time.Now(), Type: vmrecord.EventCatalogRecovered, Message: message}},
 		}})
 	}
@@ -109,24 +113,6 @@ func (c *Client) RemoveDestroyedVMs(ctx context.Context, shard Shard) (err error
 			return err == nil
 		})
 	})
-	return errors.Join(err, c.removeDestroyedEntries(ctx, unconfirmed))
-}
-
-// removeDestroyedPredecessor frees the name of record if a recovery has restored the entry of a deleted VM under it.
-func (c *Client) removeDestroyedPredecessor(ctx context.Context, record vmrecord.Record) error {
-	holder, err := c.GetEntry(ctx, record.Spec.Name)
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	if err != nil || holder.Record.ID == record.ID || !holder.IsUnconfirmed {
-		return err
-	}
-	unconfirmed := newInventory()
-	unconfirmed.addItem(inventoryItem{Summary: holder.Summary})
-	return c.removeDestroyedEntries(ctx, unconfirmed)
-}
-
-func (c *Client) removeDestroyedEntries(ctx context.Context, unconfirmed inventory) (err error) {
 	for vm, item := range unconfirmed.VMs {
 		c.Groups.AddHints(vm.GetGroup(ids.KindVM), item.Voters)
 	}
@@ -186,7 +172,7 @@ func planAdoptions(shard Shard, items []inventoryItem) (adoptions []adoptCommand
 	for _, item := range items {
 		record := item.Record
 		adoptions = append(adoptions, adoptCommand{
-			Summary: item.Summary, Shard: shard,
+			Summary: item.Summary, Shard: shard, IsProvisional: true,
 			OwnsName: nameOwners[record.Spec.Name] == record.ID, OwnsAddress: addressOwners[record.Address].ID == record.ID,
 		})
 	}
@@ -209,7 +195,9 @@ func (s shardState) adoptVM(request adoptCommand) error {
 		return s.forgetCreation(record.ID)
 	}
 	if request.OwnsAddress && request.Shard.allocatesAddress(record.Address) {
-		s.putClaim(record.Address, record.ID)
+		if s.putClaim(record.Address, record.ID); request.IsProvisional {
+			s.Put(provisionalPrefix+record.Address.String(), []byte(record.ID.String()))
+		}
 	}
 	if GetShard(record.Spec.Name) != request.Shard {
 		return nil
@@ -262,7 +250,7 @@ func (s shardState) finishRebuild(request finishCommand) error {
 	}
 	s.Put(nextAddressKey, wire.Encode(s.getCounter(nextAddressKey)+request.SkippedAddressCount))
 	s.Put(rebuiltGenerationKey, wire.Encode(s.GetGeneration()))
-	s.endAllReplacements()
+	s.endAllReplacements(request.ReportsReplacements)
 	s.appendEvent(request.Event)
 	return nil
 }

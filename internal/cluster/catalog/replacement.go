@@ -95,8 +95,11 @@ func (s shardState) endReplacement(name string) {
 }
 
 // endAllReplacements follows a forced recovery. The lost generation may have created and deleted their VMs.
-func (s shardState) endAllReplacements() {
+func (s shardState) endAllReplacements(isReported bool) {
 	for _, pending := range s.listReplacements() {
-		s.endReplacement(pending.Replacement.Spec.Name)
+		if s.endReplacement(pending.Replacement.Spec.Name); isReported {
+			message := MissingVM{IsReplacement: true}.DescribeCause()
+			s.appendVMEvent(pending.buildEntry().Record, vmrecord.Event{Time: s.commandTime, Type: vmrecord.EventConflict, Cause: vmrecord.CauseRecovery, Message: message})
+		}
 	}
 }

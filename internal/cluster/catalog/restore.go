@@ -42,7 +42,7 @@ func (c *Client) confirmIdentity(ctx context.Context, summary Summary) (vmrecord
 	if _, err := vmrecord.Type.Read(ctx, c.Groups, record.ID); err != nil {
 		return record, err
 	}
-	if err := c.removeDestroyedPredecessor(ctx, record); err != nil {
+	if err := c.freeUnconfirmedName(ctx, record.Spec.Name, record.ID); err != nil {
 		return record, err
 	}
 	summary.Record.Events = nil
@@ -52,7 +52,10 @@ func (c *Client) confirmIdentity(ctx context.Context, summary Summary) (vmrecord
 	}
 	entry, address := restored, restored.Record.Address
 	if address.IsValid() {
-		entry, err = c.claimAddress(ctx, restored, claimCommand{Shard: getAddressShard(address), Address: address})
+		request := claimCommand{Shard: getAddressShard(address), Address: address}
+		if entry, err = c.claimAddress(ctx, restored, request); errors.Is(err, ErrAddressTaken) {
+			entry, err = c.takeProvisionalAddress(ctx, restored, request)
+		}
 	}
 	if !address.IsValid() || errors.Is(err, ErrAddressTaken) {
 		entry, err = c.borrowAddress(ctx, restored, AddressScope{})

@@ -6,7 +6,6 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
 // The catalog is recovered from a replica that has missed the deletion. The VM's voters then return with their tombstones.
@@ -75,10 +74,41 @@ func TestRecoveredEntryOfDeletedVMDoesNotDisplaceItsSuccessor(t *testing.T) {
 func TestRecoveredEntryOfDeletedVMTakesNoAddressFromAnotherName(t *testing.T) {
 	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
 		vm := recoverCatalogWithoutSuccessor(c, "other")
-		knownbug.ExpectFailure(t, "address-of-a-recovered-entry", func(t testing.TB) {
-			if vm.State != evacv1.VMState_VM_STATE_RUNNING {
-				t.Errorf("the successor is %v, expected that it runs", vm)
-			}
-		})
+		if vm.State != evacv1.VMState_VM_STATE_RUNNING || vm.Address != vm.Spec.Address {
+			t.Errorf("the successor is %v, expected that it runs at its address", vm)
+		}
+	})
+}
+
+// The first VM's hosts stay down, so nothing proves its deletion. The successor is created on other hosts.
+func TestUnconfirmedEntryYieldsNameAndAddressToAVMWithAMajority(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+		spec := &evacv1.VMSpec{Name: subjectVM, Address: "10.200.7.7"}
+		survivor, catalogHosts, firstHosts := c.ListHosts()[0], c.ListHosts()[1:5], c.ListHosts()[5:]
+		c.RequireNoError(survivor.CreateVM(spec))
+		c.WaitUntilConverged()
+		survivor.Crash()
+		c.RequireNoError(catalogHosts[0].DeleteVM(subjectVM))
+		secondHosts := []*Host{c.AddHost(), c.AddHost(), c.AddHost()}
+		setCordoned(c, true, firstHosts...)
+		time.Sleep(time.Second)
+		c.RequireNoError(catalogHosts[0].CreateVM(spec))
+		successor, err := catalogHosts[0].GetVM(subjectVM)
+		c.RequireNoError(err)
+		for _, host := range c.ListRunningHosts() {
+			host.Crash()
+		}
+		survivor.Start()
+		time.Sleep(gossipTimeout)
+		c.AllowLostChanges()
+		requireRecovery(c, "")
+		for _, host := range secondHosts {
+			host.Start()
+		}
+		time.Sleep(ConvergenceTimeout)
+		vm, err := secondHosts[0].GetVM(subjectVM)
+		if c.RequireNoError(err); vm.Id != successor.Id || vm.Address != spec.Address || vm.State != evacv1.VMState_VM_STATE_RUNNING {
+			t.Errorf("the VM is %v, expected that %s runs at %s", vm, successor.Id, spec.Address)
+		}
 	})
 }
