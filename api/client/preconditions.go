@@ -59,6 +59,8 @@ func getPreconditions(request any) preconditions {
 		return preconditions{name: r.Name, vmID: &r.VmId}
 	case *evacv1.WriteConsoleRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId}
+	case *evacv1.DeleteForkedCopyRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId}
 	case *evacv1.RecoverGroupsRequest:
 		return preconditions{name: r.Vm, vmID: &r.VmId}
 	case *evacv1.RevokeHostRequest:

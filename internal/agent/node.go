@@ -37,6 +37,7 @@ import (
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/provision"
 	"evac/internal/control/reconciler"
+	"evac/internal/control/recovery"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/image"
@@ -338,7 +339,8 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
 		Provisioner: provisioner, Objects: n.Objects, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
 		Backups: backups, Meter: n.Metrics.Meter, Keys: n.Keys, Logger: logger,
-		IsSlow: func() bool { return hoststate.FromHeartbeats(monitor.GetStatus(member.ID)).IsSlow() },
+		IsSlow:    func() bool { return hoststate.FromHeartbeats(monitor.GetStatus(member.ID)).IsSlow() },
+		Recoverer: &recovery.Recoverer{Groups: n.Groups, Catalog: catalogClient, Placer: placer, Objects: n.Objects, Disks: n.Disks},
 	})
 	n.cleanup.pushCloser(n.API.Close)
 	return nil

@@ -32,7 +32,7 @@ func addRawFlag(command *cobra.Command, source *diskimage.Source) {
 
 func newVMDiskCommand() *cobra.Command {
 	command := &cobra.Command{Use: "disk", Short: "Copy the disk of a stopped VM from or to an image"}
-	command.AddCommand(newDiskImportCommand(), newClientCommand(&cobra.Command{
+	command.AddCommand(newDiskImportCommand(), newDeleteForkCommand(), newClientCommand(&cobra.Command{
 		Use: "export NAME FILE", Short: "Write the disk of a stopped VM to a new raw image", Args: cobra.ExactArgs(2),
 		Long: "Write the disk of a stopped VM to a new, sparse raw image. Starting the VM ends the export.\nFILE appears only when it is complete, and never replaces another file.",
 	}, func(ctx context.Context, s *session, arguments []string) error {

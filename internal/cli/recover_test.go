@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
@@ -70,4 +71,38 @@ func TestVMRecoverAcceptsIDOfUnlistedVM(t *testing.T) {
 	startService(t, unlistedVMService{})
 	runCommand(t, 0, "vm", "recover", unlistedID, "--accept-data-loss")
 	runCommand(t, exitNotFound, "vm", "recover", "lobby", "--accept-data-loss")
+}
+
+// recordingRecoveryService passes on each request, and reports one host that is down.
+type recordingRecoveryService struct {
+	unlistedVMService
+	requests chan *evacv1.RecoverGroupsRequest
+}
+
+func (s recordingRecoveryService) RecoverGroups(_ context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
+	s.requests <- request
+	plan := &evacv1.RecoveryPlan{Vm: "lobby", Action: "recover", Source: "host-1", Copies: []*evacv1.RecoveryCopy{{Name: "checkpoint", Description: "is older"}}}
+	return &evacv1.RecoverGroupsResponse{RecoveredGroups: []string{"vm/1"}, Plans: []*evacv1.RecoveryPlan{plan}, Warnings: []string{"The hosts [host-7] do not answer."}}, nil
+}
+
+func TestOnlyTheSourceOptionConsentsToAnOutdatedCopy(t *testing.T) {
+	service := recordingRecoveryService{requests: make(chan *evacv1.RecoverGroupsRequest, 2)}
+	startService(t, service)
+	for arguments, test := range map[string]struct {
+		expectedStatus int
+		expected       *evacv1.RecoverGroupsRequest
+		expectedText   string
+	}{
+		"--accept-data-loss":                 {0, &evacv1.RecoverGroupsRequest{}, "continues from the copy host-1"},
+		"--accept-data-loss --source host-1": {0, &evacv1.RecoverGroupsRequest{Sources: []string{"host-1"}}, "Groups rebuilt"},
+		"--accept-data-loss --ignore a,b":    {0, &evacv1.RecoverGroupsRequest{Ignored: []string{"a", "b"}}, "host-7"},
+		"--dry-run":                          {0, &evacv1.RecoverGroupsRequest{DryRun: true}, "checkpoint is older"},
+		"--source host-1":                    {exitConflict, &evacv1.RecoverGroupsRequest{DryRun: true, Sources: []string{"host-1"}}, "The hosts [host-7] do not answer."},
+	} {
+		stdout, stderr := runCommand(t, test.expectedStatus, strings.Fields("vm recover "+unlistedID+" "+arguments)...)
+		test.expected.Vm, test.expected.VmId = unlistedID, unlistedID
+		if request := <-service.requests; len(service.requests) > 0 || !proto.Equal(request, test.expected) || !strings.Contains(stdout+stderr, test.expectedText) {
+			t.Errorf("%s: the request is {%v} and the output %q, expected only {%v} and %q", arguments, request, stdout+stderr, test.expected, test.expectedText)
+		}
+	}
 }

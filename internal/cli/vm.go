@@ -33,7 +33,7 @@ const (
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vm", Short: "Create, inspect and move VMs"}
 	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMRestartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
+		newVMStopCommand(), newVMStartCommand(), newVMRestartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMDismissCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
 	return command
 }
 

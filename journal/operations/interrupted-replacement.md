@@ -28,3 +28,7 @@ so both end with the same staged entry and tombstone. The first needs the VM cre
 
 Refusing `ReplaceVM` until version 3 would end the bug, but leave operators only a deletion and a creation, which have the same gap and reserve no room. The caller gets an error,
 loses nothing that it has not asked to delete, and a repeated `evac apply` creates the VM.
+
+## Later
+
+A recovery now reports each replacement that it drops, by an event and as a missing VM. See [collect, plan, apply](../recovery/collect-plan-apply.md).

@@ -8,3 +8,7 @@
 leaves the former error until the fetch has ended.
 
 **Tests.** `TestAdoptedReplicaWithAbsentBlocksIsRecordedAsBacked`.
+
+## Later
+
+The adoption and the backing are now one command. See [collect, plan, apply](collect-plan-apply.md).

@@ -38,3 +38,7 @@ and the earlier ones in `unrecorded_copy_test.go`.
 the reads wait, and `evac status` says why. The objects stay, so `evac cluster restore` into another cluster still gets them. `TestBackedReplicaUsesItsCheckpointAfterSecondRecovery` is marked as expected to fail at version 2.
 
 Hosts that all start from [old data directories](../../docs/data-directory.md#copies) continue a chain without a recovery, and so without a new branch.
+
+## Later
+
+`second-recovery-at-version-2` is closed: the operator names the replica and the checkpoint together. See [collect, plan, apply](collect-plan-apply.md).

@@ -10,3 +10,7 @@ and `evac status` reported `checkpoints_failing`. No data was lost.
 **Open** as `deleted-snapshot-after-a-recovery`. No fix was tried. The collection could skip a pin that precedes `Checkpoints.FirstVersion`, whose objects are never candidates.
 
 **Test.** `TestCollectionContinuesAfterRecoveryOfDeletedSnapshot` is marked as expected to fail.
+
+## Later
+
+The collector now skips a pin below `FirstVersion`, and the plan of a recovery that rebuilds the disk's group drops each pin whose manifest the bucket lacks. See [collect, plan, apply](collect-plan-apply.md).

@@ -14,3 +14,7 @@ The live VM was stopped, renamed and given another address.
 **Still open.** `address-of-a-recovered-entry`: a VM that shares only the address loses it, because no query finds an entry by its address. No fix was attempted.
 
 **Tests.** `TestRecoveredEntryOfDeletedVMDoesNotDisplaceItsSuccessor`. `TestRecoveredEntryOfDeletedVMTakesNoAddressFromAnotherName` is marked as expected to fail.
+
+## Later
+
+`address-of-a-recovered-entry` is closed: an unconfirmed name or address yields to a VM whose group has a majority. See [collect, plan, apply](collect-plan-apply.md).

@@ -22,3 +22,7 @@ checkpoint still took the disk for whole, because the flag does not tell whether
 An exact check would clear the flag at the end of an import, and test it at each attachment.
 
 `TestRecoveryKeepsUnfinishedImportThatItsSurvivorHasMissed` is marked as expected to fail.
+
+## Later
+
+`import-unknown-to-the-survivor` is closed by the exact check that this entry describes. See [collect, plan, apply](collect-plan-apply.md).

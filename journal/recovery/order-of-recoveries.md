@@ -27,3 +27,7 @@ Two recoveries that reach no common agent or gateway cannot learn their order.
 A recovery beside a majority that is only cut off discards what that majority commits (`recovery-beside-running-majority`). To the majority, the cut looks like the crash
 of a minority, beside which it must keep serving. To the operator's side, it looks like the loss that the command exists for. Refusing while a known gateway is silent would
 refuse every recovery after the loss of a zone, and the override would be the confirmation that the command already requires.
+
+## Later
+
+`recovery-beside-running-majority` is now a documented limit, and the confirmation names the hosts and gateways that are down. See [collect, plan, apply](collect-plan-apply.md).

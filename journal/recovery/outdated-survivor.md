@@ -20,3 +20,7 @@ now prove nothing about each other, so the recorded one prevails (`TestRecoveryP
 lost, as it does without a recovery of its group. At version 2, two outdated holders confirm each other, and the VM can start before the comparison.
 
 **Tests.** `TestRecoveryFromOutdatedRecordTakesLaterCopy`, `TestRecoveryFromOutdatedRecordTakesCopyThatItNamesAsIncomplete`, `TestOperatorPrefersQuarantinedCopyToRolledBackMember`.
+
+## Later
+
+This fix asked whichever agents answered. A silent one now blocks the recovery, and a copy with writes that were not kept is never deleted without an operator. See [collect, plan, apply](collect-plan-apply.md).

@@ -12,3 +12,7 @@ then started the current disk under the earlier spec, without its ingress rules.
 **Cost.** The spec of a VM that was ever recovered waits while its disk's group is down.
 
 **Test.** `TestRecoveryWithoutAReplicaLeavesTheBackupAlone`.
+
+## Later
+
+A successful recovery still reverted the spec. It now takes the one with the highest revision. See [collect, plan, apply](collect-plan-apply.md).

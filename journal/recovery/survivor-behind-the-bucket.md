@@ -27,3 +27,7 @@ It otherwise recovers from the replica, because a store outage must not keep the
 
 The adopted checkpoint also outdates a replica that cannot be advanced: one on a host that the surviving record does not name, or one that finds damage beyond the first 7.5 s of reads.
 The recovery then fails, the files are kept, and only `evac cluster restore` brings the VM back. Advancing an unrecorded copy was not built.
+
+## Later
+
+`recovery-behind-the-bucket` is closed: a silent store blocks the recovery, a later checkpoint that cannot be used needs a named source, and any host can take the checkpoint. The read of 7.5 s before an adoption is gone. See [collect, plan, apply](collect-plan-apply.md).

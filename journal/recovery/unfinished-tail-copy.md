@@ -27,3 +27,7 @@ consent to a proven loss, which is not built. The saved values stay on the host.
 Beyond it, replaced blocks fail to read after the recovery. One file and one request, from cluster version 3.
 
 **Tests.** `TestOperatorRestoresFormerImageAfterUnacknowledgedGap`, `TestUnfinishedResyncReturnsToFormerImage`. `TestOperatorRestoresFormerCopyAfterUnfinishedTailCopy` is marked as expected to fail.
+
+## Later
+
+`recovery-after-unfinished-tail-copy` is closed: `--source HOST` is the separate consent. See [collect, plan, apply](collect-plan-apply.md).

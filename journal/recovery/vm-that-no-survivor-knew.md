@@ -9,3 +9,7 @@
 **What remains.** Without an object store no survivor can name such a VM. `evac status` does not report it either, and a repeated `evac recover` succeeds.
 
 **Test.** `TestRecoveryNamesAVMThatOnlyTheObjectStoreHas`.
+
+## Later
+
+The finding is now stored, shows in `evac status`, and fails each repetition until the VM is restored or dismissed. See [collect, plan, apply](collect-plan-apply.md).

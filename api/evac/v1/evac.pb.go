@@ -4484,8 +4484,15 @@ type RecoverGroupsRequest struct {
 	All bool `protobuf:"varint,30,opt,name=all,proto3" json:"all,omitempty"`
 	// Needs vm. Permits, as the last resort, a removed copy of the disk that is not known to lack an acknowledged write.
 	AllowFormerCopy bool `protobuf:"varint,32,opt,name=allow_former_copy,json=allowFormerCopy,proto3" json:"allow_former_copy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Changes nothing, and returns what the recovery would do. A VM that would not be recovered is then one of the failures.
+	DryRun bool `protobuf:"varint,33,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Needs vm. The RecoveryCopy.name of the copy from which the disk continues, whatever other sources have. A host and a
+	// checkpoint together mean that the host's replica reads its older blocks from that checkpoint.
+	Sources []string `protobuf:"bytes,34,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Names or IDs of hosts, and "object-store", whose silence does not block the recovery.
+	Ignored       []string `protobuf:"bytes,35,rep,name=ignored,proto3" json:"ignored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupsRequest) Reset() {
@@ -4546,16 +4553,45 @@ func (x *RecoverGroupsRequest) GetAllowFormerCopy() bool {
 	return false
 }
 
+func (x *RecoverGroupsRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *RecoverGroupsRequest) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *RecoverGroupsRequest) GetIgnored() []string {
+	if x != nil {
+		return x.Ignored
+	}
+	return nil
+}
+
 type RecoverGroupsResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RecoveredGroups []string               `protobuf:"bytes,1,rep,name=recovered_groups,json=recoveredGroups,proto3" json:"recovered_groups,omitempty"`
-	// These two are set only for all. Each failure names the catalog or a VM that is not recovered.
+	// Set only for all.
 	RecoveredVms []string `protobuf:"bytes,30,rep,name=recovered_vms,json=recoveredVms,proto3" json:"recovered_vms,omitempty"`
-	Failures     []string `protobuf:"bytes,31,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Set for all and for a dry run. Each names the catalog or a VM that is not recovered.
+	Failures []string `protobuf:"bytes,31,rep,name=failures,proto3" json:"failures,omitempty"`
 	// The host whose removed copy was adopted, if any. That copy may lack acknowledged writes.
 	FormerCopyHost string `protobuf:"bytes,32,opt,name=former_copy_host,json=formerCopyHost,proto3" json:"former_copy_host,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One for each VM that needed a recovery, and for the VM of the request.
+	Plans []*RecoveryPlan `protobuf:"bytes,33,rep,name=plans,proto3" json:"plans,omitempty"`
+	// What the recovery cannot know.
+	Warnings []string `protobuf:"bytes,34,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The members of the rebuilt groups, and the gateways, that are down or partitioned from the agent.
+	DownHosts     []string `protobuf:"bytes,35,rep,name=down_hosts,json=downHosts,proto3" json:"down_hosts,omitempty"`
+	DownGateways  []string `protobuf:"bytes,36,rep,name=down_gateways,json=downGateways,proto3" json:"down_gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupsResponse) Reset() {
@@ -4616,6 +4652,361 @@ func (x *RecoverGroupsResponse) GetFormerCopyHost() string {
 	return ""
 }
 
+func (x *RecoverGroupsResponse) GetPlans() []*RecoveryPlan {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
+func (x *RecoverGroupsResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *RecoverGroupsResponse) GetDownHosts() []string {
+	if x != nil {
+		return x.DownHosts
+	}
+	return nil
+}
+
+func (x *RecoverGroupsResponse) GetDownGateways() []string {
+	if x != nil {
+		return x.DownGateways
+	}
+	return nil
+}
+
+type RecoveryPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	VmId  string                 `protobuf:"bytes,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// One of none, recover, block, await_disk, delete and refuse.
+	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	// The copy from which the disk continues. It is empty if the disk needs no recovery, or has no usable copy.
+	Source string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	// The copies that RecoverGroupsRequest.sources can name, latest first.
+	Copies []*RecoveryCopy `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
+	// What the plan discards beyond the changes that only the lost hosts stored.
+	Losses        []string `protobuf:"bytes,6,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryPlan) Reset() {
+	*x = RecoveryPlan{}
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryPlan) ProtoMessage() {}
+
+func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
+func (*RecoveryPlan) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *RecoveryPlan) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetCopies() []*RecoveryCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetLosses() []string {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+type RecoveryCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of a host, "checkpoint" for the latest checkpoint, or "checkpoint-VERSION".
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Description   string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryCopy) Reset() {
+	*x = RecoveryCopy{}
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryCopy) ProtoMessage() {}
+
+func (x *RecoveryCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryCopy.ProtoReflect.Descriptor instead.
+func (*RecoveryCopy) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *RecoveryCopy) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecoveryCopy) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type DismissMissingVMRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name or the ID.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissMissingVMRequest) Reset() {
+	*x = DismissMissingVMRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissMissingVMRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissMissingVMRequest) ProtoMessage() {}
+
+func (x *DismissMissingVMRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissMissingVMRequest.ProtoReflect.Descriptor instead.
+func (*DismissMissingVMRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *DismissMissingVMRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DismissMissingVMResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          string                 `protobuf:"bytes,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissMissingVMResponse) Reset() {
+	*x = DismissMissingVMResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissMissingVMResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissMissingVMResponse) ProtoMessage() {}
+
+func (x *DismissMissingVMResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissMissingVMResponse.ProtoReflect.Descriptor instead.
+func (*DismissMissingVMResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *DismissMissingVMResponse) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+type DeleteForkedCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	VmId  string                 `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The name of the agent that has the copy.
+	Host          string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteForkedCopyRequest) Reset() {
+	*x = DeleteForkedCopyRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteForkedCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteForkedCopyRequest) ProtoMessage() {}
+
+func (x *DeleteForkedCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteForkedCopyRequest.ProtoReflect.Descriptor instead.
+func (*DeleteForkedCopyRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *DeleteForkedCopyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteForkedCopyRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *DeleteForkedCopyRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type DeleteForkedCopyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteForkedCopyResponse) Reset() {
+	*x = DeleteForkedCopyResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteForkedCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteForkedCopyResponse) ProtoMessage() {}
+
+func (x *DeleteForkedCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteForkedCopyResponse.ProtoReflect.Descriptor instead.
+func (*DeleteForkedCopyResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+}
+
 type ImportDiskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// name, the preconditions and size_bytes, the size of the image, are read from the first message.
@@ -4633,7 +5024,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +5036,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +5049,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -4711,7 +5102,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +5114,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +5127,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 type ExportDiskRequest struct {
@@ -4751,7 +5142,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +5154,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +5167,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -4811,7 +5202,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +5214,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +5227,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -4865,7 +5256,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +5268,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +5281,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -4926,7 +5317,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4938,7 +5329,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4951,7 +5342,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -4987,7 +5378,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4999,7 +5390,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5012,7 +5403,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -5044,7 +5435,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5447,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5460,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 // A /26 or one address of the VM network, whose VMs prefer the hosts and the gateways of one zone.
@@ -5091,7 +5482,7 @@ type AddressPool struct {
 
 func (x *AddressPool) Reset() {
 	*x = AddressPool{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5103,7 +5494,7 @@ func (x *AddressPool) String() string {
 func (*AddressPool) ProtoMessage() {}
 
 func (x *AddressPool) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5116,7 +5507,7 @@ func (x *AddressPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPool.ProtoReflect.Descriptor instead.
 func (*AddressPool) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AddressPool) GetPrefix() string {
@@ -5180,7 +5571,7 @@ type CreateAddressPoolsRequest struct {
 
 func (x *CreateAddressPoolsRequest) Reset() {
 	*x = CreateAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5583,7 @@ func (x *CreateAddressPoolsRequest) String() string {
 func (*CreateAddressPoolsRequest) ProtoMessage() {}
 
 func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5596,7 @@ func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CreateAddressPoolsRequest) GetPrefix() string {
@@ -5240,7 +5631,7 @@ type CreateAddressPoolsResponse struct {
 
 func (x *CreateAddressPoolsResponse) Reset() {
 	*x = CreateAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +5643,7 @@ func (x *CreateAddressPoolsResponse) String() string {
 func (*CreateAddressPoolsResponse) ProtoMessage() {}
 
 func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +5656,7 @@ func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CreateAddressPoolsResponse) GetPools() []*AddressPool {
@@ -5290,7 +5681,7 @@ type ListAddressPoolsRequest struct {
 
 func (x *ListAddressPoolsRequest) Reset() {
 	*x = ListAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5693,7 @@ func (x *ListAddressPoolsRequest) String() string {
 func (*ListAddressPoolsRequest) ProtoMessage() {}
 
 func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5706,7 @@ func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 type ListAddressPoolsResponse struct {
@@ -5327,7 +5718,7 @@ type ListAddressPoolsResponse struct {
 
 func (x *ListAddressPoolsResponse) Reset() {
 	*x = ListAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5339,7 +5730,7 @@ func (x *ListAddressPoolsResponse) String() string {
 func (*ListAddressPoolsResponse) ProtoMessage() {}
 
 func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5352,7 +5743,7 @@ func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListAddressPoolsResponse) GetPools() []*AddressPool {
@@ -5371,7 +5762,7 @@ type DeleteAddressPoolsRequest struct {
 
 func (x *DeleteAddressPoolsRequest) Reset() {
 	*x = DeleteAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5383,7 +5774,7 @@ func (x *DeleteAddressPoolsRequest) String() string {
 func (*DeleteAddressPoolsRequest) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5396,7 +5787,7 @@ func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *DeleteAddressPoolsRequest) GetPrefix() string {
@@ -5415,7 +5806,7 @@ type DeleteAddressPoolsResponse struct {
 
 func (x *DeleteAddressPoolsResponse) Reset() {
 	*x = DeleteAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5427,7 +5818,7 @@ func (x *DeleteAddressPoolsResponse) String() string {
 func (*DeleteAddressPoolsResponse) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5440,7 +5831,7 @@ func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DeleteAddressPoolsResponse) GetPools() []*AddressPool {
@@ -5458,7 +5849,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5470,7 +5861,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5483,7 +5874,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 type ListHostsResponse struct {
@@ -5495,7 +5886,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5898,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5911,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -5540,7 +5931,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5552,7 +5943,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5565,7 +5956,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -5585,7 +5976,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5597,7 +5988,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5610,7 +6001,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -5641,7 +6032,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +6044,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +6057,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -5713,7 +6104,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5725,7 +6116,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5738,7 +6129,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -5759,7 +6150,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5771,7 +6162,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5784,7 +6175,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -5817,7 +6208,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +6220,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +6233,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -5864,7 +6255,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5876,7 +6267,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5889,7 +6280,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -5929,7 +6320,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5941,7 +6332,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5954,7 +6345,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -5976,7 +6367,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6379,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6392,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -6043,7 +6434,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +6446,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +6459,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -6128,7 +6519,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6140,7 +6531,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6153,7 +6544,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -6221,7 +6612,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6233,7 +6624,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6246,7 +6637,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -6315,7 +6706,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6327,7 +6718,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6340,7 +6731,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -6386,7 +6777,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6398,7 +6789,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6411,7 +6802,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 type GetSettingsResponse struct {
@@ -6423,7 +6814,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6435,7 +6826,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6448,7 +6839,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -6478,7 +6869,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6490,7 +6881,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6503,7 +6894,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -6564,7 +6955,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6576,7 +6967,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6589,7 +6980,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -6607,7 +6998,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6619,7 +7010,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6632,7 +7023,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 type GetStatusResponse struct {
@@ -6683,7 +7074,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6695,7 +7086,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6708,7 +7099,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -6898,7 +7289,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6910,7 +7301,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6923,7 +7314,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Problem) GetKind() string {
@@ -6987,7 +7378,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6999,7 +7390,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7012,7 +7403,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -7070,7 +7461,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7082,7 +7473,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7095,7 +7486,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -7134,7 +7525,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7146,7 +7537,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7159,7 +7550,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -7208,7 +7599,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7220,7 +7611,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7233,7 +7624,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -7279,7 +7670,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7291,7 +7682,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7304,7 +7695,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -7320,7 +7711,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7332,7 +7723,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7345,7 +7736,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -7381,7 +7772,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7393,7 +7784,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7406,7 +7797,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Snapshot) GetName() string {
@@ -7463,7 +7854,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7475,7 +7866,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7488,7 +7879,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -7521,7 +7912,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7533,7 +7924,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7546,7 +7937,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -7565,7 +7956,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7577,7 +7968,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7590,7 +7981,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -7611,7 +8002,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7623,7 +8014,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7636,7 +8027,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -7667,7 +8058,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7679,7 +8070,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7692,7 +8083,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -7739,7 +8130,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7751,7 +8142,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7764,7 +8155,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -7787,7 +8178,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7799,7 +8190,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7812,7 +8203,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -7851,7 +8242,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7863,7 +8254,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7876,7 +8267,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
 }
 
 type Image struct {
@@ -7893,7 +8284,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7905,7 +8296,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7918,7 +8309,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *Image) GetId() string {
@@ -7972,7 +8363,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7984,7 +8375,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7997,7 +8388,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -8051,7 +8442,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8063,7 +8454,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8076,7 +8467,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -8094,7 +8485,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8106,7 +8497,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8119,7 +8510,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
 }
 
 type ListImagesResponse struct {
@@ -8131,7 +8522,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8143,7 +8534,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8156,7 +8547,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -8177,7 +8568,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8189,7 +8580,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8202,7 +8593,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -8227,7 +8618,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8239,7 +8630,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8252,7 +8643,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
 }
 
 type ListBackupsRequest struct {
@@ -8264,7 +8655,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8276,7 +8667,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8289,7 +8680,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -8320,7 +8711,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8332,7 +8723,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8345,7 +8736,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -8412,7 +8803,7 @@ type RetainedObjects struct {
 
 func (x *RetainedObjects) Reset() {
 	*x = RetainedObjects{}
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8424,7 +8815,7 @@ func (x *RetainedObjects) String() string {
 func (*RetainedObjects) ProtoMessage() {}
 
 func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8437,7 +8828,7 @@ func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedObjects.ProtoReflect.Descriptor instead.
 func (*RetainedObjects) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *RetainedObjects) GetVmId() string {
@@ -8483,7 +8874,7 @@ type ListRetainedObjectsRequest struct {
 
 func (x *ListRetainedObjectsRequest) Reset() {
 	*x = ListRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8495,7 +8886,7 @@ func (x *ListRetainedObjectsRequest) String() string {
 func (*ListRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8508,7 +8899,7 @@ func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
 }
 
 type ListRetainedObjectsResponse struct {
@@ -8520,7 +8911,7 @@ type ListRetainedObjectsResponse struct {
 
 func (x *ListRetainedObjectsResponse) Reset() {
 	*x = ListRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8532,7 +8923,7 @@ func (x *ListRetainedObjectsResponse) String() string {
 func (*ListRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8545,7 +8936,7 @@ func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ListRetainedObjectsResponse) GetRetained() []*RetainedObjects {
@@ -8566,7 +8957,7 @@ type DeleteRetainedObjectsRequest struct {
 
 func (x *DeleteRetainedObjectsRequest) Reset() {
 	*x = DeleteRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8578,7 +8969,7 @@ func (x *DeleteRetainedObjectsRequest) String() string {
 func (*DeleteRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8591,7 +8982,7 @@ func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *DeleteRetainedObjectsRequest) GetVmId() string {
@@ -8616,7 +9007,7 @@ type DeleteRetainedObjectsResponse struct {
 
 func (x *DeleteRetainedObjectsResponse) Reset() {
 	*x = DeleteRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8628,7 +9019,7 @@ func (x *DeleteRetainedObjectsResponse) String() string {
 func (*DeleteRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8641,7 +9032,7 @@ func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{127}
 }
 
 type RestoreBackupRequest struct {
@@ -8660,7 +9051,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8672,7 +9063,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8685,7 +9076,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -8739,7 +9130,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8751,7 +9142,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8764,7 +9155,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -8803,7 +9194,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8815,7 +9206,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8828,7 +9219,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{130}
 }
 
 type GetUsageResponse struct {
@@ -8849,7 +9240,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8861,7 +9252,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8874,7 +9265,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -8940,7 +9331,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8952,7 +9343,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8965,7 +9356,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -9341,17 +9732,44 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\x19\n" +
-	"\x17CancelMigrationResponse\"y\n" +
+	"\x17CancelMigrationResponse\"\xc6\x01\n" +
 	"\x14RecoverGroupsRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x10\n" +
 	"\x03all\x18\x1e \x01(\bR\x03all\x12*\n" +
-	"\x11allow_former_copy\x18  \x01(\bR\x0fallowFormerCopy\"\xad\x01\n" +
+	"\x11allow_former_copy\x18  \x01(\bR\x0fallowFormerCopy\x12\x17\n" +
+	"\adry_run\x18! \x01(\bR\x06dryRun\x12\x18\n" +
+	"\asources\x18\" \x03(\tR\asources\x12\x18\n" +
+	"\aignored\x18# \x03(\tR\aignored\"\xba\x02\n" +
 	"\x15RecoverGroupsResponse\x12)\n" +
 	"\x10recovered_groups\x18\x01 \x03(\tR\x0frecoveredGroups\x12#\n" +
 	"\rrecovered_vms\x18\x1e \x03(\tR\frecoveredVms\x12\x1a\n" +
 	"\bfailures\x18\x1f \x03(\tR\bfailures\x12(\n" +
-	"\x10former_copy_host\x18  \x01(\tR\x0eformerCopyHost\"\xaa\x01\n" +
+	"\x10former_copy_host\x18  \x01(\tR\x0eformerCopyHost\x12+\n" +
+	"\x05plans\x18! \x03(\v2\x15.evac.v1.RecoveryPlanR\x05plans\x12\x1a\n" +
+	"\bwarnings\x18\" \x03(\tR\bwarnings\x12\x1d\n" +
+	"\n" +
+	"down_hosts\x18# \x03(\tR\tdownHosts\x12#\n" +
+	"\rdown_gateways\x18$ \x03(\tR\fdownGateways\"\xaa\x01\n" +
+	"\fRecoveryPlan\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x13\n" +
+	"\x05vm_id\x18\x02 \x01(\tR\x04vmId\x12\x16\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\x12-\n" +
+	"\x06copies\x18\x05 \x03(\v2\x15.evac.v1.RecoveryCopyR\x06copies\x12\x16\n" +
+	"\x06losses\x18\x06 \x03(\tR\x06losses\"D\n" +
+	"\fRecoveryCopy\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"-\n" +
+	"\x17DismissMissingVMRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
+	"\x18DismissMissingVMResponse\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\tR\x04vmId\"V\n" +
+	"\x17DeleteForkedCopyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"\x1a\n" +
+	"\x18DeleteForkedCopyResponse\"\xaa\x01\n" +
 	"\x11ImportDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -9723,7 +10141,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	" RETENTION_REASON_BEFORE_RECOVERY\x10\x01\x12\x1e\n" +
 	"\x1aRETENTION_REASON_LOST_DISK\x10\x02\x12\x1e\n" +
 	"\x1aRETENTION_REASON_SNAPSHOTS\x10\x03\x12 \n" +
-	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xef\x1d\n" +
+	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xa1\x1f\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -9737,7 +10155,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\tRestartVM\x12\x19.evac.v1.RestartVMRequest\x1a\x1a.evac.v1.RestartVMResponse\x12B\n" +
 	"\tMigrateVM\x12\x19.evac.v1.MigrateVMRequest\x1a\x1a.evac.v1.MigrateVMResponse\x12T\n" +
 	"\x0fCancelMigration\x12\x1f.evac.v1.CancelMigrationRequest\x1a .evac.v1.CancelMigrationResponse\x12N\n" +
-	"\rRecoverGroups\x12\x1d.evac.v1.RecoverGroupsRequest\x1a\x1e.evac.v1.RecoverGroupsResponse\x12G\n" +
+	"\rRecoverGroups\x12\x1d.evac.v1.RecoverGroupsRequest\x1a\x1e.evac.v1.RecoverGroupsResponse\x12W\n" +
+	"\x10DismissMissingVM\x12 .evac.v1.DismissMissingVMRequest\x1a!.evac.v1.DismissMissingVMResponse\x12W\n" +
+	"\x10DeleteForkedCopy\x12 .evac.v1.DeleteForkedCopyRequest\x1a!.evac.v1.DeleteForkedCopyResponse\x12G\n" +
 	"\n" +
 	"ImportDisk\x12\x1a.evac.v1.ImportDiskRequest\x1a\x1b.evac.v1.ImportDiskResponse(\x01\x12G\n" +
 	"\n" +
@@ -9799,7 +10219,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 138)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 144)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                          // 0: evac.v1.VMState
 	(ImportState)(0),                      // 1: evac.v1.ImportState
@@ -9863,137 +10283,143 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*CancelMigrationResponse)(nil),       // 59: evac.v1.CancelMigrationResponse
 	(*RecoverGroupsRequest)(nil),          // 60: evac.v1.RecoverGroupsRequest
 	(*RecoverGroupsResponse)(nil),         // 61: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),             // 62: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),            // 63: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),             // 64: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),            // 65: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),            // 66: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),           // 67: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),           // 68: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),          // 69: evac.v1.WriteConsoleResponse
-	(*AddressPool)(nil),                   // 70: evac.v1.AddressPool
-	(*CreateAddressPoolsRequest)(nil),     // 71: evac.v1.CreateAddressPoolsRequest
-	(*CreateAddressPoolsResponse)(nil),    // 72: evac.v1.CreateAddressPoolsResponse
-	(*ListAddressPoolsRequest)(nil),       // 73: evac.v1.ListAddressPoolsRequest
-	(*ListAddressPoolsResponse)(nil),      // 74: evac.v1.ListAddressPoolsResponse
-	(*DeleteAddressPoolsRequest)(nil),     // 75: evac.v1.DeleteAddressPoolsRequest
-	(*DeleteAddressPoolsResponse)(nil),    // 76: evac.v1.DeleteAddressPoolsResponse
-	(*ListHostsRequest)(nil),              // 77: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),             // 78: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),                // 79: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),               // 80: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),             // 81: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),            // 82: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),              // 83: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),             // 84: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),             // 85: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),            // 86: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),         // 87: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),        // 88: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                      // 89: evac.v1.HostPlan
-	(*Settings)(nil),                      // 90: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),             // 91: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),            // 92: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),           // 93: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),         // 94: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),        // 95: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),              // 96: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),             // 97: evac.v1.GetStatusResponse
-	(*Problem)(nil),                       // 98: evac.v1.Problem
-	(*VersionStatus)(nil),                 // 99: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),             // 100: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 101: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),           // 102: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),          // 103: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),              // 104: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                      // 105: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),         // 106: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),        // 107: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),          // 108: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),         // 109: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),        // 110: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil),       // 111: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),         // 112: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),        // 113: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                         // 114: evac.v1.Image
-	(*ImportImageRequest)(nil),            // 115: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),           // 116: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),             // 117: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),            // 118: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),            // 119: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),           // 120: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),            // 121: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),           // 122: evac.v1.ListBackupsResponse
-	(*RetainedObjects)(nil),               // 123: evac.v1.RetainedObjects
-	(*ListRetainedObjectsRequest)(nil),    // 124: evac.v1.ListRetainedObjectsRequest
-	(*ListRetainedObjectsResponse)(nil),   // 125: evac.v1.ListRetainedObjectsResponse
-	(*DeleteRetainedObjectsRequest)(nil),  // 126: evac.v1.DeleteRetainedObjectsRequest
-	(*DeleteRetainedObjectsResponse)(nil), // 127: evac.v1.DeleteRetainedObjectsResponse
-	(*RestoreBackupRequest)(nil),          // 128: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),         // 129: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),               // 130: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),              // 131: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                       // 132: evac.v1.Traffic
-	nil,                                   // 133: evac.v1.VMSpec.LabelsEntry
-	nil,                                   // 134: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                                   // 135: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                                   // 136: evac.v1.Event.LabelsEntry
-	nil,                                   // 137: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                                   // 138: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                                   // 139: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                                   // 140: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                                   // 141: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                                   // 142: evac.v1.ListBackupsResponse.VmErrorsEntry
-	nil,                                   // 143: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),           // 144: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),         // 145: google.protobuf.Timestamp
+	(*RecoveryPlan)(nil),                  // 62: evac.v1.RecoveryPlan
+	(*RecoveryCopy)(nil),                  // 63: evac.v1.RecoveryCopy
+	(*DismissMissingVMRequest)(nil),       // 64: evac.v1.DismissMissingVMRequest
+	(*DismissMissingVMResponse)(nil),      // 65: evac.v1.DismissMissingVMResponse
+	(*DeleteForkedCopyRequest)(nil),       // 66: evac.v1.DeleteForkedCopyRequest
+	(*DeleteForkedCopyResponse)(nil),      // 67: evac.v1.DeleteForkedCopyResponse
+	(*ImportDiskRequest)(nil),             // 68: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),            // 69: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),             // 70: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),            // 71: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),            // 72: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),           // 73: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),           // 74: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),          // 75: evac.v1.WriteConsoleResponse
+	(*AddressPool)(nil),                   // 76: evac.v1.AddressPool
+	(*CreateAddressPoolsRequest)(nil),     // 77: evac.v1.CreateAddressPoolsRequest
+	(*CreateAddressPoolsResponse)(nil),    // 78: evac.v1.CreateAddressPoolsResponse
+	(*ListAddressPoolsRequest)(nil),       // 79: evac.v1.ListAddressPoolsRequest
+	(*ListAddressPoolsResponse)(nil),      // 80: evac.v1.ListAddressPoolsResponse
+	(*DeleteAddressPoolsRequest)(nil),     // 81: evac.v1.DeleteAddressPoolsRequest
+	(*DeleteAddressPoolsResponse)(nil),    // 82: evac.v1.DeleteAddressPoolsResponse
+	(*ListHostsRequest)(nil),              // 83: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 84: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),                // 85: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),               // 86: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),             // 87: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),            // 88: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),              // 89: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),             // 90: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),             // 91: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),            // 92: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),         // 93: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),        // 94: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                      // 95: evac.v1.HostPlan
+	(*Settings)(nil),                      // 96: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),             // 97: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),            // 98: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),           // 99: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),         // 100: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),        // 101: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),              // 102: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),             // 103: evac.v1.GetStatusResponse
+	(*Problem)(nil),                       // 104: evac.v1.Problem
+	(*VersionStatus)(nil),                 // 105: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),             // 106: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 107: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),           // 108: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),          // 109: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),              // 110: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                      // 111: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 112: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),        // 113: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),          // 114: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 115: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),        // 116: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil),       // 117: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),         // 118: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 119: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                         // 120: evac.v1.Image
+	(*ImportImageRequest)(nil),            // 121: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),           // 122: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),             // 123: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),            // 124: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),            // 125: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),           // 126: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),            // 127: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),           // 128: evac.v1.ListBackupsResponse
+	(*RetainedObjects)(nil),               // 129: evac.v1.RetainedObjects
+	(*ListRetainedObjectsRequest)(nil),    // 130: evac.v1.ListRetainedObjectsRequest
+	(*ListRetainedObjectsResponse)(nil),   // 131: evac.v1.ListRetainedObjectsResponse
+	(*DeleteRetainedObjectsRequest)(nil),  // 132: evac.v1.DeleteRetainedObjectsRequest
+	(*DeleteRetainedObjectsResponse)(nil), // 133: evac.v1.DeleteRetainedObjectsResponse
+	(*RestoreBackupRequest)(nil),          // 134: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),         // 135: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),               // 136: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),              // 137: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                       // 138: evac.v1.Traffic
+	nil,                                   // 139: evac.v1.VMSpec.LabelsEntry
+	nil,                                   // 140: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                                   // 141: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                                   // 142: evac.v1.Event.LabelsEntry
+	nil,                                   // 143: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                                   // 144: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                                   // 145: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                                   // 146: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                                   // 147: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                                   // 148: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                                   // 149: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),           // 150: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 151: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	133, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	134, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	139, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	140, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	7,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	144, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	104, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	144, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	144, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	150, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	110, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	150, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	150, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	6,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
 	10,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	11,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	145, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	151, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	6,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	145, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
+	151, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
 	9,   // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
 	2,   // 16: evac.v1.Host.state:type_name -> evac.v1.HostState
-	144, // 17: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	144, // 18: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	144, // 19: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	150, // 17: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	150, // 18: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	150, // 19: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	15,  // 20: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	145, // 21: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	151, // 21: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
 	12,  // 22: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
 	14,  // 23: evac.v1.Host.platform:type_name -> evac.v1.Platform
 	3,   // 24: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	17,  // 25: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	144, // 26: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	135, // 27: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	145, // 28: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	136, // 29: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	145, // 30: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	145, // 31: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	145, // 32: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	145, // 33: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	144, // 34: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	150, // 26: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	141, // 27: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	151, // 28: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	142, // 29: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	151, // 30: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	151, // 31: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	151, // 32: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	151, // 33: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	150, // 34: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	19,  // 35: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
 	19,  // 36: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	145, // 37: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	151, // 37: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
 	26,  // 38: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
 	26,  // 39: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
 	26,  // 40: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
 	6,   // 41: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	8,   // 42: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
 	8,   // 43: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	137, // 44: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	143, // 44: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,   // 45: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
 	8,   // 46: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
 	6,   // 47: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
@@ -10003,173 +10429,179 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	49,  // 51: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
 	6,   // 52: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
 	49,  // 53: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	145, // 54: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	151, // 54: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
 	8,   // 55: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	144, // 56: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	150, // 56: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	8,   // 57: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	144, // 58: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	150, // 58: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	8,   // 59: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
 	8,   // 60: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	144, // 61: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	144, // 62: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	70,  // 63: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	70,  // 64: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	70,  // 65: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	13,  // 66: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	13,  // 67: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	16,  // 68: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	144, // 69: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	13,  // 70: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	13,  // 71: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	13,  // 72: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	144, // 73: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	89,  // 74: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	144, // 75: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	144, // 76: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	90,  // 77: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	91,  // 78: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	90,  // 79: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	138, // 80: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	139, // 81: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	140, // 82: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	99,  // 83: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	98,  // 84: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	141, // 85: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	12,  // 86: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	145, // 87: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	18,  // 88: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	144, // 89: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	144, // 90: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	145, // 91: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	4,   // 92: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	105, // 93: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	105, // 94: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	8,   // 95: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	145, // 96: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	114, // 97: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	114, // 98: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	91,  // 99: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 100: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	114, // 101: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	142, // 102: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	8,   // 103: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	8,   // 104: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	8,   // 105: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	5,   // 106: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	145, // 107: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	123, // 108: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	91,  // 109: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 110: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	145, // 111: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	145, // 112: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	144, // 113: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	132, // 114: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	143, // 115: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	35,  // 116: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	37,  // 117: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	39,  // 118: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	41,  // 119: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	43,  // 120: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	45,  // 121: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	47,  // 122: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	50,  // 123: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	52,  // 124: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	54,  // 125: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	56,  // 126: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	58,  // 127: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	60,  // 128: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	62,  // 129: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	64,  // 130: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	66,  // 131: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	68,  // 132: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	106, // 133: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	108, // 134: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	110, // 135: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	112, // 136: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	115, // 137: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	117, // 138: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	119, // 139: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	121, // 140: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	128, // 141: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	124, // 142: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	126, // 143: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	71,  // 144: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	73,  // 145: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	75,  // 146: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	77,  // 147: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	79,  // 148: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	81,  // 149: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	83,  // 150: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	85,  // 151: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	87,  // 152: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	96,  // 153: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	130, // 154: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	92,  // 155: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	94,  // 156: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	100, // 157: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	20,  // 158: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	22,  // 159: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	24,  // 160: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	27,  // 161: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	29,  // 162: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	31,  // 163: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	33,  // 164: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	102, // 165: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	36,  // 166: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	38,  // 167: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	40,  // 168: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	42,  // 169: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	44,  // 170: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	46,  // 171: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	48,  // 172: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	51,  // 173: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	53,  // 174: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	55,  // 175: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	57,  // 176: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	59,  // 177: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	61,  // 178: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	63,  // 179: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	65,  // 180: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	67,  // 181: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	69,  // 182: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	107, // 183: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	109, // 184: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	111, // 185: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	113, // 186: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	116, // 187: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	118, // 188: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	120, // 189: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	122, // 190: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	129, // 191: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	125, // 192: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	127, // 193: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	72,  // 194: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	74,  // 195: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	76,  // 196: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	78,  // 197: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	80,  // 198: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	82,  // 199: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	84,  // 200: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	86,  // 201: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	88,  // 202: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	97,  // 203: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	131, // 204: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	93,  // 205: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	95,  // 206: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	101, // 207: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	21,  // 208: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	23,  // 209: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	25,  // 210: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	28,  // 211: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	30,  // 212: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	32,  // 213: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	34,  // 214: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	103, // 215: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	166, // [166:216] is the sub-list for method output_type
-	116, // [116:166] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	150, // 61: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	150, // 62: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	62,  // 63: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
+	63,  // 64: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
+	76,  // 65: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	76,  // 66: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	76,  // 67: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	13,  // 68: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	13,  // 69: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	16,  // 70: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	150, // 71: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	13,  // 72: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	13,  // 73: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	13,  // 74: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	150, // 75: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	95,  // 76: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	150, // 77: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	150, // 78: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	96,  // 79: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	97,  // 80: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	96,  // 81: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	144, // 82: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	145, // 83: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	146, // 84: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	105, // 85: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	104, // 86: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	147, // 87: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	12,  // 88: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	151, // 89: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	18,  // 90: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	150, // 91: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	150, // 92: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	151, // 93: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	4,   // 94: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	111, // 95: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	111, // 96: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	8,   // 97: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	151, // 98: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	120, // 99: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	120, // 100: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	97,  // 101: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 102: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	120, // 103: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	148, // 104: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	8,   // 105: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	8,   // 106: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	8,   // 107: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	5,   // 108: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	151, // 109: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	129, // 110: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	97,  // 111: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	8,   // 112: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	151, // 113: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	151, // 114: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	150, // 115: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	138, // 116: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	149, // 117: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	35,  // 118: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	37,  // 119: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	39,  // 120: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	41,  // 121: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	43,  // 122: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	45,  // 123: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	47,  // 124: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	50,  // 125: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	52,  // 126: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	54,  // 127: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	56,  // 128: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	58,  // 129: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	60,  // 130: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	64,  // 131: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
+	66,  // 132: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
+	68,  // 133: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	70,  // 134: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	72,  // 135: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	74,  // 136: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	112, // 137: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	114, // 138: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	116, // 139: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	118, // 140: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	121, // 141: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	123, // 142: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	125, // 143: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	127, // 144: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	134, // 145: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	130, // 146: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	132, // 147: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	77,  // 148: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	79,  // 149: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	81,  // 150: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	83,  // 151: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	85,  // 152: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	87,  // 153: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	89,  // 154: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	91,  // 155: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	93,  // 156: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	102, // 157: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	136, // 158: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	98,  // 159: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	100, // 160: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	106, // 161: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	20,  // 162: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	22,  // 163: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	24,  // 164: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	27,  // 165: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	29,  // 166: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	31,  // 167: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	33,  // 168: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	108, // 169: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	36,  // 170: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	38,  // 171: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	40,  // 172: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	42,  // 173: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	44,  // 174: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	46,  // 175: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	48,  // 176: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	51,  // 177: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	53,  // 178: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	55,  // 179: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	57,  // 180: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	59,  // 181: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	61,  // 182: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	65,  // 183: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
+	67,  // 184: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
+	69,  // 185: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	71,  // 186: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	73,  // 187: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	75,  // 188: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	113, // 189: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	115, // 190: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	117, // 191: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	119, // 192: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	122, // 193: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	124, // 194: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	126, // 195: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	128, // 196: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	135, // 197: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	131, // 198: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	133, // 199: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	78,  // 200: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	80,  // 201: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	82,  // 202: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	84,  // 203: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	86,  // 204: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	88,  // 205: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	90,  // 206: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	92,  // 207: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	94,  // 208: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	103, // 209: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	137, // 210: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	99,  // 211: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	101, // 212: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	107, // 213: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	21,  // 214: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	23,  // 215: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	25,  // 216: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	28,  // 217: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	30,  // 218: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	32,  // 219: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	34,  // 220: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	109, // 221: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	170, // [170:222] is the sub-list for method output_type
+	118, // [118:170] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -10177,14 +10609,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[88].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[94].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   138,
+			NumMessages:   144,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

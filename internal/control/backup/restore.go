@@ -241,12 +241,15 @@ func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequ
 			return struct{}{}, err
 		}
 	}
-	device := s.Provisioner.Disks.Attach(request.VM, request.SizeBytes, request.Epoch)
+	device := s.Provisioner.Disks.AttachForImport(request.VM, request.SizeBytes, request.Epoch)
 	defer device.Close()
 	if err := device.WaitUntilReady(ctx); err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, copyRanges(ctx, reader, ranges, device, request.SizeBytes)
+	if err := copyRanges(ctx, reader, ranges, device, request.SizeBytes); err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, device.FinishImport(ctx)
 }
 
 // undoCopy puts the checkpoint of request back after a failed handleCopy of snapshot, an earlier one of the same disk.
@@ -257,7 +260,7 @@ func (s *Service) undoCopy(ctx context.Context, request copyRequest, snapshot ch
 		return err
 	}
 	shared, changes := former.WithSize(request.SizeBytes).SplitObjects(snapshot)
-	device := s.Provisioner.Disks.Attach(request.VM, request.SizeBytes, request.Epoch)
+	device := s.Provisioner.Disks.AttachForImport(request.VM, request.SizeBytes, request.Epoch)
 	defer device.Close()
 	if err := device.WaitUntilReady(ctx); err != nil {
 		return err
@@ -269,7 +272,10 @@ func (s *Service) undoCopy(ctx context.Context, request copyRequest, snapshot ch
 			copies.Go(func() error { return copyChanges(copyCtx, changes, shared, first, end, device) })
 		}
 	}
-	return cmp.Or(copies.Wait(), ctx.Err())
+	if err := cmp.Or(copies.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	return device.FinishImport(ctx)
 }
 
 // copyChanges overwrites the extents from first up to end, except the blocks that changes lacks and shared may have.

@@ -124,7 +124,7 @@ func (p *Provisioner) attemptCreation(ctx context.Context, c *creation) (catalog
 	if err := p.activateCreation(ctx, c); err != nil && p.cancelCreation(ctx, c, true) {
 		return catalog.Entry{}, fmt.Errorf("%w: %w", errRetry, err)
 	}
-	noteEffect(ctx)
+	NoteEffect(ctx)
 	return c.entry, nil
 }
 

@@ -14,7 +14,7 @@ func TrackEffects(ctx context.Context) (_ context.Context, hasEffect func() bool
 	return context.WithValue(ctx, effectKey{}, flag), flag.Load
 }
 
-func noteEffect(ctx context.Context) {
+func NoteEffect(ctx context.Context) {
 	if flag, ok := ctx.Value(effectKey{}).(*atomic.Bool); ok {
 		flag.Store(true)
 	}

@@ -223,7 +223,7 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 		}
 		command = vmrecord.IdentifyChange(command)
 		if record, err = vmrecord.Type.Propose(ctx, p.Groups, vm, command); err == nil {
-			noteEffect(ctx)
+			NoteEffect(ctx)
 		}
 		if !errors.Is(err, vmrecord.ErrConflict) || record.Revision == base.Revision {
 			break
@@ -314,4 +314,8 @@ func ignoreMissingGroup(err error) error {
 		return nil
 	}
 	return err
+}
+
+func listVMGroups(vm ids.VMID) []ids.GroupID {
+	return []ids.GroupID{vm.GetGroup(ids.KindVM), vm.GetGroup(ids.KindDisk), vm.GetGroup(ids.KindAddress)}
 }

@@ -63,12 +63,12 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	request.replacedVM = replaced.ID
 	mayRun := p.inheritAddress(ctx, c) == nil && p.Catalog.Unstage(ctx, name, vm, request.replacedVM) == nil
 	if mayRun && p.activateCreation(ctx, c) == nil {
-		noteEffect(ctx)
+		NoteEffect(ctx)
 		return c.entry, nil
 	}
 	// A chosen host has failed, or a concurrent request has taken the name.
 	if !p.cancelCreation(ctx, c, mayRun) {
-		noteEffect(ctx)
+		NoteEffect(ctx)
 		return c.entry, nil
 	}
 	entry, _, err := p.CreateVM(ctx, request)
@@ -116,7 +116,7 @@ func (p *Provisioner) DeleteReplacement(ctx context.Context, pending catalog.Ent
 	} else if err := p.Catalog.CancelReplacement(ctx, name, pending.ReplacedVM); err != nil {
 		return err
 	}
-	noteEffect(ctx)
+	NoteEffect(ctx)
 	switch entry, err := p.Catalog.GetEntry(ctx, name); {
 	case errors.Is(err, catalog.ErrNotFound):
 		return nil

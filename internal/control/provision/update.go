@@ -44,7 +44,7 @@ func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeByt
 	})); err != nil {
 		return nil, err
 	}
-	noteEffect(ctx)
+	NoteEffect(ctx)
 	return func(record vmrecord.Record) error {
 		if record.Intent == vmrecord.IntentDeleted {
 			return fmt.Errorf("VM %s is being deleted: %w", record.Spec.Name, catalog.ErrNotFound)

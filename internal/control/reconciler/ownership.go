@@ -57,7 +57,7 @@ func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error 
 		released <- err
 	}()
 	var err error
-	if record.Intent == vmrecord.IntentRunning {
+	if record.Intent == vmrecord.IntentRunning && record.RecoveryBlock == nil {
 		err = r.placeVM(ctx, record, fenceTimes)
 	}
 	return errors.Join(err, <-released)

@@ -41,7 +41,13 @@ func (r *Reconciler) rebuildShard(ctx context.Context, shard catalog.Shard) erro
 }
 
 // removeDestroyedVMs repeats, in the background, the removals that the forced recovery of a shard has discarded.
+// It also ends the reports of missing VMs that are back.
 func (r *Reconciler) removeDestroyedVMs(ctx context.Context) {
+	r.group.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		_ = r.Catalog.DropRestoredVMs(ctx) // The next pass repeats it.
+	})
 	for shard := range catalog.Shard(catalog.ShardCount) {
 		r.group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, catalog.RebuildTimeout)

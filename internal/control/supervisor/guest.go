@@ -153,6 +153,8 @@ func (i *instance) attachDisk() Disk {
 	i.watchSignal(device.Failed(), func() {
 		if err := device.Err(); errors.Is(err, blockstore.ErrDiskLost) {
 			i.requestStop(&stopReason{cause: vmrecord.CauseDiskFailure, message: err.Error()})
+		} else if errors.Is(err, blockstore.ErrPartialImport) {
+			i.requestStop(&stopReason{cause: vmrecord.CauseStartFailure, message: err.Error()})
 		} else {
 			i.markSuperseded()
 		}

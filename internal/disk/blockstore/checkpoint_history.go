@@ -21,7 +21,7 @@ import (
 // independent recoveries the earlier can prevail, and then looks the same.
 
 // ErrOutdatedRecord reports that the bucket has a checkpoint which the disk's record has never committed.
-var ErrOutdatedRecord = wire.NewError("blockstore.outdated_record", "the disk's record is from an old data directory, or precedes another recovery; start the other hosts, or accept that state with evac vm recover VM")
+var ErrOutdatedRecord = wire.NewError("blockstore.outdated_record", "the disk's record is from an old data directory, or precedes another recovery; start the other hosts, or accept that state with evac vm recover VM --source HOST")
 
 // DivergenceReportInterval is how often a record that keeps finding another history renews its vmhead.Divergence.
 const DivergenceReportInterval = 30 * time.Second

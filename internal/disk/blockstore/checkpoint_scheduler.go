@@ -52,8 +52,6 @@ type checkpointScheduler struct {
 	// isMigrating reports that guest memory has lately left or reached the host.
 	isMigrating                    atomic.Bool
 	committedCount, tailShareBytes atomic.Int64
-	// recoverySilenceTime is when a recovery last gave up on a silent store.
-	recoverySilenceTime atomic.Pointer[time.Time]
 	// verificationLock is held by readObjects. It bounds the memory of all disks together. Progress counts per whole
 	// object, so the reads of many disks on a slow link would otherwise all be incomplete at the timeout of a recovery.
 	verificationLock chan struct{}

@@ -113,8 +113,11 @@ func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record dis
 }
 
 // listVerifiedCopies returns the other hosts that satisfy isIncluded and confirm a complete and current replica, which
-// lacks no block of which the local one has a value.
+// lacks no block of which the local one has a value. A forked copy has none.
 func (s *Store) listVerifiedCopies(ctx context.Context, disk ids.VMID, record diskrecord.Record, isIncluded func(ids.HostID) bool) []ids.HostID {
+	if !record.HasReplica(s.host) && s.validateNotForked(ctx, disk, record, s.host) != nil {
+		return nil
+	}
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
 	hosts := filterHosts(subtractHosts(result.listWritableHosts(), s.host), func(host ids.HostID) bool {
 		if !isIncluded(host) || result.statuses[host].DamagedExtentCount == 0 {
@@ -200,8 +203,11 @@ func (w *replicaWorker) collectUnrecordedReplica(ctx context.Context, replica *r
 	status replicastore.Status, record diskrecord.Record,
 ) time.Duration {
 	s := w.store
+	if w.recordFork(ctx, record) {
+		return collectionInterval
+	}
 	if record.Lost && isProvablyCurrent(record, status) {
-		_ = s.adoptReplica(ctx, w.disk, record, s.host) // The next step repeats it.
+		_ = s.adoptReplica(ctx, w.disk, record, s.host, status) // The next step repeats it.
 		return workerRetryInterval
 	}
 	retryDelay := 2 * workerRetryInterval

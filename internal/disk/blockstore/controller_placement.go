@@ -166,6 +166,9 @@ func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host 
 	if s.isCutFromWriter(ctx, request.Disk, record, host) {
 		return errWriterCannotReach
 	}
+	if err := s.validateOverwrite(ctx, request.Disk, record, host); err != nil {
+		return err
+	}
 	if slices.Contains(record.FormerHosts, host) && !request.Demand.Rank.IsUrgent() && s.hasTwoLastingCopies(record) {
 		if err := s.offerTail(ctx, request.Disk, record, host); err != nil {
 			return err

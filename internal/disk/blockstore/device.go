@@ -26,6 +26,7 @@ type Device struct {
 	disk      ids.VMID
 	sizeBytes int64
 	epoch     ids.Epoch
+	mode      attachMode
 
 	// ctx ends with the cause that Err returns.
 	ctx     context.Context
@@ -67,8 +68,12 @@ var _ driver.BlockDevice = (*Device)(nil)
 // owner of epoch, and fences and reconciles the replicas; I/O waits for that. A later Attach
 // with the same or a higher epoch supersedes the device.
 func (s *Store) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Device {
+	return s.startDevice(disk, sizeBytes, epoch, attachWholeDisk)
+}
+
+func (s *Store) startDevice(disk ids.VMID, sizeBytes int64, epoch ids.Epoch, mode attachMode) *Device {
 	d := &Device{
-		store: s, disk: disk, sizeBytes: sizeBytes, epoch: epoch, attachTime: time.Now(),
+		store: s, disk: disk, sizeBytes: sizeBytes, epoch: epoch, mode: mode, attachTime: time.Now(),
 		ready: make(chan struct{}), failed: make(chan struct{}), stopped: make(chan struct{}),
 		submitted: workqueue.NewSignal(), changed: workqueue.NewSignal(),
 	}
@@ -93,7 +98,7 @@ func (d *Device) WaitUntilReady(ctx context.Context) error {
 // Failed is closed when the device has lost the disk. Close does not close it.
 func (d *Device) Failed() <-chan struct{} { return d.failed }
 
-// Err returns nil, or an error that matches ErrStaleEpoch, ErrDiskLost, ErrClosed or, if the
+// Err returns nil, or an error that matches ErrStaleEpoch, ErrDiskLost, ErrPartialImport, ErrClosed or, if the
 // size passed to Attach is not the size of the disk, ErrInvalidArgument.
 func (d *Device) Err() error { return context.Cause(d.ctx) }
 

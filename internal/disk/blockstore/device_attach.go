@@ -45,7 +45,12 @@ func (d *Device) attemptAttachment(batches *pipeline) error {
 	record, _ := d.getState()
 	stamp := diskrecord.Stamp{Epoch: d.epoch, Sequence: record.AttachCount << replicastore.WriterShift}
 	batches.acknowledged = head
+	isImporting, err := d.computeImportFlag(batches.lineage.IsImporting)
+	if err != nil {
+		return err
+	}
 	batches.lineage = batches.lineage.ContinueChain(head, record)
+	batches.lineage.IsImporting = isImporting
 	if err := batches.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head}); err != nil {
 		return err
 	}

@@ -87,43 +87,6 @@ func TestFullReplicaSuppliesValueBeforeDiscardedWriteAfterSecondAttachment(t *te
 	})
 }
 
-// The tail replaces one and a half extents. With a restart, host 5 also has a part of it.
-func TestOperatorRestoresFormerCopyAfterUnfinishedTailCopy(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
-			loseSourceOfTailHolder(c, testBlockCount/2)
-			c.startHost(2)
-			c.waitUntil("host 2 has a gap", func() bool { return !c.getStatus(2).First.IsZero() })
-			if restarts {
-				c.startHost(5)
-			}
-			c.waitUntil("host 2 has copied an extent", func() bool { return bytes.Equal(c.readLocalBlocks(2)[0].Data, makeBlock(2)) })
-			c.crashHost(4)
-			if restarts {
-				c.hosts[2].stop() // The page cache outlasts the process.
-				c.startHost(2)
-			}
-			c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
-			requireError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk), ErrDiskLost)
-			_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
-			knownbug.ExpectFailure(t, "recovery-after-unfinished-tail-copy", func(t testing.TB) { requireNoError(t, err) })
-			if err != nil {
-				requireError(t, err, ErrDiskLost)
-				return
-			}
-			if !restarts {
-				c.startHost(5)
-			}
-			device := c.attachDisk(2, 2)
-			for index := range int64(testBlockCount) {
-				c.requireBlock(device, index, 1)
-			}
-			c.waitUntilReplicasAre(2, 5)
-			c.requireIdenticalReplicas(device)
-		})
-	}
-}
-
 // Host 4 stores every batch, but its rebuild never starts.
 func TestFormerHolderIsResynchronizedBesideStalledTailHolder(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {

@@ -3,13 +3,11 @@ package blockstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/replicastore"
 )
 
@@ -17,34 +15,30 @@ import (
 // a fence. Hosts keep the highest record that they have seen.
 const recoverySetVersionGap = 1024
 
-// ReconstructRecord returns a record for a disk whose group has lost every replica. It names the most
-// advanced whole copy on any agent, and a rebuilding replica that has the later batches. A copy that has
-// missed attachedEpoch, or a batch that another replica knows to be acknowledged, is old and is not used alone.
-func (s *Store) ReconstructRecord(ctx context.Context, disk ids.VMID, sizeBytes int64, attachedEpoch ids.Epoch) (diskrecord.Record, error) {
-	return s.reconstructFromCopies(ctx, disk, sizeBytes, attachedEpoch, isWholeCopy)
+// reconstructRecord returns a record for a disk whose group has lost every replica. It names the most advanced whole copy on
+// any agent, and a rebuilding replica that has the later batches. A copy that has missed selection.AttachedEpoch, or a batch that
+// another replica knows to be acknowledged, is old and is not used alone. An unused disk may be as it was created.
+func (s *Store) reconstructRecord(ctx context.Context, disk ids.VMID, selection diskcopy.Selection) (diskrecord.Record, error) {
+	if selection.IsUnused {
+		selection.AttachedEpoch = 0
+		return s.reconstructFromCopies(ctx, disk, selection, func(status replicastore.Status) bool { return !status.Rebuilding })
+	}
+	return s.reconstructFromCopies(ctx, disk, selection, isWholeCopy)
 }
 
-// ReconstructUnusedRecord is ReconstructRecord for a disk that is not known to have had a writer. It also accepts
-// a replica that is as it was created, unless another one knows of an acknowledged batch.
-func (s *Store) ReconstructUnusedRecord(ctx context.Context, disk ids.VMID, sizeBytes int64) (diskrecord.Record, error) {
-	if record, err := s.ReconstructRecord(ctx, disk, sizeBytes, 0); !errors.Is(err, ErrDiskLost) {
+func (s *Store) reconstructFromCopies(ctx context.Context, disk ids.VMID, selection diskcopy.Selection, isCopy func(replicastore.Status) bool) (diskrecord.Record, error) {
+	sizeBytes, attachedEpoch := selection.SizeBytes, selection.AttachedEpoch
+	isUsable := func(status replicastore.Status) bool { return isCopy(status) && status.Fence.Epoch >= attachedEpoch }
+	statuses, err := s.fetchAgentStatuses(ctx, disk, selection.RequiredHosts)
+	if record, ok := buildRecord(sizeBytes, statuses, attachedEpoch, isUsable); ok || err != nil {
 		return record, err
 	}
-	return s.reconstructFromCopies(ctx, disk, sizeBytes, 0, func(status replicastore.Status) bool { return !status.Rebuilding })
-}
-
-func (s *Store) reconstructFromCopies(ctx context.Context, disk ids.VMID, sizeBytes int64, attachedEpoch ids.Epoch, isCopy func(replicastore.Status) bool) (diskrecord.Record, error) {
-	isUsable := func(status replicastore.Status) bool { return isCopy(status) && status.Fence.Epoch >= attachedEpoch }
-	agents := membership.ListAgents(s.config.Members)
-	statuses := s.fetchStatuses(ctx, disk, agents)
-	if record, ok := buildRecord(sizeBytes, statuses, attachedEpoch, isUsable); ok {
-		return record, nil
-	}
-	_, err := s.salvageReplicas(ctx, disk, sizeBytes, func(_ ids.HostID, status replicastore.Status) bool {
+	_, salvageErr := s.salvageReplicas(ctx, disk, sizeBytes, func(_ ids.HostID, status replicastore.Status) bool {
 		return isUsable(status) && !status.Progress.IsBefore(getCommittedStamp(statuses))
 	})
-	if record, ok := buildRecord(sizeBytes, s.fetchStatuses(ctx, disk, agents), attachedEpoch, isUsable); ok || err != nil {
-		return record, err
+	statuses, err = s.fetchAgentStatuses(ctx, disk, selection.RequiredHosts)
+	if record, ok := buildRecord(sizeBytes, statuses, attachedEpoch, isUsable); ok || err != nil || salvageErr != nil {
+		return record, cmp.Or(salvageErr, err)
 	}
 	return diskrecord.Record{}, fmt.Errorf("no reachable host has a copy of disk %s of epoch %d or later with batch %s: %w",
 		disk, attachedEpoch, getCommittedStamp(statuses), ErrDiskLost)
@@ -76,15 +70,20 @@ func newRecoveredRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.St
 	record := diskrecord.NewRecord(getLargestSize(sizeBytes, statuses), []ids.HostID{completeHost})
 	record.Epoch, record.AttachCount, record.SetVersion = fence.Epoch, fence.AttachCount, fence.SetVersion+recoverySetVersionGap
 	record.RemovalVersion = record.SetVersion
-	_ = diskrecord.Apply(&record, diskrecord.SuspendCheckpoints(time.Now())) // It is never rejected.
+	return record
+}
+
+// newLostRecord returns a record without a usable replica. A record needs a complete one, so it names a host that does not exist.
+func newLostRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status) diskrecord.Record {
+	record := newRecoveredRecord(sizeBytes, statuses, ids.New[ids.HostID]())
+	record.Lost = true
 	return record
 }
 
 // buildMergeRecord names the most advanced rebuilding replica that ForceRecoverDisk can complete from a resyncing one, or from itself.
-// A record needs a complete replica, so it also names a host that does not exist.
 func buildMergeRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, attachedEpoch ids.Epoch) (diskrecord.Record, bool) {
-	record := newRecoveredRecord(sizeBytes, statuses, ids.New[ids.HostID]())
-	record.Lost, record.Acknowledged = true, getCommittedStamp(statuses)
+	record := newLostRecord(sizeBytes, statuses)
+	record.Acknowledged = getCommittedStamp(statuses)
 	for host, status := range statuses {
 		status.Verified = true
 		tail := replicaTail{record: record, member: diskrecord.Replica{Host: host, JoinVersion: record.SetVersion, HoldsTail: true}, status: status}

@@ -17,8 +17,8 @@ func (c *testCluster) recoverGroupOnControlHost(hosts ...hostNumber) *Device {
 		c.startHost(host)
 	}
 	time.Sleep(10 * time.Second)
-	config, ctx := c.getObserver().config, c.newContext(time.Minute)
-	requireNoError(c.t, config.Groups.ForceRecover(ctx, testDisk.GetGroup(ids.KindDisk), c.getIDs(controlHosts[0]), c.getObserver().BuildRecoveryCommands(ctx, testDisk)...))
+	store := c.getObserver()
+	requireNoError(c.t, store.RebuildGroup(c.newContext(time.Minute), testDisk, c.getIDs(controlHosts[0]), nil, c.selectAutomatically(store, hosts...)))
 	device := c.getObserver().Attach(testDisk, testSizeBytes, RecoveryEpochGap)
 	time.Sleep(5 * time.Second)
 	return device
@@ -117,7 +117,7 @@ func TestRecoveryPrefersRecordedReplicaToAbandonedRecovery(t *testing.T) {
 		c.startHost(2)
 		time.Sleep(10 * time.Second)
 		store, ctx := c.hosts[2].store, c.newContext(5*time.Minute)
-		if err := store.config.Groups.ForceRecover(ctx, testDisk.GetGroup(ids.KindDisk), c.getIDs(2, 6), store.BuildRecoveryCommands(ctx, testDisk)...); !errors.Is(err, multiraft.ErrHasQuorum) {
+		if err := store.RebuildGroup(ctx, testDisk, c.getIDs(2, 6), nil, c.selectAutomatically(store, 2, 6)); !errors.Is(err, multiraft.ErrHasQuorum) {
 			requireNoError(t, err)
 		}
 		requireNoError(t, store.ForceRecoverDisk(ctx, testDisk))

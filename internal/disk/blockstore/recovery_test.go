@@ -48,10 +48,7 @@ func TestOperatorRecoversSnapshotsThatPrecedeCheckpoint(t *testing.T) {
 			c.startHost(host)
 		}
 		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
-		c.waitUntil("the observer has replaced its connections to the restarted hosts", func() bool {
-			return len(c.getObserver().fetchStatuses(t.Context(), testDisk, c.getIDs(1, 2, 3))) == 3
-		})
-		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
+		requireNoError(t, c.recoverFromCheckpoint(c.getObserver(), false, 1, 2, 3))
 		device = c.attachDisk(1, 2)
 		for index, expected := range map[int64]uint64{0: 3, 1: 1, 5: 2} {
 			c.requireBlock(device, index, expected)
@@ -78,11 +75,7 @@ func TestDamagedCheckpointReplacesNoOutdatedReplica(t *testing.T) {
 		c.hosts[1].diskFS = oldFiles
 		c.startHost(1)
 		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
-		store := c.hosts[1].store
-		if command, ok := store.buildAdoptionCommand(t.Context(), testDisk, map[ids.HostID]replicastore.Status{1: c.getStatus(1)}); ok {
-			t.Errorf("a recovery of the group would adopt checkpoint %d", command.Checkpoint.Version)
-		}
-		requireError(t, store.ForceRecoverDisk(c.newContext(time.Minute), testDisk), objectstore.ErrDamaged)
+		requireError(t, c.recoverFromCheckpoint(c.hosts[1].store, false, 1), objectstore.ErrDamaged)
 		if status := c.getStatus(1); status.AbsentExtentCount > 0 {
 			t.Errorf("the replica has lost %d extents", status.AbsentExtentCount)
 		}
@@ -227,9 +220,8 @@ func TestForcedRecoveryTreatsMemberWithoutBatchAsFormerCopy(t *testing.T) {
 			}
 			c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
 			requireError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk), ErrDiskLost)
-			_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
-			requireNoError(t, err)
-			c.requireValueOnHosts(1, 2)
+			c.recoverFromStaleReplica(2)
+			c.requireBlock(c.attachDisk(2, epochAfterRecovery), 0, 1)
 		})
 	}
 }
@@ -243,8 +235,8 @@ func TestOperatorAdoptsNoFormerImageThatIsKnownToBeOutdated(t *testing.T) {
 		if status := c.getStatus(2); !status.GetWholeProgress().IsBefore(status.Acknowledged) {
 			t.Fatalf("host 2 has status %+v, expected an acknowledged batch after its former image", status)
 		}
-		_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
-		requireError(t, err, ErrDiskLost)
+		requireError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk), ErrDiskLost)
+		c.requireProvenLoss(2)
 		if blocks := c.readLocalBlocks(2); !slices.Equal(blocks[2].Data, makeBlock(4)) {
 			t.Fatal("host 2 has lost the acknowledged value 4 of block 2")
 		}
@@ -273,10 +265,9 @@ func TestOperatorRestoresFormerImageAfterUnacknowledgedGap(t *testing.T) {
 		if status := c.getStatus(2); !status.HasUnfilledGap() {
 			t.Fatalf("host 2 has status %+v, expected a gap", status)
 		}
-		_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
-		requireNoError(t, err)
+		c.recoverFromStaleReplica(2)
 		c.startHost(4)
 		c.waitUntilReplicasAre(2, 4)
-		c.requireBlock(c.attachDisk(2, 2), 0, 1)
+		c.requireBlock(c.attachDisk(2, epochAfterRecovery), 0, 1)
 	})
 }

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,11 +21,8 @@ var initializeMethod = transport.Method[ids.VMID, struct{}]{Name: "disk.v3.initi
 
 // RecoverUnusedDisk follows ErrDiskLost from ForceRecoverDisk, for a disk that is not known to have had a writer. Such a
 // disk is as it was created, so a new replica is as good as a lost one.
-func (s *Store) RecoverUnusedDisk(ctx context.Context, disk ids.VMID) (err error) {
-	for err = diskrecord.ErrVersionMismatch; errors.Is(err, diskrecord.ErrVersionMismatch); {
-		err = s.initializeReplica(ctx, disk)
-	}
-	if err != nil {
+func (s *Store) RecoverUnusedDisk(ctx context.Context, disk ids.VMID) error {
+	if err := repeatOnMismatch(func() error { return s.initializeReplica(ctx, disk) }); err != nil {
 		return err
 	}
 	return s.ForceRecoverDisk(ctx, disk)
@@ -42,27 +38,28 @@ func (s *Store) initializeReplica(ctx context.Context, disk ids.VMID) error {
 	if slices.ContainsFunc(slices.Collect(maps.Values(statuses)), isWritten) {
 		return describeUsedDisk(disk, record)
 	}
-	if hasWrites, err := s.hasStoredWrites(ctx, disk); err != nil || hasWrites {
-		return cmp.Or(err, describeUsedDisk(disk, record))
+	host, err := s.addReplicaForReset(ctx, disk, record, slices.Sorted(maps.Keys(statuses)), record.ListCompleteHosts())
+	if err == nil {
+		_, err = initializeMethod.Call(ctx, s.config.Transport, host, disk)
 	}
-	// The hosts that have a replica come first, because they need no room.
-	hosts := slices.Concat(slices.Sorted(maps.Keys(statuses)), s.config.RankHosts(ctx, placement.DiskRequest{Disk: disk, SizeBytes: record.SizeBytes}))
-	for _, host := range subtractHosts(hosts, record.ListCompleteHosts()...) {
-		if !record.HasReplica(host) {
-			request := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: []ids.HostID{s.host}, Demand: copyrank.Demand{Rank: copyrank.Second}}
-			if s.prepareHost(ctx, record, host, request) != nil {
-				continue
-			}
-			if _, err := s.proposeCommand(ctx, disk, diskrecord.AddReplicas(record.GetVersion(), host)); err != nil {
-				return err
-			}
-		} else if _, hasAnswered := statuses[host]; !hasAnswered {
-			continue
+	return err
+}
+
+// addReplicaForReset returns a host outside excludedHosts that the record names, and whose blocks the caller may replace.
+// replicaHosts have a replica already. They come first, because they need no free capacity.
+func (s *Store) addReplicaForReset(ctx context.Context, disk ids.VMID, record diskrecord.Record, replicaHosts, excludedHosts []ids.HostID) (ids.HostID, error) {
+	hosts := subtractHosts(slices.Concat(replicaHosts, s.config.RankHosts(ctx, placement.DiskRequest{Disk: disk, SizeBytes: record.SizeBytes})), excludedHosts...)
+	if index := slices.IndexFunc(hosts, func(host ids.HostID) bool { return record.HasReplica(host) && slices.Contains(replicaHosts, host) }); index >= 0 {
+		return hosts[index], nil
+	}
+	for _, host := range subtractHosts(hosts, record.ListHosts()...) {
+		request := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: []ids.HostID{s.host}, Demand: copyrank.Demand{Rank: copyrank.Second}}
+		if err := s.prepareHost(ctx, record, host, request); err == nil || errors.Is(err, errHoldsCopy) && slices.Contains(replicaHosts, host) {
+			_, err := s.proposeCommand(ctx, disk, diskrecord.AddReplicas(record.GetVersion(), host))
+			return host, err
 		}
-		_, err := initializeMethod.Call(ctx, s.config.Transport, host, disk)
-		return err
 	}
-	return fmt.Errorf("no host accepts a replica of the unused disk %s of %d bytes: %w", disk, record.SizeBytes, ErrNoCapacity)
+	return 0, fmt.Errorf("no host accepts a new replica of disk %s of %d bytes: %w", disk, record.SizeBytes, ErrNoCapacity)
 }
 
 func (s *Store) readUnusedRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {

@@ -56,8 +56,7 @@ func TestResyncingReplicaIsMergeSourceUnlessItIsOld(t *testing.T) {
 				if test.isRolledBack {
 					time.Sleep(time.Minute)
 					requireError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk), ErrDiskLost)
-					_, err := c.getObserver().AdoptFormerCopy(t.Context(), testDisk)
-					requireError(t, err, ErrDiskLost)
+					c.requireProvenLoss(2)
 					return
 				}
 				c.waitUntilReplicasAre(2, 4)
@@ -93,12 +92,11 @@ func TestResyncWithoutGapCompletesWithoutSource(t *testing.T) {
 				if c.crashHosts(1, controlHosts[1]); !hasBatch {
 					c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
 					requireError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk), ErrDiskLost) // Writes may have bypassed host 2.
-					_, err := c.getObserver().AdoptFormerCopy(t.Context(), testDisk)
-					requireNoError(t, err)
+					c.recoverFromStaleReplica(2)
 				}
 				c.startHost(3)
 				c.waitUntilReplicasAre(2, 3)
-				c.requireBlock(c.attachDisk(2, 2), 0, expected)
+				c.requireBlock(c.attachDisk(2, epochAfterRecovery), 0, expected)
 			})
 		})
 	}
@@ -115,13 +113,10 @@ func TestOperatorRestoresFormerCopy(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				requireError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk), ErrDiskLost)
-				adopted, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
-				if requireNoError(t, err); adopted.Host != c.hosts[2].id || c.readRecord().Lost {
-					t.Fatalf("adopted copy is %+v under record %+v, expected a usable disk on host 2", adopted, c.readRecord())
-				}
+				c.recoverFromStaleReplica(2)
 				c.startHost(4)
 				c.waitUntilReplicasAre(2, 4)
-				c.requireBlock(c.attachDisk(2, 2), testBlockCount-1, 1)
+				c.requireBlock(c.attachDisk(2, epochAfterRecovery), testBlockCount-1, 1)
 			})
 		})
 	}

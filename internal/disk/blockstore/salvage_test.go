@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/replicastore"
 )
 
@@ -138,7 +139,7 @@ func TestReconstructedRecordKeepsBatchesOfRebuildingReplica(t *testing.T) {
 			c.startHost(2)
 			time.Sleep(10 * time.Second)
 			store := c.hosts[2].store
-			record, err := store.ReconstructRecord(t.Context(), testDisk, testSizeBytes, 1)
+			record, err := store.reconstructRecord(t.Context(), testDisk, diskcopy.Selection{SizeBytes: testSizeBytes, AttachedEpoch: 1})
 			if hasGap {
 				requireError(t, err, ErrDiskLost)
 				return

@@ -102,6 +102,8 @@ func (s *Store) registerHandlers() {
 	inspectMethod.Handle(t, s.handleInspect)
 	summaryMethod.Handle(t, s.handleSummary)
 	checkpointMethod.Handle(t, s.handleCheckpoint)
+	describeMethod.Handle(t, s.handleDescribe)
+	deleteForkMethod.Handle(t, s.handleDeleteFork)
 	t.HandleMessage(recordMessageName, s.handleRecordMessage)
 	t.HandleStream(copyStreamName, s.handleCopyStream)
 }

@@ -18,7 +18,6 @@ import (
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
-	"evac/internal/testing/knownbug"
 )
 
 // restartFullHoldersAfterLossOfObjects returns the device of epoch 2. Every recorded replica is backed. If clearsFormerHosts
@@ -70,9 +69,7 @@ func recoverWithoutGroup(c *testCluster, hosts ...hostNumber) {
 	}
 	time.Sleep(10 * time.Second)
 	store := c.hosts[hosts[0]].store
-	record, err := store.ReconstructRecord(c.newContext(time.Minute), testDisk, testSizeBytes, 1)
-	requireNoError(c.t, err)
-	requireNoError(c.t, diskrecord.Type.Recreate(c.newContext(time.Minute), store.config.Groups, testDisk, c.getIDs(hosts...), record.ListHosts(), record))
+	requireNoError(c.t, store.RebuildGroup(c.newContext(time.Minute), testDisk, c.getIDs(hosts...), c.getIDs(hosts[0]), c.selectAutomatically(store, hosts...)))
 	requireNoError(c.t, store.ForceRecoverDisk(c.newContext(time.Minute), testDisk))
 }
 
@@ -338,16 +335,18 @@ func TestBackedReplicaUsesItsCheckpointAfterSecondRecovery(t *testing.T) {
 			c.options.bucket.SetFaults(objectstoretest.Faults{})
 			recoverWithoutGroup(c, backed)
 			time.Sleep(2 * time.Minute)
-			block := c.readLocalBlocks(backed)[9]
-			checkBlock := func(t testing.TB) {
-				if !bytes.Equal(block.Data, makeBlock(4)) {
-					t.Errorf("block 9 has stamp %s and isIntact=%t, expected value 4", block.Stamp, block.IsIntact())
-				}
-			}
 			if isOfVersion2 {
-				knownbug.ExpectFailure(t, "second-recovery-at-version-2", checkBlock)
-			} else {
-				checkBlock(t)
+				if block := c.readLocalBlocks(backed)[9]; block.IsIntact() {
+					t.Fatalf("block 9 has the value of batch %s, expected none before the operator names the checkpoint", block.Stamp)
+				}
+				store := c.hosts[backed].store
+				selection := c.selectSource(store, backed)
+				selection.Base = new(c.describeLatestCheckpoint())
+				requireNoError(t, c.executeSelection(store, selection))
+				time.Sleep(2 * time.Minute)
+			}
+			if block := c.readLocalBlocks(backed)[9]; !bytes.Equal(block.Data, makeBlock(4)) {
+				t.Errorf("block 9 has stamp %s and isIntact=%t, expected value 4", block.Stamp, block.IsIntact())
 			}
 		})
 	}

@@ -25,6 +25,8 @@ type Lineage struct {
 	FirstVersion uint64 `cbor:"2,keyasint,omitempty"`
 	// Ancestors has the earlier branches, latest first. An unused element is zero.
 	Ancestors [maxAncestorCount]Branch `cbor:"3,keyasint,omitzero"`
+	// IsImporting is true if the chain ends within an import, so that the disk has only a part of an image.
+	IsImporting bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Branch states that a chain has every batch of branch ID up to End, and none after it. The first branch has ID zero.

@@ -115,6 +115,9 @@ func getSubject(request any) string {
 // recordChange logs a call that has had an effect or may have had one, and queues its event. It does not block.
 // hasEffect is true if the call has committed a change, which a later failure does not undo.
 func (s *Server) recordChange(ctx context.Context, spec connect.Spec, request any, callErr error, hasEffect bool) {
+	if dryRun, ok := request.(interface{ GetDryRun() bool }); ok && dryRun.GetDryRun() {
+		return
+	}
 	hasUnknownOutcome := connect.CodeOf(callErr) == connect.CodeUnavailable
 	if spec.IdempotencyLevel == connect.IdempotencyNoSideEffects || slices.Contains(unrecordedProcedures, spec.Procedure) || callErr != nil && !hasUnknownOutcome && !hasEffect {
 		return

@@ -33,7 +33,11 @@ const (
 func (s *Server) attachDisk(ctx context.Context, record vmrecord.Record) (*blockstore.Device, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	device := s.Provisioner.Disks.Attach(record.ID, record.Spec.DiskBytes, record.Epoch)
+	attach := s.Provisioner.Disks.Attach
+	if record.HasUnfinishedImport() {
+		attach = s.Provisioner.Disks.AttachForImport
+	}
+	device := attach(record.ID, record.Spec.DiskBytes, record.Epoch)
 	if err := device.WaitUntilReady(ctx); err != nil {
 		device.Close()
 		return nil, fmt.Errorf("attach the disk of VM %s: %w", record.Spec.Name, err)
@@ -64,6 +68,9 @@ func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[ev
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if err := device.FinishImport(ctx); err != nil {
+		return nil, err
+	}
 	if record, err = vmrecord.Type.Propose(ctx, s.Groups, record.ID, vmrecord.FinishImport(record.ImportID)); err != nil {
 		return nil, err
 	}
@@ -120,7 +127,9 @@ func (s *Server) probeDisk(ctx context.Context, vm ids.VMID, request *evacv1.Imp
 		return err
 	}
 	device, err := s.attachDisk(ctx, record)
-	if err != nil {
+	if errors.Is(err, blockstore.ErrPartialImport) { // The VM cannot start anyway.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer device.Close()

@@ -14,73 +14,93 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/control/provision"
+	"evac/internal/control/recovery"
 )
 
 const (
 	recoveryTimeout     = 2 * time.Minute
 	fullRecoveryTimeout = 15 * time.Minute
-	// backupComparisonTimeout bounds the delay of a recovery by an outage of the object store.
-	backupComparisonTimeout = 15 * time.Second
 )
 
 // RecoverGroups implements the API call of the same name.
-func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (_ *evacv1.RecoverGroupsResponse, err error) {
-	var recovery provision.Recovery
-	var formerCopyHost string
+func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
+	if err := validateRecoveryRequest(request); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	timeout := recoveryTimeout
+	if request.All {
+		timeout = fullRecoveryTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	decisions := recovery.Request{IsDryRun: request.DryRun, Sources: request.Sources, AllowsStaleCopy: request.AllowFormerCopy, Ignored: request.Ignored}
+	var result recovery.Result
 	switch {
-	case request.All && request.Vm != "":
-		return nil, newError(connect.CodeInvalidArgument, "all and vm cannot be combined")
-	case request.VmId != "" && request.Vm == "":
-		return nil, newError(connect.CodeInvalidArgument, "vm_id needs vm")
-	case request.AllowFormerCopy && request.Vm == "":
-		return nil, newError(connect.CodeInvalidArgument, "allow_former_copy needs vm")
 	case request.All:
-		ctx, cancel := context.WithTimeout(ctx, fullRecoveryTimeout)
-		defer cancel()
-		recovery = s.Provisioner.RecoverAll(ctx)
-		if slices.ContainsFunc(recovery.Groups, func(group ids.GroupID) bool { return slices.Contains(catalog.ListGroups(), group) }) {
-			if err := s.compareWithBackups(ctx); err != nil {
-				recovery.Failures = append(recovery.Failures, err)
-			}
-		}
+		result = s.Recoverer.RecoverAll(ctx, decisions)
+	case request.Vm == "":
+		result = s.Recoverer.RecoverCatalog(ctx, decisions)
 	default:
-		recovery.Groups, formerCopyHost, err = s.recoverSelectedGroups(ctx, request)
+		summary, err := s.findVMToRecover(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		result = s.Recoverer.RecoverVM(ctx, summary, decisions)
 	}
-	response := &evacv1.RecoverGroupsResponse{RecoveredVms: recovery.VMs, FormerCopyHost: formerCopyHost}
-	for _, group := range recovery.Groups {
-		response.RecoveredGroups = append(response.RecoveredGroups, group.String())
+	response, failures := convertRecovery(result, request)
+	if request.All || request.DryRun {
+		for _, failure := range failures {
+			response.Failures = append(response.Failures, failure.Error())
+		}
+		return response, nil
 	}
-	for _, failure := range recovery.Failures {
-		response.Failures = append(response.Failures, failure.Error())
+	if len(result.Groups) > 0 || slices.ContainsFunc(result.VMs, func(vm recovery.VMResult) bool { return vm.Plan.Action != recovery.ActionRefuse }) {
+		provision.NoteEffect(ctx)
 	}
-	return response, err
+	return response, errors.Join(failures...)
 }
 
-// compareWithBackups follows a recovery of the catalog, whose survivors may have missed the creation of a VM.
-func (s *Server) compareWithBackups(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, backupComparisonTimeout)
-	defer cancel()
-	vms, err := s.Backups.FindUnlistedVMs(ctx)
-	if err != nil {
-		return fmt.Errorf("the recovered catalog was not compared with the object store; compare evac vm list with the VMs that you expect: %w", err)
-	} else if len(vms) > 0 {
-		return fmt.Errorf("the object store has the VMs with IDs %v, which the recovered catalog does not list; start their hosts, or name them to evac cluster restore", vms)
+func validateRecoveryRequest(request *evacv1.RecoverGroupsRequest) error {
+	switch {
+	case request.All && request.Vm != "":
+		return errors.New("all and vm cannot be combined")
+	case request.VmId != "" && request.Vm == "":
+		return errors.New("vm_id needs vm")
+	case request.AllowFormerCopy && request.Vm == "":
+		return errors.New("allow_former_copy needs vm")
+	case len(request.Sources) > 0 && request.Vm == "":
+		return errors.New("sources needs vm")
+	case len(request.Sources) > 0 && request.AllowFormerCopy:
+		return errors.New("sources and allow_former_copy cannot be combined")
+	case slices.Contains(slices.Concat(request.Sources, request.Ignored), ""):
+		return errors.New("a name in sources or ignored is empty")
 	}
 	return nil
 }
 
-func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (groups []ids.GroupID, formerCopyHost string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	if request.Vm == "" {
-		groups, err = s.Provisioner.RecoverCatalog(ctx)
-		return groups, "", err
+func convertRecovery(result recovery.Result, request *evacv1.RecoverGroupsRequest) (_ *evacv1.RecoverGroupsResponse, failures []error) {
+	response := &evacv1.RecoverGroupsResponse{Warnings: result.Warnings, DownHosts: result.DownHosts, DownGateways: result.DownGateways}
+	for _, group := range result.Groups {
+		response.RecoveredGroups = append(response.RecoveredGroups, group.String())
 	}
-	summary, err := s.findVMToRecover(ctx, request)
-	if err != nil {
-		return nil, "", err
+	failures = result.Failures
+	for _, vm := range result.VMs {
+		plan := &evacv1.RecoveryPlan{Vm: vm.Name, VmId: vm.ID.String(), Action: string(vm.Plan.Action), Source: vm.Source, Losses: vm.Plan.Losses}
+		for _, described := range vm.Copies {
+			plan.Copies = append(plan.Copies, &evacv1.RecoveryCopy{Name: described.Name, Description: described.Description})
+		}
+		response.Plans = append(response.Plans, plan)
+		switch disk := vm.Plan.Disk; {
+		case request.Vm == "" && errors.Is(vm.Err, recovery.ErrDeleted): // It was not asked for, and is gone as expected.
+		case vm.Err != nil:
+			failures = append(failures, fmt.Errorf("VM %s: %w", vm.Name, vm.Err))
+		case request.All:
+			response.RecoveredVms = append(response.RecoveredVms, vm.Name)
+		case disk != nil && disk.IsNamed && disk.Source.IsStale:
+			response.FormerCopyHost = vm.Source
+		}
 	}
-	return s.Provisioner.RecoverVM(ctx, summary, request.AllowFormerCopy)
+	return response, failures
 }
 
 // findVMToRecover takes request.Vm for an ID if no VM has that name. An ID also selects a VM that the catalog does not list.
@@ -94,4 +114,29 @@ func (s *Server) findVMToRecover(ctx context.Context, request *evacv1.RecoverGro
 		}
 	}
 	return entry.Summary, err
+}
+
+// DismissMissingVM implements the API call of the same name.
+func (s *Server) DismissMissingVM(ctx context.Context, request *evacv1.DismissMissingVMRequest) (*evacv1.DismissMissingVMResponse, error) {
+	dismissed, err := s.Catalog.DismissMissingVM(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return &evacv1.DismissMissingVMResponse{VmId: dismissed.ID.String()}, nil
+}
+
+// DeleteForkedCopy implements the API call of the same name.
+func (s *Server) DeleteForkedCopy(ctx context.Context, request *evacv1.DeleteForkedCopyRequest) (*evacv1.DeleteForkedCopyResponse, error) {
+	entry, err := s.findVMToErase(ctx, request.Name, request.VmId)
+	if err != nil {
+		return nil, err
+	}
+	host, err := s.findAgent(request.Host)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Recoverer.Disks.DeleteFork(ctx, entry.Record.ID, host.ID); err != nil {
+		return nil, fmt.Errorf("VM %s on host %s: %w", request.Name, host.Name, err)
+	}
+	return &evacv1.DeleteForkedCopyResponse{}, nil
 }

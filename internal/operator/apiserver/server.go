@@ -29,6 +29,7 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/control/backup"
 	"evac/internal/control/provision"
+	"evac/internal/control/recovery"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/image"
@@ -57,6 +58,7 @@ type Config struct {
 	Groups      *multiraft.Node
 	Catalog     *catalog.Client
 	Provisioner *provision.Provisioner
+	Recoverer   *recovery.Recoverer
 	Objects     *objectstore.Follower
 	Backups     *backup.Service
 	Meter       *cost.Meter
@@ -132,6 +134,12 @@ var errorCodes = []struct {
 	{backup.ErrOutdated, connect.CodeDataLoss},
 	{backup.ErrSourceRunning, connect.CodeFailedPrecondition},
 	{blockstore.ErrOutdatedRecord, connect.CodeFailedPrecondition},
+	{recovery.ErrDeleted, connect.CodeNotFound},
+	{recovery.ErrInvalidSource, connect.CodeInvalidArgument},
+	{recovery.ErrBlocked, connect.CodeFailedPrecondition},
+	{recovery.ErrNoSource, connect.CodeFailedPrecondition},
+	{blockstore.ErrPartialImport, connect.CodeFailedPrecondition},
+	{blockstore.ErrNoFork, connect.CodeFailedPrecondition},
 	{diskrecord.ErrTooManyPins, connect.CodeResourceExhausted},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{multiraft.ErrGroupNotFound, connect.CodeNotFound},

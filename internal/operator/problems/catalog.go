@@ -27,6 +27,7 @@ func (f *finder) checkCatalog() {
 	for vm := range f.ListVMs() {
 		f.checkVM(vm, f.Outages[vm.Record.ID], len(zones))
 	}
+	f.checkMissingVMs()
 }
 
 func (f *finder) checkShard(name string, shard clusterstate.Shard) {
@@ -47,8 +48,12 @@ func (f *finder) checkShard(name string, shard clusterstate.Shard) {
 // checkVM takes the number of zones that have a staying host.
 func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCount int) {
 	record, name := &vm.Record, vm.Record.Spec.Name
+	f.checkForks(vm)
 	switch state := clusterstate.GetVMState(vm, outage); {
 	case state == evacv1.VMState_VM_STATE_DELETING:
+		return
+	case record.RecoveryBlock != nil:
+		f.addProblem(KindRecoveryBlocked, SubjectVM, name, "%s", record.RecoveryBlock.Reason)
 		return
 	case state == evacv1.VMState_VM_STATE_DISK_LOST:
 		f.addRecoverableProblem(KindDiskLost, SubjectVM, name, cmp.Or(outage.Reason, "it has no current disk copy"))

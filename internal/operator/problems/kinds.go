@@ -9,6 +9,9 @@ type Kind string
 const (
 	KindMinorityView         Kind = "minority_view"
 	KindDiskLost             Kind = "disk_lost"
+	KindRecoveryBlocked      Kind = "recovery_blocked"
+	KindVMMissing            Kind = "vm_missing"
+	KindDiskForked           Kind = "disk_forked"
 	KindVMUnavailable        Kind = "vm_unavailable"
 	KindCatalogUnavailable   Kind = "catalog_unavailable"
 	KindNoGateway            Kind = "no_gateway"
@@ -86,6 +89,8 @@ func convertKind(kind health.Kind) Kind { return Kind(kind.String()) }
 var Definitions = []Definition{
 	{KindMinorityView, SeverityCritical, "ask an agent in another zone before acting on the other problems, which may be those of a partition"},
 	{KindDiskLost, SeverityCritical, "bring back a host that held a copy, or its disks volume, and do not delete the VM"},
+	{KindRecoveryBlocked, SeverityCritical, "evac vm recover VM --dry-run compares the copies; the VM stays down, and nothing of it is deleted"},
+	{KindVMMissing, SeverityCritical, "start its hosts, restore or create it again, or run evac vm dismiss VM"},
 	{KindVMUnavailable, SeverityCritical, "bring the missing hosts back or end the partition"},
 	{KindCatalogUnavailable, SeverityCritical, "bring the missing hosts back or end the partition"},
 	{KindNoGateway, SeverityCritical, "start evac gateway, or repair the gateways' machines"},
@@ -126,6 +131,7 @@ var Definitions = []Definition{
 	{KindCatalogUnreachable, SeverityWarning, "check the link between the two hosts, and the leader's load; the shard itself needs nothing"},
 	{KindCatalogRebuilding, SeverityWarning, "repair or stop the agents that do not answer"},
 	{KindVMConflict, SeverityWarning, "start or delete the VM; its disk is kept until then"},
+	{KindDiskForked, SeverityWarning, "the host takes no replica of that disk until evac vm disk delete-fork VM HOST deletes the copy"},
 	{KindDisksReadOnly, SeverityWarning, "free space on the volume of the disk replicas, or repair it; other hosts take over its copies"},
 	{KindDiskDamaged, SeverityWarning, "other replicas repair the damage; if it stays or returns, drain the host"},
 	{KindCheckpointsFailing, SeverityWarning, "restore the hosts' access to the object store; until then, do not drain the hosts with full disk replicas"},

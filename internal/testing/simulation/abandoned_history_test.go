@@ -16,7 +16,7 @@ import (
 const firstHistoryValue, secondHistoryValue = 3, 0 // The oracle lets a guest boot from zeros.
 
 func (b *backupCluster) recoverSubjectVM() {
-	b.RequireNoError(getError(CallAPI(b.ListHosts()[0], (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM})))
+	b.RequireNoError(getError(CallAPI(b.ListHosts()[0], (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM, Sources: []string{b.ListHosts()[0].Name}})))
 }
 
 // runTwoRecoveries calls finish once the first of two independent recoveries has prevailed. Two copies of one data

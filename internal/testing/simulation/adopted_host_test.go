@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"path"
 	"strings"
 	"testing"
 	"time"
@@ -10,12 +9,10 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/disk/objectstore"
-	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/operator/apiserver"
 )
 
-// The recovery's last step, which accepts a later checkpoint in the bucket, cannot commit.
+// The host's storage stalls once the disk's record names its stale replica.
 func TestRecoveryThatFailsAfterAdoptionNamesAdoptedHost(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, nil, func(b *backupCluster) {
@@ -47,20 +44,9 @@ func TestRecoveryThatFailsAfterAdoptionNamesAdoptedHost(t *testing.T) {
 		b.RequireNoError(getError(CallAPI(survivor, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{})))
 		_ = getError(CallAPI(survivor, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM})) // It rebuilds the groups.
 		time.Sleep(time.Minute)
-		laterManifest := path.Dir(listObjectNames(b.Cluster, ".manifest")[0]) + "/7000000000000000-0.manifest"
-		b.RequireNoError(b.bucket.Put(t.Context(), laterManifest, strings.NewReader("x"), 1, nil, objectstore.Condition{}))
-		const listDuration = time.Second
-		b.bucket.SetFaults(objectstoretest.Faults{Latency: listDuration})
-		go func() {
-			for b.sleepUnlessClosed(listDuration / 10) {
-				if !getDisk().Lost && b.sleepUnlessClosed(listDuration/2) {
-					survivor.SetDiskStalled(true)
-					return
-				}
-			}
-		}()
+		defer groups.OnChange(ids.KindDisk, func(ids.GroupID) { survivor.SetDiskStalled(!getDisk().Recovery.End.IsZero()) })()
 		response, err := CallAPI(survivor, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM, AllowFormerCopy: true})
-		if err == nil || !strings.Contains(err.Error(), "adopted the former copy on host "+survivor.Name) {
+		if err == nil || !strings.Contains(err.Error(), "may have taken effect, and "+survivor.Name+" had left the replica set") {
 			b.t.Errorf("the recovery returned %v and %v, expected an error that names host %s", response, err, survivor.Name)
 		}
 	})

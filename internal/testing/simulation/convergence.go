@@ -44,6 +44,7 @@ func (c *Cluster) WaitUntilConverged() {
 	var snapshot *clusterSnapshot
 	stepLimit := c.stepCount.Load() + maxStepsPerHost*int64(len(c.ListHosts()))
 	c.WaitUntil(ConvergenceTimeout, func() error {
+		c.deleteForkedCopies()
 		snapshot = c.takeSnapshot()
 		err := snapshot.findDrift()
 		if err != nil && c.stepCount.Load() > stepLimit {

@@ -8,13 +8,14 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/control/recovery"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/vmhead"
 	"evac/internal/operator/apiserver"
 )
 
-// The only survivor has a disk replica, and has missed the deletion.
+// The only survivor has a disk replica, and has missed the deletion. The operator gives up the store, which does not answer.
 func TestBucketListsAVMThatARecoveryHasRevived(t *testing.T) {
 	runParallelCluster(t, Options{HasObjectStore: true, HostCount: 3, GroupSize: 3}, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
@@ -28,7 +29,9 @@ func TestBucketListsAVMThatARecoveryHasRevived(t *testing.T) {
 		}
 		c.Heal()
 		time.Sleep(gossipTimeout)
-		(&episode{Cluster: c, random: c.NewRandom(0)}).recoverCluster()
+		c.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		(&episode{Cluster: c, random: c.NewRandom(0)}).recoverCluster(recovery.ObjectStoreName)
+		c.bucket.SetFaults(objectstoretest.Faults{})
 		c.RequireNoError(getError(survivor.GetVM(subjectVM)))
 		time.Sleep(publicationTime)
 		if listing, err := CallAPI(survivor, (*apiserver.Server).ListBackups, &evacv1.ListBackupsRequest{Source: backupSource}); len(listing.GetVms()) != 1 {

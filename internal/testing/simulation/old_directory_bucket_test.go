@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/disk/blockstore"
 	"evac/internal/disk/objectstore"
 	"evac/internal/operator/apiserver"
 )
@@ -70,7 +72,10 @@ func TestRecoveryResumesTheCheckpointsOfAnOldDirectory(t *testing.T) {
 		b.createFilledVM(1)
 		b.overwriteOldDisk()
 		laterNames := listObjectNames(b.Cluster, ".")
-		b.RequireNoError(getError(CallAPI(getAPIHost(b.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM})))
+		if _, err := CallAPI(getAPIHost(b.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM}); !errors.Is(err, blockstore.ErrOutdatedRecord) {
+			b.t.Fatalf("the recovery without a source returned %v, expected ErrOutdatedRecord", err)
+		}
+		b.recoverSubjectVM()
 		b.waitUntilBackupsFail(false)
 		time.Sleep(3 * time.Minute)
 		b.requireObjects(laterNames)

@@ -2,12 +2,13 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/testing/knownbug"
 )
 
 // recoverFromOutdatedHost leaves only a voter that has missed a growth of the disk, an import of bytes of 2 and a change of the
@@ -67,18 +68,65 @@ func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
 }
 
 func TestRecoveryBesideASilentStoreServesNoOutdatedHolder(t *testing.T) {
+	for name, faults := range map[string]objectstoretest.Faults{"silent": {Latency: time.Hour}, "refusing": {IsDown: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+				b.createFilledVM(1)
+				response := b.recoverFromOutdatedHost(true, func() { b.bucket.SetFaults(faults) })
+				b.requireBlocked(response, "object store")
+				b.requireBlocked(recoverAll(b.Cluster), "object store")
+				b.bucket.SetFaults(objectstoretest.Faults{})
+				storedObjects := b.bucket.ListObjects()
+				time.Sleep(3 * time.Minute)
+				isOfVM := func(object objectstore.ObjectInfo) bool {
+					return strings.Contains(object.Name, getSubjectID(b.Cluster).String())
+				}
+				for _, object := range b.bucket.ListObjects() {
+					if isOfVM(object) && !slices.Contains(storedObjects, object) {
+						b.t.Errorf("the blocked VM has stored the object %s", object.Name)
+					}
+				}
+				b.requireRecovered(recoverAll(b.Cluster))
+				b.requireGrownDisk()
+				b.requireUpdatedSpec()
+				time.Sleep(3 * time.Minute)
+			})
+			runBackupCluster(t, bucket, (*backupCluster).restoreGrownDisk)
+		})
+	}
+}
+
+func (b *backupCluster) requireUpdatedSpec() {
+	b.t.Helper()
+	if labels := readSubjectVM(b.Cluster, b.api).Spec.Labels; getUpdateCount(labels) != 1 {
+		b.t.Errorf("the VM has the labels %v, expected those of its last update", labels)
+	}
+}
+
+func TestRecoveryFromOutdatedVoterTakesTheLaterSpec(t *testing.T) {
+	t.Parallel()
+	bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.recoverFromOutdatedHost(true, nil)
+		b.requireUpdatedSpec()
+	})
+	runBackupCluster(t, bucket, func(b *backupCluster) {
+		b.restoreGrownDisk()
+		b.requireUpdatedSpec()
+	})
+}
+
+func TestOperatorRestoresALostDiskFromItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
-		b.recoverFromOutdatedHost(true, func() { b.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour}) })
-		content, _, err := exportSubjectDisk(b.Cluster, b.api)
-		b.bucket.SetFaults(objectstoretest.Faults{})
-		t := b.t
-		knownbug.ExpectFailure(t, "recovery-behind-the-bucket", func(t testing.TB) {
-			if err == nil && content[0] != 2 {
-				t.Errorf("the disk has bytes of %d, expected 2 or an error", content[0])
-			}
-		})
+		if response := b.recoverFromOutdatedHost(false, nil); !hasFailure(response, "--source") {
+			b.t.Fatalf("the recovery has the failures %v, expected one that offers a source", response.Failures)
+		}
+		b.RequireNoError(getError(b.recoverFromSource("checkpoint")))
+		b.requireGrownDisk()
+		b.requireUpdatedSpec()
 	})
 }
 
@@ -97,9 +145,7 @@ func TestRecoveryWithoutAReplicaLeavesTheBackupAlone(t *testing.T) {
 			})
 			runBackupCluster(t, bucket, func(b *backupCluster) {
 				b.restoreGrownDisk()
-				if labels := readSubjectVM(b.Cluster, b.api).Spec.Labels; getUpdateCount(labels) != 1 {
-					b.t.Errorf("the restored VM has the labels %v, expected those of its last update", labels)
-				}
+				b.requireUpdatedSpec()
 			})
 		})
 	}

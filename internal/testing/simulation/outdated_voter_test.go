@@ -5,7 +5,6 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/testing/knownbug"
 )
 
 // recoverFromOutdatedVoter applies change while a voter without a replica is off. Only that voter and the disk replicas of
@@ -48,11 +47,21 @@ func TestRecoveryKeepsUnfinishedImportThatItsSurvivorHasMissed(t *testing.T) {
 	runBackupClusterWithOptions(t, Options{HostCount: 5}, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
 		vm := b.recoverFromOutdatedVoter(func() { b.startHalfImport(2) })
-		t := b.t
-		knownbug.ExpectFailure(t, "import-unknown-to-the-survivor", func(t testing.TB) {
-			if vm.ImportState != evacv1.ImportState_IMPORT_STATE_INCOMPLETE {
-				t.Errorf("the import state is %v, expected an incomplete import", vm.ImportState)
-			}
-		})
+		if vm.ImportState != evacv1.ImportState_IMPORT_STATE_INCOMPLETE || getAPIHost(b.Cluster).StartVM(subjectVM) == nil {
+			b.t.Errorf("the import state is %v, expected an incomplete import that refuses a start", vm.ImportState)
+		}
+		b.api = startAPINetwork(b.Cluster).newClient(&sendGate{}, getAPIHost(b.Cluster))
+		b.fillDisk(3)
+		b.requireDisk(3)
+	})
+}
+
+func TestRecoveryKeepsFinishedImportThatItsSurvivorHasMissed(t *testing.T) {
+	t.Parallel()
+	runBackupClusterWithOptions(t, Options{HostCount: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.recoverFromOutdatedVoter(func() { b.fillDisk(2) })
+		b.api = startAPINetwork(b.Cluster).newClient(&sendGate{}, getAPIHost(b.Cluster))
+		b.requireDisk(2)
 	})
 }

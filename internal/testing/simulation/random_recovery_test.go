@@ -53,7 +53,7 @@ func (c *Cluster) setExpectation(name string, allowed expectation) {
 	c.expectations[name] = allowed
 }
 
-func (e *episode) recoverCluster() {
+func (e *episode) recoverCluster(ignored ...string) {
 	e.AllowWritesLostWithStoppedHosts()
 	e.allowRecoveryOfVMs(e.takeSnapshot().lacksMajority)
 	e.allowLossOfDisksWithoutHolder()
@@ -63,7 +63,7 @@ func (e *episode) recoverCluster() {
 	}
 	caller := drawElement(e, e.ListRunningHosts())
 	e.Logf("recover the cluster through %s", caller.Name)
-	response, err := CallAPI(caller, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
+	response, err := CallAPI(caller, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true, Ignored: ignored})
 	e.Logf("the recovery returned %v and error %v", response, err)
 	e.RequireNoError(err)
 }

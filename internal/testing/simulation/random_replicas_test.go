@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
@@ -172,11 +173,13 @@ func (c *Cluster) getLatestDiskRecord(disk ids.VMID) (latest diskrecord.Record) 
 }
 
 // waitUntilDisksUsable fails the test fatally if a disk completes no request within ConvergenceTimeout, although the running
-// hosts together store every acknowledged block, and the groups of its VM have leaders. An operator runs `evac vm recover`
-// only if every running complete replica and tail holder has restarted, because any of them may have been rolled back.
+// hosts together store every acknowledged block. An operator runs `evac recover` only if a group of the VM stays without a leader,
+// and `evac vm recover` only if every running complete replica and tail holder has restarted, because any of them may have been
+// rolled back. Neither may lose a write.
 func (e *episode) waitUntilDisksUsable() {
 	e.t.Helper()
 	start, recovered := time.Now(), map[ids.VMID]error{}
+	recoverLeaderlessGroups := sync.OnceFunc(e.recoverLeaderlessGroups)
 	e.WaitUntil(ConvergenceTimeout, func() error {
 		disks := e.oracle.copyDisks(func(id ids.VMID) bool {
 			return e.oracle.retained[id] != "" && !e.oracle.vms[id].hasUsedDiskSince(start)
@@ -185,10 +188,10 @@ func (e *episode) waitUntilDisksUsable() {
 			snapshot, record := e.takeSnapshot(), e.getLatestDiskRecord(id)
 			lacksLeader := func(group ids.GroupID) bool { leader, _ := snapshot.getLeader(group); return leader == nil }
 			if slices.ContainsFunc(vmGroupKinds, func(kind ids.GroupKind) bool { return lacksLeader(id.GetGroup(kind)) }) {
-				if time.Since(start) < gossipTimeout {
-					return fmt.Errorf("a group of VM %s has no leader", id)
+				if time.Since(start) >= gossipTimeout {
+					recoverLeaderlessGroups()
 				}
-				continue
+				return fmt.Errorf("a group of VM %s has no leader", id)
 			}
 			if !record.Lost && time.Since(start) < blockedStartTimeout {
 				return fmt.Errorf("disk %s has completed no request: %+v", id, record)
@@ -203,7 +206,7 @@ func (e *episode) waitUntilDisksUsable() {
 			})
 			if _, isRecovered := recovered[id]; !hasTrustedHolder && !isRecovered {
 				if slices.ContainsFunc(catalog.ListGroups(), lacksLeader) {
-					continue // The command finds the VM through the catalog.
+					recoverLeaderlessGroups() // The command finds the VM through the catalog.
 				}
 				recovered[id] = e.recoverDisk(id)
 			}
@@ -215,6 +218,19 @@ func (e *episode) waitUntilDisksUsable() {
 
 func (e *episode) hasRestarted(host *Host) bool {
 	return host.process.Load() != e.initialProcesses[host]
+}
+
+// recoverLeaderlessGroups runs `evac recover`.
+func (e *episode) recoverLeaderlessGroups() {
+	snapshot := e.takeSnapshot()
+	e.allowRecoveryOfVMs(func(vm ids.VMID) bool {
+		return e.getLatestDiskRecord(vm).Lost || slices.ContainsFunc(vmGroupKinds, func(kind ids.GroupKind) bool {
+			leader, _ := snapshot.getLeader(vm.GetGroup(kind))
+			return leader == nil
+		})
+	})
+	response, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
+	e.t.Logf("an operator recovers the groups without a leader: %v, error %v", response, err)
 }
 
 // recoverDisk runs `evac vm recover`.

@@ -29,5 +29,9 @@ func TestCollectionContinuesAfterRecoveryOfDeletedSnapshot(t *testing.T) {
 		if laterCount > earlierCount {
 			b.t.Errorf("the bucket has %d manifests, expected at most the earlier %d", laterCount, earlierCount)
 		}
+		listing, err := b.api.ListSnapshots(b.t.Context(), &evacv1.ListSnapshotsRequest{Name: subjectVM})
+		if b.RequireNoError(err); len(listing.Snapshots) > 0 {
+			b.t.Errorf("the snapshots are %v, expected none", listing.Snapshots)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
+	"evac/internal/operator/problems"
 )
 
 func recoverAll(c *Cluster) *evacv1.RecoverGroupsResponse {
@@ -76,6 +77,12 @@ func TestRecoveryFailsIfCatalogHasNoSurvivor(t *testing.T) {
 }
 
 func TestRecoveryNamesAVMThatOnlyTheObjectStoreHas(t *testing.T) {
+	for name, isDismissed := range map[string]bool{"dismissed": true, "returned and deleted": false} {
+		t.Run(name, func(t *testing.T) { checkVMThatOnlyTheObjectStoreHas(t, isDismissed) })
+	}
+}
+
+func checkVMThatOnlyTheObjectStoreHas(t *testing.T, isDismissed bool) {
 	runParallelCluster(t, Options{HostCount: 4, GroupSize: 5, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
 		outdated := c.ListHosts()[3]
 		time.Sleep(gossipTimeout)
@@ -90,8 +97,22 @@ func TestRecoveryNamesAVMThatOnlyTheObjectStoreHas(t *testing.T) {
 		outdated.Start()
 		time.Sleep(gossipTimeout)
 		c.AllowLostChanges()
-		if response := recoverAll(c); !hasFailure(response, vm.String()) {
-			t.Errorf("the recovery returned %v, expected a failure for VM %s", response, vm)
+		for range 2 {
+			if response := recoverAll(c); !hasFailure(response, vm.String()) {
+				t.Errorf("the recovery returned %v, expected a failure for VM %s", response, vm)
+			}
+		}
+		waitUntilProblem(c, problems.KindVMMissing, true)
+		if isDismissed {
+			c.RequireNoError(getError(CallAPI(outdated, (*apiserver.Server).DismissMissingVM, &evacv1.DismissMissingVMRequest{Name: subjectVM})))
+		} else {
+			restoreCluster(c)
+			time.Sleep(2 * time.Minute)
+			c.RequireNoError(outdated.DeleteVM(subjectVM))
+		}
+		waitUntilProblem(c, problems.KindVMMissing, false)
+		if response := recoverAll(c); len(response.Failures) > 0 {
+			t.Errorf("the recovery has the failures %v, expected none", response.Failures)
 		}
 		restoreCluster(c)
 	})
@@ -175,19 +196,37 @@ func TestVMThatCatalogDoesNotListIsRecoveredByID(t *testing.T) {
 
 // The voter returns before the catalog is rebuilt, and no other host is left that knew of the deletion.
 func TestRebuiltCatalogDoesNotListDeletedVM(t *testing.T) {
+	for _, request := range []*evacv1.RecoverGroupsRequest{{}, {All: true}} {
+		t.Run(fmt.Sprint("all=", request.All), func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 4, GroupSize: 5, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
+				voter, vm := deleteVMWithoutVoter(c)
+				eraseRunningHosts(c)
+				voter.Start()
+				time.Sleep(gossipTimeout)
+				response, err := CallAPI(voter, (*apiserver.Server).RecoverGroups, request)
+				c.RequireNoError(err)
+				listing, err := CallAPI(voter, (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})
+				if c.RequireNoError(err); len(listing.Vms)+len(response.Failures)+len(response.RecoveredVms) > 0 {
+					t.Errorf("the VMs are %v after the recovery %v, expected none", listing.Vms, response)
+				}
+				requireNoGeneration(t, voter, vm)
+				restoreCluster(c)
+			})
+		})
+	}
+}
+
+// Without an object store, the remaining files equal those of a cluster that never deleted the VM.
+func TestRecoveryWithoutAStoreWarnsOfForgottenDeletions(t *testing.T) {
 	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
 		voter, _ := deleteVMWithoutVoter(c)
 		eraseRunningHosts(c)
 		voter.Start()
 		time.Sleep(gossipTimeout)
-		requireRecovery(c, "")
-		listing, err := CallAPI(voter, (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})
-		c.RequireNoError(err)
-		knownbug.ExpectFailure(t, "deletion-lost-with-its-hosts", func(t testing.TB) {
-			if len(listing.Vms) > 0 {
-				t.Errorf("the VMs are %v, expected none", listing.Vms)
-			}
-		})
+		response, err := CallAPI(voter, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{})
+		if c.RequireNoError(err); !hasWarning(response, "a VM that was created while the surviving hosts were down is not noticed", "deleted in that time may be listed again") {
+			t.Errorf("the warnings are %q, expected one of forgotten creations and deletions", response.Warnings)
+		}
 	})
 }
 

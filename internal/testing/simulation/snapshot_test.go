@@ -64,9 +64,8 @@ func TestSnapshotsOfSeveralVolumesServeNoOldData(t *testing.T) {
 
 func TestRecoveryTrustsSnapshotsOfAllVolumes(t *testing.T) {
 	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
-		startOnOldVolumes(c, 3)
-		c.AllowLostWrites(subjectVM)
-		requireRecovery(c, subjectVM)
+		holders, _ := startOnOldVolumes(c, 3)
+		consentToProvenLoss(c, holders[0])
 		c.WaitUntilConverged()
 		crashAndCopyData(c.ListHosts())
 		restoreCluster(c)

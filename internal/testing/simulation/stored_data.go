@@ -177,6 +177,9 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 			c.reportViolation("%s, although no host of that disk has a deadline", description)
 		}
 	}
+	if _, isFork := evidence.(removal.DiscardedFork); isFork {
+		requiredCount = 1 // A fork is no copy of the recovered disk, and may have to go before its host can take the second one.
+	}
 	if err := p.checkRemainingCopies(vm, requiredCount); err != nil {
 		c.reportViolation("%s: VM %s: %v", description, name, err)
 	}

@@ -55,8 +55,7 @@ func TestReturningVolumesServeNoOldData(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		requireBootCount(c, subjectVM, bootCount)
-		c.AllowLostWrites(subjectVM)
-		requireRecovery(c, subjectVM)
+		consentToProvenLoss(c, c.ListHosts()[0])
 		c.WaitUntilConverged()
 	})
 }

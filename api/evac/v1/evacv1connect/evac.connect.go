@@ -70,6 +70,12 @@ const (
 	// EvacServiceRecoverGroupsProcedure is the fully-qualified name of the EvacService's RecoverGroups
 	// RPC.
 	EvacServiceRecoverGroupsProcedure = "/evac.v1.EvacService/RecoverGroups"
+	// EvacServiceDismissMissingVMProcedure is the fully-qualified name of the EvacService's
+	// DismissMissingVM RPC.
+	EvacServiceDismissMissingVMProcedure = "/evac.v1.EvacService/DismissMissingVM"
+	// EvacServiceDeleteForkedCopyProcedure is the fully-qualified name of the EvacService's
+	// DeleteForkedCopy RPC.
+	EvacServiceDeleteForkedCopyProcedure = "/evac.v1.EvacService/DeleteForkedCopy"
 	// EvacServiceImportDiskProcedure is the fully-qualified name of the EvacService's ImportDisk RPC.
 	EvacServiceImportDiskProcedure = "/evac.v1.EvacService/ImportDisk"
 	// EvacServiceExportDiskProcedure is the fully-qualified name of the EvacService's ExportDisk RPC.
@@ -192,6 +198,10 @@ type EvacServiceClient interface {
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
 	// Rebuilds groups that have lost their majority for good from their surviving members.
 	RecoverGroups(context.Context, *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error)
+	// Accepts the loss of a VM that a recovery has reported as missing. It deletes no object.
+	DismissMissingVM(context.Context, *v1.DismissMissingVMRequest) (*v1.DismissMissingVMResponse, error)
+	// Deletes a quarantined copy of a disk that has writes which a recovery has not kept.
+	DeleteForkedCopy(context.Context, *v1.DeleteForkedCopyRequest) (*v1.DeleteForkedCopyResponse, error)
 	// Overwrites the start of a stopped VM's disk. Until an import completes, the VM cannot start and
 	// its disk cannot be exported. Another import ends the call with ABORTED.
 	ImportDisk(context.Context) (*connect.ClientStreamForClientSimple[v1.ImportDiskRequest, v1.ImportDiskResponse], error)
@@ -358,6 +368,18 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+EvacServiceRecoverGroupsProcedure,
 			connect.WithSchema(evacServiceMethods.ByName("RecoverGroups")),
+			connect.WithClientOptions(opts...),
+		),
+		dismissMissingVM: connect.NewClient[v1.DismissMissingVMRequest, v1.DismissMissingVMResponse](
+			httpClient,
+			baseURL+EvacServiceDismissMissingVMProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DismissMissingVM")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteForkedCopy: connect.NewClient[v1.DeleteForkedCopyRequest, v1.DeleteForkedCopyResponse](
+			httpClient,
+			baseURL+EvacServiceDeleteForkedCopyProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DeleteForkedCopy")),
 			connect.WithClientOptions(opts...),
 		),
 		importDisk: connect.NewClient[v1.ImportDiskRequest, v1.ImportDiskResponse](
@@ -613,6 +635,8 @@ type evacServiceClient struct {
 	migrateVM             *connect.Client[v1.MigrateVMRequest, v1.MigrateVMResponse]
 	cancelMigration       *connect.Client[v1.CancelMigrationRequest, v1.CancelMigrationResponse]
 	recoverGroups         *connect.Client[v1.RecoverGroupsRequest, v1.RecoverGroupsResponse]
+	dismissMissingVM      *connect.Client[v1.DismissMissingVMRequest, v1.DismissMissingVMResponse]
+	deleteForkedCopy      *connect.Client[v1.DeleteForkedCopyRequest, v1.DeleteForkedCopyResponse]
 	importDisk            *connect.Client[v1.ImportDiskRequest, v1.ImportDiskResponse]
 	exportDisk            *connect.Client[v1.ExportDiskRequest, v1.ExportDiskResponse]
 	readConsole           *connect.Client[v1.ReadConsoleRequest, v1.ReadConsoleResponse]
@@ -763,6 +787,24 @@ func (c *evacServiceClient) CancelMigration(ctx context.Context, req *v1.CancelM
 // RecoverGroups calls evac.v1.EvacService.RecoverGroups.
 func (c *evacServiceClient) RecoverGroups(ctx context.Context, req *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error) {
 	response, err := c.recoverGroups.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DismissMissingVM calls evac.v1.EvacService.DismissMissingVM.
+func (c *evacServiceClient) DismissMissingVM(ctx context.Context, req *v1.DismissMissingVMRequest) (*v1.DismissMissingVMResponse, error) {
+	response, err := c.dismissMissingVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteForkedCopy calls evac.v1.EvacService.DeleteForkedCopy.
+func (c *evacServiceClient) DeleteForkedCopy(ctx context.Context, req *v1.DeleteForkedCopyRequest) (*v1.DeleteForkedCopyResponse, error) {
+	response, err := c.deleteForkedCopy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1122,6 +1164,10 @@ type EvacServiceHandler interface {
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
 	// Rebuilds groups that have lost their majority for good from their surviving members.
 	RecoverGroups(context.Context, *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error)
+	// Accepts the loss of a VM that a recovery has reported as missing. It deletes no object.
+	DismissMissingVM(context.Context, *v1.DismissMissingVMRequest) (*v1.DismissMissingVMResponse, error)
+	// Deletes a quarantined copy of a disk that has writes which a recovery has not kept.
+	DeleteForkedCopy(context.Context, *v1.DeleteForkedCopyRequest) (*v1.DeleteForkedCopyResponse, error)
 	// Overwrites the start of a stopped VM's disk. Until an import completes, the VM cannot start and
 	// its disk cannot be exported. Another import ends the call with ABORTED.
 	ImportDisk(context.Context, *connect.ClientStream[v1.ImportDiskRequest]) (*v1.ImportDiskResponse, error)
@@ -1284,6 +1330,18 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceRecoverGroupsProcedure,
 		svc.RecoverGroups,
 		connect.WithSchema(evacServiceMethods.ByName("RecoverGroups")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDismissMissingVMHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDismissMissingVMProcedure,
+		svc.DismissMissingVM,
+		connect.WithSchema(evacServiceMethods.ByName("DismissMissingVM")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDeleteForkedCopyHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDeleteForkedCopyProcedure,
+		svc.DeleteForkedCopy,
+		connect.WithSchema(evacServiceMethods.ByName("DeleteForkedCopy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	evacServiceImportDiskHandler := connect.NewClientStreamHandlerSimple(
@@ -1549,6 +1607,10 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceCancelMigrationHandler.ServeHTTP(w, r)
 		case EvacServiceRecoverGroupsProcedure:
 			evacServiceRecoverGroupsHandler.ServeHTTP(w, r)
+		case EvacServiceDismissMissingVMProcedure:
+			evacServiceDismissMissingVMHandler.ServeHTTP(w, r)
+		case EvacServiceDeleteForkedCopyProcedure:
+			evacServiceDeleteForkedCopyHandler.ServeHTTP(w, r)
 		case EvacServiceImportDiskProcedure:
 			evacServiceImportDiskHandler.ServeHTTP(w, r)
 		case EvacServiceExportDiskProcedure:
@@ -1682,6 +1744,14 @@ func (UnimplementedEvacServiceHandler) CancelMigration(context.Context, *v1.Canc
 
 func (UnimplementedEvacServiceHandler) RecoverGroups(context.Context, *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RecoverGroups is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DismissMissingVM(context.Context, *v1.DismissMissingVMRequest) (*v1.DismissMissingVMResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DismissMissingVM is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DeleteForkedCopy(context.Context, *v1.DeleteForkedCopyRequest) (*v1.DeleteForkedCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteForkedCopy is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) ImportDisk(context.Context, *connect.ClientStream[v1.ImportDiskRequest]) (*v1.ImportDiskResponse, error) {

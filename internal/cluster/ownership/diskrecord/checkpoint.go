@@ -167,12 +167,6 @@ func SuspendCheckpoints(recoveryTime time.Time) Command {
 	return Command{Operation: operationSuspendCheckpoints, Checkpoint: Checkpoint{Version: uint64(max(recoveryTime.UnixNano(), 0))}}
 }
 
-// AdoptCheckpoint follows SuspendCheckpoints in a forced recovery. Unless the record knows of a later one, it makes the stored
-// checkpoint of a disk of sizeBytes the latest, so that no older replica is trusted.
-func AdoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) Command {
-	return Command{Operation: operationAdoptCheckpoint, Checkpoint: checkpoint, SizeBytes: sizeBytes}
-}
-
 // adoptCheckpoint makes a stored checkpoint the latest unless the record knows of a later one, so that no older replica is trusted.
 func (r *Record) adoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) {
 	c := &r.Checkpoints
