@@ -6,7 +6,18 @@
 
 **Fix.** It keeps the replica until a successor is full, or until 15 s before its deadline, which leaves the time for its release.
 
-**Cost.** A host can be released that much later. If the fetch outlasts the notice, damage to the unfetched objects still loses their blocks: no host has them
-then, and only reading them sooner would find it.
+**Cost.** A host can be released that much later. If the fetch outlasts the notice, that alone does not find damage in the unfetched objects.
+
+## Reading the checkpoint from other hosts
+
+A successor's one link limits its fetch, but any host can check an object. The first backed successor now hands the objects that it still needs to up to 16 staying hosts, last first,
+because its own fetch begins at the front. For a damaged object it copies only that object's extents from the full replicas, as a first copy.
+
+Requesting a rewrite alone would not help: it makes the successor copy all absent blocks from the peers, over the link that was too slow for the fetch.
+
+In `TestDamagedObjectIsFoundBeforeLastFullReplicaLeaves` the fetch needs over 64 s, the full replicas stay for 25 s, and the last object is damaged. Without the verification its blocks are lost.
+
+**Cost.** One more read of the checkpoint, only for a disk whose full replicas all have a deadline and whose fetch needs over 2 s. **Limit.** Objects that 16 links cannot read
+until 15 s before the deadline stay unchecked, and so does damage that follows the check.
 
 **Tests.** `TestRevokedHostKeepsLastFullReplicaUntilDeadlineIsNear`. `TestHoldersAreReleasedAfterCopyingOnlyTheTail` asserted the early release, and now has a near deadline.

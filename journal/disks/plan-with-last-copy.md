@@ -13,4 +13,9 @@ An earlier attempt stopped at the agent of the call, which does not know how muc
 An independent test of that fix (a model) gave three such disks one staying host. The plan said 9 s, and the copies needed 27. The agent of the call now also
 divides all copies by the links that stay. The same test saw times of minutes for 10 s after an import, because the estimate assumes that recent guest traffic continues; that errs on the safe side and stays.
 
+Both estimates are now calls of the [one projection](../disks/disks-that-share-hosts.md): hosts report the bytes of their last copies, and the agent of the call projects them together.
+
+A host's row also showed no VM at risk although a VM fitted on no other host, because each host judged only time. The agent of the call now adds those VMs to the row
+(`TestPlanListsVMWithoutCapacityInItsHostsRow`).
+
 **Tests.** `TestPlanIncludesTheTimeOfALastCopy` and `TestPlanIncludesTheLinksThatReceiveLastCopies`.

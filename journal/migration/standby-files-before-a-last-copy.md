@@ -9,6 +9,6 @@
 **Fix.** A host that refuses a first or second copy reports its size as `Usage.DemandedBytes` for 10 s, if it would fit without the standby files. Those are then dropped and refused as if the
 replica existed, and the leader's next request succeeds. Admitting the replica at once would overcommit the disk.
 
-**Cost.** That copy begins about 2 s later, or when the files are removed. Every host that was asked drops files, also those that a migration would have used. A third copy displaces none.
+**Cost.** That copy begins about 2 s later, or when the files are removed. Every host that was asked drops files, also those that a migration would have used. A third copy displaced none, until all copies got [one rank](../disks/last-copy-without-a-host.md#second-copies).
 
 **Tests.** `TestRefusedLastCopyDemandsReservedSpace`, and the case "replica refused" in `standby/standby_test.go`.
