@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
 )
 
 // Outcome is the result of a pass.
@@ -25,6 +28,8 @@ const (
 	Delayed
 	// Blocked means that no source which has answered could reduce what the copy lacks.
 	Blocked
+	// Exhausted is Blocked after every replica has answered.
+	Exhausted
 )
 
 var errNoSlot = errors.New("host is receiving its maximum number of copies")
@@ -36,18 +41,20 @@ type Filler struct {
 	// getRecord returns the latest committed record that the host has seen.
 	getRecord func() diskrecord.Record
 	// startTime is when the copy began to lack something, or zero.
-	startTime time.Time
-	watches   diskpeers.Watches
+	startTime  time.Time
+	watches    diskpeers.Watches
+	checkpoint checkpointSource
 }
 
 // NewFiller returns the filler of disk. getRecord must not block, and may return an outdated record.
 func (r *Receiver) NewFiller(disk ids.VMID, getRecord func() diskrecord.Record) *Filler {
-	return &Filler{receiver: r, disk: disk, getRecord: getRecord}
+	return &Filler{receiver: r, disk: disk, getRecord: getRecord, checkpoint: checkpointSource{Checkpoints: r.checkpoints, disk: disk}}
 }
 
 // Close releases what the filler holds between two passes. It may be used again.
 func (f *Filler) Close() {
 	f.startTime = time.Time{}
+	f.checkpoint.opened.Store(nil)
 	f.receiver.removeFill(f.disk)
 	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, nil)
 }
@@ -66,16 +73,26 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	if f.startTime.IsZero() {
 		f.startTime = time.Now()
 	}
-	p := &pass{Filler: f, target: target, hosts: f.getRecord().ListHosts(), situation: situation{holes: held.Holes, lost: lost}}
+	record := f.getRecord()
+	p := &pass{
+		Filler: f, target: target, hosts: record.ListHosts(), checkpoints: record.Checkpoints,
+		situation: situation{holes: held.Holes, lost: lost, checkpointed: f.checkpoint.getCovered(record.Checkpoints)},
+	}
 	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, p.hosts)
 	p.pollPeers(ctx, held.Applied)
+	var failure error
 	for _, next := range p.refreshLifetimes().planJobs() {
 		switch hasGained, err := p.runJob(ctx, next); {
 		case hasGained, errors.Is(err, errPlanChanged):
 			return Progressed, nil
-		case err != nil:
+		case errors.Is(err, errNoSlot), ctx.Err() != nil:
 			return Delayed, err
+		default:
+			failure = errors.Join(failure, err) // Another part may have other sources.
 		}
+	}
+	if failure != nil {
+		return Delayed, failure
 	}
 	f.receiver.removeFill(f.disk)
 	if err := target.CloseOverwrittenHoles(ctx); err != nil {
@@ -84,10 +101,13 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	if len(held.Holes.Subtract(target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0 {
 		return Progressed, nil
 	}
-	return Blocked, nil
+	if slices.ContainsFunc(p.situation.peers, func(other peer) bool { return !other.hasAnswered }) {
+		return Blocked, nil
+	}
+	return Exhausted, nil
 }
 
-// FillBlocks merges the extents of count blocks from first on with the other replicas, for a reader at commitPoint. It takes no slot.
+// FillBlocks merges the extents of count blocks from first on with the other replicas and the checkpoint, for a reader at commitPoint. It takes no slot.
 func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, commitPoint diskrecord.Stamp, first, count int64) error {
 	const extentBlockCount = replicastore.ExtentBlockCount
 	node, firstExtent, endExtent := f.receiver.node, first/extentBlockCount, (first+count+extentBlockCount-1)/extentBlockCount
@@ -99,8 +119,9 @@ func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, comm
 		return err
 	}
 	needed := target.GetCoverage(commitPoint).Holes.SelectBlocks(firstExtent*extentBlockCount, endExtent*extentBlockCount).Union(lost)
-	var sources []source
-	for _, host := range f.getRecord().ListHosts() {
+	record := f.getRecord()
+	sources := []source{f.checkpoint.getSource(record.Checkpoints, objectstore.FixedPriority(linksched.ClassGuestIO))}
+	for _, host := range record.ListHosts() {
 		if host != node.Transport.GetHost() {
 			sources = append(sources, source{covered: needed, connect: func(context.Context) (fetchFunc, error) {
 				return func(ctx context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {

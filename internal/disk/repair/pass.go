@@ -39,8 +39,9 @@ type pass struct {
 	*Filler
 	target *replicastore.Copy
 	// hosts are those of the record's replicas, in its order.
-	hosts     []ids.HostID
-	situation situation
+	hosts       []ids.HostID
+	checkpoints diskrecord.Checkpoints
+	situation   situation
 }
 
 func (p *pass) describePeers(ctx context.Context, request describeRequest, isSufficient func(description) bool) map[ids.HostID]description {
@@ -93,6 +94,9 @@ func (p *pass) estimateBytes(ctx context.Context, needed coverage.Set) (byteCoun
 		return neededCount * replicastore.BlockSize
 	}
 	request := describeRequest{Disk: p.disk, After: needed.GetBounds().After}
+	if request.After.IsZero() {
+		byteCount = p.checkpoints.Latest.StoredBytes
+	}
 	for _, described := range p.describePeers(ctx, request, func(described description) bool { return described.ByteCount > 0 }) {
 		byteCount = max(byteCount, described.ByteCount)
 	}
@@ -119,7 +123,10 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		return false, errNoSlot
 	}
 	defer release()
-	var sources []source
+	sources := []source{p.checkpoint.getSource(p.checkpoints, func() (linksched.Class, int) {
+		priority := copyrank.SelectPriority(*r.fill.Load())
+		return priority.Class, priority.Order
+	})}
 	for _, other := range p.situation.peers {
 		r.hasIdlePeer.CompareAndSwap(false, !other.hasAnswered)
 		sources = append(sources, source{covered: other.covered, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) }})

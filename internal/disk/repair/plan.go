@@ -30,6 +30,8 @@ type peer struct {
 type situation struct {
 	holes, lost coverage.Set
 	peers       []peer
+	// checkpointed is what the disk's latest checkpoint covers.
+	checkpointed coverage.Set
 	// lifetime is the remaining one of the local host.
 	lifetime time.Duration
 }
@@ -42,7 +44,7 @@ type job struct {
 	isRepair bool
 }
 
-// planJobs returns the parts that a peer can reduce, the most urgent first.
+// planJobs returns the parts that a source can reduce, the most urgent first.
 func (s situation) planJobs() (jobs []job) {
 	boundaries := s.listBoundaries()
 	for index := len(boundaries) - 1; index > 0; index-- {
@@ -74,6 +76,7 @@ func (s situation) listBoundaries() (boundaries []diskrecord.Stamp) {
 		}
 	}
 	addBoundaries(s.holes)
+	addBoundaries(s.holes.Intersect(s.checkpointed))
 	for _, p := range s.peers {
 		addBoundaries(s.holes.Intersect(p.covered))
 	}
@@ -85,12 +88,16 @@ func (s situation) listBoundaries() (boundaries []diskrecord.Stamp) {
 }
 
 func (s situation) hasSource(needed coverage.Set) bool {
-	return slices.ContainsFunc(s.peers, func(p peer) bool { return len(needed.Intersect(p.covered)) > 0 })
+	return len(needed.Intersect(s.checkpointed)) > 0 ||
+		slices.ContainsFunc(s.peers, func(p peer) bool { return len(needed.Intersect(p.covered)) > 0 })
 }
 
 // computeRank counts an earlier replica that also lacks the part, so that the receivers of one disk take different ranks.
 func (s situation) computeRank(needed coverage.Set) copyrank.Rank {
 	precedingCount := 0
+	if len(needed.Subtract(s.checkpointed)) == 0 {
+		precedingCount++
+	}
 	for _, p := range s.peers {
 		hasPart := len(needed.Subtract(p.covered)) == 0
 		switch {

@@ -14,6 +14,8 @@ const (
 	// A copy that no source can help asks again after a delay that doubles between these bounds, and after each change of the record.
 	minBlockedDelay = 100 * time.Millisecond
 	maxBlockedDelay = 2 * time.Second
+	// maxExhaustedDelay replaces maxBlockedDelay while every replica answers.
+	maxExhaustedDelay = 30 * time.Second
 	// damageReportInterval is the least time between two reports for one disk.
 	damageReportInterval = 10 * time.Minute
 )
@@ -38,7 +40,7 @@ func (t *tracker) fillCopy(ctx context.Context) {
 		if outcome == repair.Complete {
 			err = t.verification.verifyCopy(ctx, local)
 		}
-		t.isFillBlocked.Store(outcome == repair.Blocked)
+		t.isFillBlocked.Store(outcome == repair.Blocked || outcome == repair.Exhausted)
 		switch {
 		case err != nil:
 			t.config.Node.Logger.Debug("disk fill is delayed", "disk", t.disk, "error", err)
@@ -46,7 +48,9 @@ func (t *tracker) fillCopy(ctx context.Context) {
 			workqueue.SleepWhileActive(ctx, retryInterval/2+rand.N(retryInterval))
 			t.fillWake.Notify()
 		case outcome == repair.Blocked:
-			delay, blockedDelay = blockedDelay, min(2*blockedDelay, maxBlockedDelay)
+			delay, blockedDelay = min(blockedDelay, maxBlockedDelay), min(2*blockedDelay, maxBlockedDelay)
+		case outcome == repair.Exhausted:
+			delay, blockedDelay = blockedDelay, min(2*blockedDelay, maxExhaustedDelay)
 		case outcome == repair.Progressed:
 			blockedDelay = minBlockedDelay
 			t.fillWake.Notify()

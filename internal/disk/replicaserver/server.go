@@ -32,6 +32,7 @@ type Config struct {
 	JournalSegmentBytes int64
 	// ScrubInterval is the time between the starts of two passes of the scrub. Zero selects 6 hours.
 	ScrubInterval time.Duration
+	Checkpoints   repair.Checkpoints
 	// ReportDamage, if set, is called when a replica has damaged extents, at most once per damageReportInterval and disk.
 	ReportDamage func(ctx context.Context, disk ids.VMID, extentCount int64)
 }
@@ -94,7 +95,7 @@ func Open(config Config) (*Server, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	replicas := &replicaSet{
-		config: config, host: config.Node.Transport.GetHost(), engine: engine, receiver: repair.NewReceiver(config.Node),
+		config: config, host: config.Node.Transport.GetHost(), engine: engine, receiver: repair.NewReceiver(config.Node, config.Checkpoints),
 		ctx: ctx, trackers: make(map[ids.VMID]*tracker),
 	}
 	for _, loaded := range engine.ListCopies() {

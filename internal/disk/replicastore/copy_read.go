@@ -156,3 +156,19 @@ func (c *Copy) ListAllocatedExtents(commitPoint diskrecord.Stamp, first, end int
 	}
 	return extents, end, c.replica.getError()
 }
+
+// PinChanges pins the blocks whose stamps are greater than the result of getAfter for their extent, which is at least minAfter. They
+// are those of one state of the disk, which has every applied entry. It returns ErrIncomplete if the copy lacks a write after minAfter,
+// or if a fill has brought a block from after Applied. It ends an earlier pin.
+func (c *Copy) PinChanges(minAfter diskrecord.Stamp, getAfter func(extent int64) diskrecord.Stamp) (*Pin, error) {
+	r := c.replica
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	pin, applied := r.pinChangesLocked(getAfter), c.coverage.Applied
+	if applied.IsBefore(GetLaterStamp(pin.stamp, minAfter)) || !c.coverage.HasInterval(coverage.Interval{After: minAfter, Through: applied}) {
+		pin.endPin()
+		return nil, fmt.Errorf("disk %s has blocks up to %s, has applied %s and has %d holes, expected every write after %s: %w",
+			c.GetDisk(), pin.stamp, applied, c.coverage.CountHoles(), minAfter, ErrIncomplete)
+	}
+	return pin, r.getError()
+}

@@ -47,6 +47,10 @@ func (r *Replica) PinChanges(getAfter func(extent int64) diskrecord.Stamp) (*Pin
 	if r.state.Rebuilding {
 		return nil, fmt.Errorf("disk %s is rebuilding: %w", r.GetDisk(), ErrIncomplete)
 	}
+	return r.pinChangesLocked(getAfter), r.getError()
+}
+
+func (r *Replica) pinChangesLocked(getAfter func(extent int64) diskrecord.Stamp) *Pin {
 	r.pin.endPin()
 	p := &Pin{replica: r, getAfter: getAfter, status: r.getStatusLocked(), isExact: true, extents: map[int64]*pinnedExtent{}}
 	for extent, value := range r.table.iterateRows(0, r.GetExtentCount()) {
@@ -59,7 +63,7 @@ func (r *Replica) PinChanges(getAfter func(extent int64) diskrecord.Stamp) (*Pin
 		}
 	}
 	r.pin = p
-	return p, r.getError()
+	return p
 }
 
 // GetStatus returns the status of the replica when it was pinned. Its progress may not be acknowledged.
