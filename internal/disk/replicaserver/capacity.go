@@ -50,7 +50,7 @@ func newCapacity(replicas *replicaSet) *capacity {
 	return &capacity{replicas: replicas, demanded: workqueue.NewSignal(), demands: make(map[ids.VMID]spaceClaim)}
 }
 
-func (c *capacity) registerHandlers() {
+func (c *capacity) registerAdmissionHandlers() {
 	t := c.replicas.config.Node.Transport
 	diskprotocol.PrepareMethod.Handle(t, c.handlePrepare)
 	diskprotocol.ReserveGrowthMethod.Handle(t, c.handleReserveGrowth)

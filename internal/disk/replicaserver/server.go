@@ -113,7 +113,7 @@ func Open(config Config) (*Server, error) {
 	replicas.goroutines.Go(replicas.runOrphanCollection)
 	repair.ServeFills(ctx, config.Node, engine)
 	s.requests.registerHandlers()
-	s.capacity.registerHandlers()
+	s.registerAdmissionHandlers()
 	return s, nil
 }
 

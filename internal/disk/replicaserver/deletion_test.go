@@ -1,0 +1,102 @@
+package replicaserver
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskprotocol"
+)
+
+func (h *testHost) hasFiles(disk ids.VMID) bool {
+	return slices.Contains(h.server.GetUsage().Replicas, disk)
+}
+
+// deleteReplica removes host from the record on the evidence of hosts[1] and hosts[2].
+func (c *testCluster) deleteReplica(host *testHost) {
+	copies := []diskrecord.CopyReport{{Host: c.hosts[1].id, CompleteThrough: c.committed}, {Host: c.hosts[2].id, CompleteThrough: c.committed}}
+	c.propose(diskrecord.DeleteReplicas(c.record.GetVersion(), copies, host.id))
+}
+
+func TestUnlistedCopyIsDeletedOnlyBesideTwoCompleteReplicas(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		unlisted := c.hosts[0]
+		c.writeBlocks(0, 10)
+		c.closeLog()
+		c.crashHost(c.hosts[1])
+		c.deleteReplica(unlisted)
+		time.Sleep(5 * time.Minute)
+		if usage := unlisted.server.GetUsage(); !unlisted.hasFiles(testDisk) || !slices.Equal(usage.Quarantined, []ids.VMID{testDisk}) {
+			c.Fatalf("usage is %+v, expected the quarantined copy", usage)
+		}
+		c.startHost(c.hosts[1])
+		c.waitUntil("the copy is deleted", func() bool { return !unlisted.hasFiles(testDisk) })
+		if usage := unlisted.server.GetUsage(); usage.UsedBytes+int64(len(usage.Quarantined)) > 0 {
+			c.Errorf("usage is %+v after the deletion", usage)
+		}
+	})
+}
+
+func TestCopyIsNotDeletedOnARecordBeforeOneThatARequestHasNamed(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		unlisted := c.hosts[0]
+		c.writeBlocks(0, 10)
+		c.closeLog()
+		// The request stands for one that follows an addition which the host's read has just missed.
+		later := c.record.GetVersion()
+		later.SetVersion += 2
+		_, err := diskprotocol.StatusMethod.Call(c.Context(), c.control.node.Transport, unlisted.id, diskprotocol.StatusRequest{Disk: testDisk, Version: later})
+		c.requireSuccess(err)
+		c.deleteReplica(unlisted)
+		if time.Sleep(time.Minute); !unlisted.hasFiles(testDisk) {
+			c.Fatal("the copy was deleted on an outdated record")
+		}
+		c.propose(diskrecord.SetLost(c.record.GetVersion(), false))
+		c.waitUntil("the copy is deleted", func() bool { return !unlisted.hasFiles(testDisk) })
+	})
+}
+
+func TestHostThatMissedADeletionDeletesItsCopy(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.writeBlocks(0, 10)
+		c.crashHost(c.hosts[0])
+		c.requireSuccess(c.control.node.Groups.DestroyGroup(c.Context(), testDisk.GetGroup(ids.KindDisk)))
+		c.startHost(c.hosts[0])
+		c.waitUntil("all copies are deleted", func() bool {
+			return !slices.ContainsFunc(c.hosts, func(host *testHost) bool { return host.hasFiles(testDisk) })
+		})
+	})
+}
+
+func TestPreparedCopyThatNoRecordAddsIsDeleted(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		const unknownDisk = testDisk + 1
+		host := c.hosts[3]
+		c.requireSuccess(c.prepareReplica(host, diskprotocol.PrepareRequest{Disk: testDisk, SizeBytes: testSizeBytes, Version: c.record.GetVersion()}))
+		c.requireSuccess(c.prepareReplica(host, diskprotocol.PrepareRequest{Disk: unknownDisk, SizeBytes: blockSize}))
+		additionWait := c.waitUntil("the copy is deleted", func() bool { return !host.hasFiles(testDisk) })
+		creationWait := additionWait + c.waitUntil("the copy without a group is deleted", func() bool { return !host.hasFiles(unknownDisk) })
+		if additionWait < additionTimeout-time.Second || creationWait < creationTimeout-time.Second {
+			c.Errorf("the copies were deleted after %v and %v, expected %v and %v", additionWait, creationWait, additionTimeout, creationTimeout)
+		}
+		c.waitUntil("the trackers have ended", func() bool { return len(host.server.replicas.listTrackers()) == 0 })
+	})
+}
+
+func TestUsedCopyOutlastsAFailedCreationOfItsDisk(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		host := c.hosts[0]
+		c.writeBlocks(0, 1)
+		for range 2 { // The second time, only the pending entry shows the use.
+			c.getStatus(host)
+			c.requireErrorClass(c.prepareReplica(host, diskprotocol.PrepareRequest{Disk: testDisk, SizeBytes: testSizeBytes}), diskprotocol.ErrDiskExists)
+			_, err := diskprotocol.DeleteMethod.Call(c.Context(), c.control.node.Transport, host.id, diskprotocol.DeleteRequest{Disk: testDisk, OnlyIfUnused: true})
+			c.requireErrorClass(err, diskprotocol.ErrDiskExists)
+			c.crashHost(host)
+			c.startHost(host)
+		}
+		c.requireCurrentDisk(host)
+	})
+}
