@@ -32,8 +32,13 @@ either huge stripes or 65,000 requests. Instead each request claims the next unc
 answers are small, and follows the end of the answer when that is cut short. A source with nothing left to claim repeats a
 request that is older than the link's time for all requests in flight plus 500 ms; a duplicate is harmless.
 
+The first version planned again every five seconds while any replica was silent or busy. A crashed host stays in the record
+for the whole rebuild, so that was the normal case, and each new plan gave up the slot and the answers in flight. Now a busy
+source rejoins the running transfer, and a silent one causes a new plan only when it answers.
+
 ## When a filled copy counts
 
 A replica justifies the deletion of another only after it has verified its blocks. Reading the whole disk after each hole
 would make every removal of 100 ms cost a full read. So a copy verifies once per start of the agent, and only if it was
 loaded from files and has had a hole. A crash between the fill and the end of that read leaves the check to the scrub.
+The read runs beside the fills, so a new hole does not wait for it.

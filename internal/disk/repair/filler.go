@@ -152,9 +152,9 @@ func (f *Filler) countRepairs(target *replicastore.Copy, lost coverage.Set) (rep
 	if len(lost) == 0 {
 		return 0
 	}
-	remaining, err := target.ListLostBlocks(lost[0].First/replicastore.ExtentBlockCount, lost[len(lost)-1].End/replicastore.ExtentBlockCount+1)
+	remaining, err := target.ListLostBlocks(lost[0].First/replicastore.ExtentBlockCount, (lost[len(lost)-1].End-1)/replicastore.ExtentBlockCount+1)
 	if err == nil {
-		repairedCount = lost.Subtract(remaining).CountBlocks(coverage.EndOfDisk)
+		repairedCount = max(lost.CountBlocks(coverage.EndOfDisk)-remaining.CountBlocks(coverage.EndOfDisk), 0)
 		f.receiver.repairedBlockCount.Add(repairedCount)
 	}
 	return repairedCount

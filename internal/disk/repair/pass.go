@@ -28,7 +28,7 @@ const (
 	maxOfferBytes = replicastore.MaxOfferBytes / 2
 	// minHedgeDelay is added to the time that the requests in flight need before an idle source repeats one.
 	minHedgeDelay = 500 * time.Millisecond
-	// pollInterval is the period at which a job asks the replicas again if one of them has not contributed.
+	// pollInterval is the period at which a job asks the replicas that have not answered again.
 	pollInterval = 5 * time.Second
 )
 
@@ -110,8 +110,6 @@ type runningJob struct {
 	remainingBytes atomic.Int64
 	// fill is the last result of describeFill.
 	fill atomic.Pointer[copyrank.Copy]
-	// hasIdlePeer is set if a replica has not answered the poll, or its stream has ended early.
-	hasIdlePeer atomic.Bool
 }
 
 // runJob reports whether the copy has gained anything.
@@ -128,7 +126,6 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		return priority.Class, priority.Order
 	})}
 	for _, other := range p.situation.peers {
-		r.hasIdlePeer.CompareAndSwap(false, !other.hasAnswered)
 		sources = append(sources, source{covered: other.covered, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) }})
 	}
 	var monitor sync.WaitGroup
@@ -136,6 +133,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	monitor.Go(func() { cancel(r.monitorPlan(ctx)) })
+	monitor.Go(func() { cancel(r.monitorSilentPeers(ctx)) })
 
 	offerBytes := int64(maxOfferBytes)
 	if rate := node.Transport.GetScheduler().GetRate(); rate > 0 {
@@ -172,7 +170,7 @@ func (r *runningJob) monitorPlan(ctx context.Context) error {
 		}
 		return ranks
 	}
-	previous, pollTime := r.refreshLifetimes(), time.Now()
+	previous := r.refreshLifetimes()
 	ranks := listRanks(previous)
 	for workqueue.SleepWhileActive(ctx, refreshInterval) {
 		current := r.refreshLifetimes()
@@ -180,16 +178,24 @@ func (r *runningJob) monitorPlan(ctx context.Context) error {
 		if !slices.Equal(r.hosts, r.getRecord().ListHosts()) || current.hasOtherOrder(previous) && !slices.Equal(ranks, listRanks(current)) {
 			return errPlanChanged
 		}
-		if previous = current; r.hasIdlePeer.Load() && time.Since(pollTime) >= r.getPollInterval() {
-			return errPlanChanged
-		}
+		previous = current
 	}
 	return nil
 }
 
-// getPollInterval bounds the share of the link that a new pass wastes with the answers in flight.
-func (r *runningJob) getPollInterval() time.Duration {
-	return pollInterval + 20*r.receiver.node.EstimateLinkTime(requestCount*replicastore.ExtentBytes)
+// monitorSilentPeers returns errPlanChanged once a replica that has missed the poll answers, or nil when ctx ends.
+func (r *runningJob) monitorSilentPeers(ctx context.Context) error {
+	for workqueue.SleepWhileActive(ctx, pollInterval) {
+		for _, other := range r.situation.peers {
+			if other.hasAnswered {
+				continue
+			}
+			if _, err := diskpeers.CallHost(ctx, r.receiver.node, describeMethod, other.host, describeRequest{Disk: r.disk, After: coverage.MaxStamp}); err == nil {
+				return errPlanChanged
+			}
+		}
+	}
+	return nil
 }
 
 // getPriority returns that of the stream from host. On the uplink of a leaving host only a first copy outranks memory: its
@@ -209,7 +215,6 @@ func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID) (_ fetchF
 		if err == nil {
 			return nil
 		}
-		r.hasIdlePeer.Store(true)
 		return fmt.Errorf("fill from host %s: %w", host, err)
 	}
 	openContext, cancel := node.LimitCall(ctx, host, diskpeers.CallTimeout)

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/disk/coverage"
 	"evac/internal/disk/replicastore"
 )
@@ -19,6 +21,8 @@ const (
 	requestCount = 3
 	// maxWindowExtentCount keeps the end of a window far from an overflow.
 	maxWindowExtentCount = replicastore.MaxSizeBytes / replicastore.ExtentBytes
+	// sourceRetryInterval is the delay before a source that was busy or has failed rejoins the others.
+	sourceRetryInterval = time.Second
 	// maxRequestRegionCount bounds the size of a request.
 	maxRequestRegionCount = 4096
 )
@@ -52,6 +56,8 @@ type transfer struct {
 	// onMerge receives each offer once it is durable.
 	onMerge func(replicastore.Offer)
 
+	mergedCount atomic.Int64
+
 	mu sync.Mutex
 	// untried has, for each source, the needed pairs that it covers and has not been asked for.
 	untried []coverage.Set
@@ -69,12 +75,20 @@ func (t *transfer) run(ctx context.Context, needed coverage.Set, sources []sourc
 		t.untried = append(t.untried, needed.Intersect(s.covered))
 	}
 	errs := make([]error, len(sources))
+	var activeCount atomic.Int64
+	activeCount.Store(int64(len(sources)))
 	var running sync.WaitGroup
 	for index, s := range sources {
 		running.Go(func() {
-			errs[index] = t.drainSource(ctx, index, s)
-			if t.isFinished() {
-				cancel() // A slow source may still be connecting, or answering a request that another has repeated.
+			for {
+				errs[index] = t.drainSource(ctx, index, s)
+				if activeCount.Add(-1) == 0 || t.isFinished() {
+					cancel() // A slow source may still be connecting, or answering a request that another has repeated.
+				}
+				if errs[index] == nil || !t.waitBeforeRetry(ctx) {
+					return
+				}
+				activeCount.Add(1)
 			}
 		})
 	}
@@ -82,6 +96,17 @@ func (t *transfer) run(ctx context.Context, needed coverage.Set, sources []sourc
 		return nil
 	}
 	return errors.Join(errs...)
+}
+
+// waitBeforeRetry reports whether a source that has failed is tried again. That takes an offer of another source, so sources
+// that all fail end the transfer.
+func (t *transfer) waitBeforeRetry(ctx context.Context) bool {
+	for previousCount := t.mergedCount.Load(); workqueue.SleepWhileActive(ctx, sourceRetryInterval); {
+		if t.mergedCount.Load() > previousCount {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *transfer) isFinished() bool {
@@ -127,6 +152,7 @@ func (t *transfer) sendRequests(ctx context.Context, index int, fetch fetchFunc)
 			return err
 		}
 		t.releaseClaim(claimed, offer)
+		t.mergedCount.Add(1)
 		t.onMerge(offer)
 		if offer.End < claimed.end {
 			windowExtentCount = offer.End/replicastore.ExtentBlockCount - claimed.first/replicastore.ExtentBlockCount

@@ -45,8 +45,10 @@ func createCopy(t *testing.T, sizeBytes int64, extents ...int64) *replicastore.C
 
 // testSource answers from a copy after a delay, or fails with err.
 type testSource struct {
-	delay        time.Duration
-	err          error
+	delay time.Duration
+	err   error
+	// recoveryTime, unless zero, is when err ends.
+	recoveryTime time.Time
 	requestCount atomic.Int64
 }
 
@@ -59,7 +61,10 @@ func runTransfer(t *testing.T, original *replicastore.Copy, testSources ...*test
 		sources = append(sources, source{covered: original.GetCoverage(testStamp).GetCovered(), connect: func(context.Context) (fetchFunc, error) {
 			return func(ctx context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
 				s.requestCount.Add(1)
-				if err := errors.Join(workqueue.Sleep(ctx, s.delay), s.err); err != nil {
+				if s.err != nil && (s.recoveryTime.IsZero() || time.Now().Before(s.recoveryTime)) {
+					return replicastore.Offer{}, s.err
+				}
+				if err := workqueue.Sleep(ctx, s.delay); err != nil {
 					return replicastore.Offer{}, err
 				}
 				return original.ReadOffer(request)
@@ -103,6 +108,15 @@ func TestFailedSourceMattersOnlyWithoutAnother(t *testing.T) {
 		}
 		if _, err := runTransfer(t, original, failed); !errors.Is(err, errSourceBusy) {
 			t.Errorf("error is %v, expected that of the source", err)
+		}
+	})
+}
+
+func TestBusySourceRejoinsASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := &testSource{err: errSourceBusy, recoveryTime: time.Now().Add(2 * time.Second)}
+		if duration, err := runTransfer(t, createDenseCopy(t), busy, &testSource{delay: 900 * time.Millisecond}); err != nil || duration > 5*time.Second {
+			t.Errorf("the transfer has returned %v after %v, expected less than the 9 s of the slow source", err, duration)
 		}
 	})
 }

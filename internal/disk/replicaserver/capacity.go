@@ -170,12 +170,8 @@ func (c *capacity) handlePrepare(ctx context.Context, _ ids.HostID, request disk
 
 // prepareCopy creates the copy of an admitted request, or keeps the existing one.
 func (r *replicaSet) prepareCopy(ctx context.Context, request diskprotocol.PrepareRequest) error {
-	t := r.startTracker(request.Disk, func(t *tracker) {
-		t.stateMu.Lock()
-		defer t.stateMu.Unlock()
-		t.prepareTime, t.prepareVersion = time.Now(), request.Version
-	})
-	if err := t.nameVersion(request.Version); err != nil {
+	t, err := r.prepareTracker(request.Disk, request.Version)
+	if err != nil {
 		return err
 	}
 	r.config.Node.Groups.AddHints(request.Disk.GetGroup(ids.KindDisk), request.GroupHosts)
@@ -185,8 +181,9 @@ func (r *replicaSet) prepareCopy(ctx context.Context, request diskprotocol.Prepa
 			return err
 		}
 	}
+	isNew := errors.Is(err, replicastore.ErrNotFound)
 	local, err := r.engine.CreateCopy(ctx, request.Disk, request.SizeBytes)
-	if err == nil && existing == nil {
+	if err == nil && isNew {
 		t.verification.markVerified(local.GetIncarnation())
 	}
 	t.recordWake.Notify()

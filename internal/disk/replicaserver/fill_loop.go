@@ -20,7 +20,7 @@ const (
 	damageReportInterval = 10 * time.Minute
 )
 
-// fillCopy runs the passes of the filler while the record lists the copy, and verifies the copy after them.
+// fillCopy runs the passes of the filler while the record lists the copy.
 func (t *tracker) fillCopy(ctx context.Context) {
 	defer t.filler.Close()
 	var reportTime time.Time
@@ -38,7 +38,7 @@ func (t *tracker) fillCopy(ctx context.Context) {
 		}
 		outcome, err := t.filler.RunPass(ctx, local)
 		if outcome == repair.Complete {
-			err = t.verification.verifyCopy(ctx, local)
+			t.verifyWake.Notify()
 		}
 		t.isFillBlocked.Store(outcome == repair.Blocked || outcome == repair.Exhausted)
 		switch {

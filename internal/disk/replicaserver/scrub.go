@@ -48,7 +48,7 @@ func (r *replicaSet) runScrub() {
 // scrubCopy reads every block of local. The engine reports the damage that it finds.
 func scrubCopy(ctx context.Context, local *replicastore.Copy, bytesPerSecond rate.Limit) error {
 	limiter := rate.NewLimiter(bytesPerSecond, replicastore.ExtentBytes+replicastore.BlockSize)
-	for next := int64(0); ; next++ {
+	for next := int64(0); ; {
 		extent, dataBytes, isFound := local.FindStoredExtent(next)
 		if !isFound {
 			return local.VerifyIndex()
@@ -59,7 +59,7 @@ func scrubCopy(ctx context.Context, local *replicastore.Copy, bytesPerSecond rat
 		if _, err := local.VerifyExtent(extent); err != nil {
 			return err
 		}
-		next = extent
+		next = extent + 1
 	}
 }
 
@@ -92,14 +92,12 @@ func (v *verification) isVerified(status replicastore.CopyStatus) bool {
 	return v.verified == status.Incarnation || v.behind != status.Incarnation
 }
 
-// verifyCopy reads all blocks of local unless it is verified.
-func (v *verification) verifyCopy(ctx context.Context, local *replicastore.Copy) error {
-	status, err := local.GetStatus()
-	if err != nil || v.isVerified(status) {
-		return err
+// verifyCopy reads all blocks of the copy whenever verifyWake finds it unverified. It runs beside the fills,
+// which must not wait for it.
+func (t *tracker) verifyCopy(ctx context.Context) {
+	for t.verifyWake.Wait(ctx, 0) {
+		if local, status, isFillable := t.getFillableCopy(); isFillable && !t.verification.isVerified(status) && scrubCopy(ctx, local, rate.Inf) == nil {
+			t.verification.markVerified(status.Incarnation)
+		}
 	}
-	if err = scrubCopy(ctx, local, rate.Inf); err == nil {
-		v.markVerified(status.Incarnation)
-	}
-	return err
 }

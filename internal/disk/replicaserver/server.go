@@ -98,9 +98,11 @@ func Open(config Config) (*Server, error) {
 		config: config, host: config.Node.Transport.GetHost(), engine: engine, receiver: repair.NewReceiver(config.Node, config.Checkpoints),
 		ctx: ctx, trackers: make(map[ids.VMID]*tracker),
 	}
+	replicas.mu.Lock()
 	for _, loaded := range engine.ListCopies() {
-		replicas.startTracker(loaded.GetDisk(), nil)
+		replicas.startTrackerLocked(loaded.GetDisk())
 	}
+	replicas.mu.Unlock()
 	s := &Server{capacity: newCapacity(replicas), engine: engine, replicas: replicas, requests: &requestHandler{replicas: replicas}}
 	s.stop = func() {
 		replicas.mu.Lock()

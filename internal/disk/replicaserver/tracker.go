@@ -35,10 +35,10 @@ var errDeleting = errors.New("replica is being deleted")
 // tracker follows the record of one disk. It outlasts a replay, which replaces the copy, and a deletion that a new copy follows at once.
 type tracker struct {
 	*replicaSet
-	disk                 ids.VMID
-	recordWake, fillWake workqueue.Signal
-	filler               *repair.Filler
-	verification         verification
+	disk                             ids.VMID
+	recordWake, fillWake, verifyWake workqueue.Signal
+	filler                           *repair.Filler
+	verification                     verification
 	// isQuarantined is set while the copy has data and no record is known to list it.
 	isQuarantined atomic.Bool
 	// isUndeletable is set while only the failure of the storage keeps the copy from being deleted.
@@ -59,27 +59,40 @@ type tracker struct {
 	isDeleting     bool
 }
 
-// startTracker returns the tracker of disk, which it starts if there is none. The tracker does not end before initialize has run.
-func (r *replicaSet) startTracker(disk ids.VMID, initialize func(*tracker)) *tracker {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// startTrackerLocked returns the tracker of disk, which it starts if there is none.
+func (r *replicaSet) startTrackerLocked(disk ids.VMID) *tracker {
 	t := r.trackers[disk]
 	if t == nil {
-		t = &tracker{replicaSet: r, disk: disk, recordWake: workqueue.NewSignal(), fillWake: workqueue.NewSignal(), namedTime: time.Now()}
+		t = &tracker{
+			replicaSet: r, disk: disk, namedTime: time.Now(),
+			recordWake: workqueue.NewSignal(), fillWake: workqueue.NewSignal(), verifyWake: workqueue.NewSignal(),
+		}
 		t.filler, r.trackers[disk] = r.receiver.NewFiller(disk, t.getRecord), t
 		if r.ctx.Err() == nil {
 			ctx, cancel := context.WithCancel(r.ctx)
 			r.goroutines.Go(func() { t.fillCopy(ctx) })
+			r.goroutines.Go(func() { t.verifyCopy(ctx) })
 			r.goroutines.Go(func() {
 				defer cancel()
 				t.followRecord(ctx)
 			})
 		}
 	}
-	if initialize != nil {
-		initialize(t)
-	}
 	return t
+}
+
+// prepareTracker precedes every creation of a copy. The tracker then lasts for additionTimeout, even without one.
+func (r *replicaSet) prepareTracker(disk ids.VMID, version diskrecord.Version) (*tracker, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.startTrackerLocked(disk)
+	t.stateMu.Lock()
+	defer t.stateMu.Unlock()
+	err := t.nameVersionLocked(version)
+	if err == nil {
+		t.prepareTime, t.prepareVersion = time.Now(), version
+	}
+	return t, err
 }
 
 // findCopy returns the copy of disk for a request whose sender has seen version of the record.
@@ -88,17 +101,18 @@ func (r *replicaSet) findCopy(disk ids.VMID, version diskrecord.Version) (*track
 	if t == nil {
 		return nil, nil, fmt.Errorf("disk %s: %w", disk, replicastore.ErrNotFound)
 	}
-	if err := t.nameVersion(version); err != nil {
+	t.stateMu.Lock()
+	err := t.nameVersionLocked(version)
+	t.stateMu.Unlock()
+	if err != nil {
 		return nil, nil, err
 	}
 	local, err := r.engine.GetCopy(disk)
 	return t, local, err
 }
 
-// nameVersion keeps the copy from being deleted on a record before version.
-func (t *tracker) nameVersion(version diskrecord.Version) error {
-	t.stateMu.Lock()
-	defer t.stateMu.Unlock()
+// nameVersionLocked keeps the copy from being deleted on a record before version. It requires stateMu.
+func (t *tracker) nameVersionLocked(version diskrecord.Version) error {
 	if t.isDeleting {
 		return fmt.Errorf("disk %s: %w", t.disk, errDeleting)
 	}
@@ -151,7 +165,7 @@ func (t *tracker) followRecord(ctx context.Context) {
 	}
 }
 
-// removeIfUnused is atomic with startTracker, which precedes every creation.
+// removeIfUnused is atomic with prepareTracker.
 func (t *tracker) removeIfUnused() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -171,24 +185,25 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 	}
 	stored, _, hasGroup := diskrecord.Type.GetLocal(t.config.Node.Groups, t.disk)
 	t.observeRecord(stored)
-	record, readDelay := t.getRecord(), t.computeReadDelay(hasGroup)
-	if readDelay <= 0 {
-		if record, err = t.config.Node.ReadRecord(ctx, t.disk); err != nil {
-			return retryInterval, t.collectWithoutRecord(ctx, local, err)
-		}
-		t.readTime = time.Now()
-		if t.observeRecord(record); !record.HasReplica(t.host) {
-			return additionTimeout - min(t.getTimeSincePrepare(), additionTimeout-retryInterval), t.collectUnlistedCopy(ctx, local, record)
-		}
-		readDelay = max(t.computeReadDelay(hasGroup), retryInterval)
+	var applyErr error
+	if record := t.getRecord(); record.HasReplica(t.host) && !record.Deleted {
+		applyErr = local.ApplyRecord(ctx, record)
+		t.fillWake.Notify() // A replay may have replaced the copy.
 	}
-	if !record.HasReplica(t.host) {
-		return readDelay, nil
+	if readDelay := t.computeReadDelay(hasGroup); readDelay > 0 {
+		return min(readDelay, workqueue.AlignDelay(auditInterval)), applyErr
+	}
+	record, err := t.config.Node.ReadRecord(ctx, t.disk)
+	if err != nil {
+		return retryInterval, t.collectWithoutRecord(ctx, local, err)
+	}
+	t.readTime = time.Now()
+	if t.observeRecord(record); !record.HasReplica(t.host) {
+		return max(additionTimeout-t.getTimeSincePrepare(), retryInterval), t.collectUnlistedCopy(ctx, local, record)
 	}
 	t.isQuarantined.Store(false)
 	t.isUndeletable.Store(false)
-	t.fillWake.Notify() // A replay may have replaced the copy.
-	return min(readDelay, workqueue.AlignDelay(auditInterval)), local.ApplyRecord(ctx, record)
+	return retryInterval, applyErr
 }
 
 // computeReadDelay returns the time until the record must be read. It usually arrives by itself, from the local replica of
@@ -199,7 +214,7 @@ func (t *tracker) computeReadDelay(hasGroup bool) time.Duration {
 	switch version := t.record.GetVersion(); {
 	case version == (diskrecord.Version{}), version.Compare(t.namedVersion) < 0:
 		return retryInterval - time.Since(t.namedTime)
-	case t.record.Deleted, !t.record.HasReplica(t.host):
+	case t.record.Deleted, !t.record.HasReplica(t.host), t.isQuarantined.Load(), t.isUndeletable.Load():
 		return 0
 	case t.readTime.IsZero() && t.prepareTime.IsZero():
 		return 0 // The local replica of the group may have missed its own removal.

@@ -12,7 +12,7 @@ import (
 const maxInspectedExtentCount = 1024
 
 // VerifyExtent reads every block of extent, and updates whether it counts as damaged. It returns the lost blocks, each with
-// the stamps up to its bound.
+// the stamps up to the highest of their bounds.
 func (c *Copy) VerifyExtent(extent int64) (lost coverage.Set, err error) {
 	r, buffer := c.replica, acquireSlotBuffer()
 	defer buffer.releaseBuffer()
@@ -23,10 +23,13 @@ func (c *Copy) VerifyExtent(extent int64) (lost coverage.Set, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// One bound for all keeps the set small. It is at least the earliest stamp, so that its interval is not empty.
+	blocks, bound := slices.DeleteFunc(blocks, Block.IsIntact), diskrecord.OriginStamp
 	for _, block := range blocks {
-		if !block.IsIntact() {
-			lost = lost.Union(coverage.NewSet(block.Index, block.Index+1, coverage.Interval{Through: block.Stamp}))
-		}
+		bound = GetLaterStamp(bound, block.Stamp)
+	}
+	for _, block := range blocks {
+		lost = lost.AppendRegion(block.Index, block.Index+1, coverage.Intervals{{Through: bound}})
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()

@@ -107,12 +107,7 @@ func TestDiscardOfAHugeDiskIsOneEntryAndOneRange(t *testing.T) {
 	open := func() *Copy {
 		config := newCopyConfig(vfs.NewMem())
 		config.CapacityBytes, config.SegmentBytes = MaxSizeBytes, defaultSegmentBytes
-		engine, err := Open(config)
-		requireNoError(t, err)
-		t.Cleanup(engine.Close)
-		c, err := engine.CreateCopy(t.Context(), 1, blockCount*BlockSize)
-		requireNoError(t, err)
-		return c
+		return openCopyWithConfig(t, config, blockCount*BlockSize)
 	}
 	source, target := open(), open()
 	commitEntries(t, target, makeEntry(1, blockCount-1))
@@ -198,4 +193,43 @@ func FuzzReplayCopyRecord(f *testing.F) {
 			requireNoError(t, err)
 		}
 	})
+}
+
+func TestLostTableChunkIsRepairedOnlyFromACurrentSource(t *testing.T) {
+	history := []LogEntry{makeEntry(1, 1, 200), makeEntry(2, 1)}
+	target, outdated, current := createTestCopy(t), createTestCopy(t), createTestCopy(t)
+	commitEntries(t, outdated, history[0])
+	commitEntries(t, current, history...)
+	commitEntries(t, target, history...)
+	target = reopenCopy(t, target)
+	file, offset := target.replica.files.locateChunk(target.replica.table.chunks[0].reference)
+	requireNoError(t, file.writeRange([]byte("corrupt"), offset))
+	target = reopenCopy(t, target)
+	fillCopy(t, target, outdated)
+	requireBlocksAt(t, target, 2, map[int64]string{1: "corrupt", 200: "corrupt", chunkRowCount * ExtentBlockCount: "zero at 0"})
+	fillCopy(t, target, current)
+	requireBlocksAt(t, target, 2, map[int64]string{1: "2", 200: "1", 1000: "zero at 0"})
+	if count := target.replica.GetDamagedExtentCount(); count != 0 {
+		t.Errorf("%d extents are damaged after the repair", count)
+	}
+}
+
+// Only a real file system has direct I/O, whose transfers must be aligned.
+func TestCopiesOnARealFileSystem(t *testing.T) {
+	open := func() *Copy {
+		config := newCopyConfig(vfs.Default)
+		config.Directory = t.TempDir()
+		return openCopyWithConfig(t, config, copySizeBytes)
+	}
+	source, target := open(), open()
+	history := []LogEntry{makeEntry(1, listIndexes(0, 700)...), makeEntry(2, listIndexes(100, 300)...), makeDiscardEntry(3, 500, 5000), makeEntry(4, 130)}
+	commitEntries(t, source, history...)
+	commitEntries(t, target, history[3])
+	commitEntries(t, target, history[1])
+	fillCopy(t, target, source)
+	for _, c := range []*Copy{source, target} {
+		if unservedCount := modelHistory(history).requireTrueProofs(t, reopenCopy(t, c), makeStamp(4)); unservedCount > 0 {
+			t.Errorf("%d blocks are not served", unservedCount)
+		}
+	}
 }

@@ -25,7 +25,12 @@ func newCopyConfig(fileSystem vfs.FS) Config {
 // openCopy returns the copy of disk 1, which it creates with sizeBytes if there is none.
 func openCopy(t testing.TB, fileSystem vfs.FS, sizeBytes int64) *Copy {
 	t.Helper()
-	engine, err := Open(newCopyConfig(fileSystem))
+	return openCopyWithConfig(t, newCopyConfig(fileSystem), sizeBytes)
+}
+
+func openCopyWithConfig(t testing.TB, config Config, sizeBytes int64) *Copy {
+	t.Helper()
+	engine, err := Open(config)
 	requireNoError(t, err)
 	t.Cleanup(engine.Close)
 	c, err := engine.CreateCopy(t.Context(), 1, sizeBytes)
@@ -42,7 +47,7 @@ func createTestCopy(t testing.TB) *Copy {
 func reopenCopy(t testing.TB, c *Copy) *Copy {
 	t.Helper()
 	c.replica.engine.Close()
-	return openCopy(t, c.replica.engine.config.FS, BlockSize)
+	return openCopyWithConfig(t, c.replica.engine.config, BlockSize)
 }
 
 func getCopyStatus(t testing.TB, c *Copy) CopyStatus {

@@ -233,3 +233,28 @@ func TestAllocatedExtentsIncludePendingEntriesAndHoles(t *testing.T) {
 		}
 	}
 }
+
+// Until the next manifest, a replay stores the entry again and drops it again.
+func TestSlotOfADroppedEntryIsReusedOnlyAfterATableCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, later := createTestCopy(t), diskrecord.Writer{Epoch: 2}
+		commitEntries(t, c, makeEntry(1))
+		appendEntries(t, c, makeEntry(2, listIndexes(0, ExtentBlockCount)...))
+		requireNoError(t, c.ApplyRecord(t.Context(), makeClosedRecord(1)))
+		stamps := []diskrecord.Stamp{makeStamp(1)}
+		writeExtent := func(extent int64) {
+			entry := LogEntry{Stamp: later.GetStampAfter(stamps[len(stamps)-1]), Previous: stamps[len(stamps)-1]}
+			for _, index := range listIndexes(extent*ExtentBlockCount, (extent+1)*ExtentBlockCount) {
+				entry.Blocks = append(entry.Blocks, makeBlock(index, entry.Stamp))
+			}
+			commitEntries(t, c, entry)
+			stamps = append(stamps, entry.Stamp)
+		}
+		writeExtent(1)
+		c = reopenCopy(t, c)
+		writeExtent(2)
+		if lost, err := c.VerifyExtent(1); err != nil || len(lost) > 0 {
+			t.Errorf("the blocks %v of the first extent are lost (%v)", lost, err)
+		}
+	})
+}

@@ -100,14 +100,20 @@ func (v committedView) findEntryExtent(first int64) int64 {
 	return result
 }
 
-// findRow returns the first extent from first up to end whose row isSelected accepts, or end. It skips zero rows.
+// findRow returns the first extent from first up to end whose row isSelected accepts, or end. It skips zero rows. It releases
+// the lock after every rowsPerLock rows, because a table can have millions.
 func (v committedView) findRow(first, end int64, isSelected func(extent int64, value row) bool) (int64, row) {
-	v.replica.mu.RLock()
-	defer v.replica.mu.RUnlock()
-	for extent, value := range v.replica.table.iterateRows(first, end) {
-		if isSelected(extent, value) {
-			return extent, value
+	const rowsPerLock = 32 * chunkRowCount
+	r := v.replica
+	for ; first < min(end, r.GetExtentCount()); first += rowsPerLock {
+		r.mu.RLock()
+		for extent, value := range r.table.iterateRows(first, min(first+rowsPerLock, end)) {
+			if isSelected(extent, value) {
+				r.mu.RUnlock()
+				return extent, value
+			}
 		}
+		r.mu.RUnlock()
 	}
 	return end, row{}
 }
