@@ -42,4 +42,6 @@ One case stays undecidable: a history that has never reached the store since the
 Per VM, a read-back takes two gets instead of one. A disk that is written gets two puts and two more gets for each checkpoint, at most every 30 s. A deletion takes three round trips more before its response.
 The objects of a deleted disk now go only with the next collection, up to 30 s later, because only the head says what must stay.
 
+An older reproduction of a restored deletion waited for the number of objects under `vms/` to fall, which now takes 30 days. With that wait removed, and the cluster killed 1 s after the deletion, it passes.
+
 **Tests.** Package `vmhead`, `TestClusterRestoreFindsACloneAfterTheLossOfAnyObjectOfItsSpec`, `TestLaterCheckpointOfOneHistoryDoesNotHideTheOther`, `TestReportOfADivergenceEnds`, and the restores of recorded buckets in `test/upgrade`.
