@@ -21,6 +21,9 @@ Every disk is the only copy of itself, so that rule alone would break each scrip
 `--yes` is no consent, because scripts already pass it everywhere. A disk works if a host with a complete replica answers a call. The record alone is not enough, because a disk whose whole group is down is never recorded as lost.
 If no such host answers but gossip still has one alive, the call fails as unavailable, so that a script repeats it.
 
+The first check of `RemoveHost` trusted gossip for the other replica hosts, and skipped the catalog shards that did not answer. Its test failed in 2 of 3 runs of another branch, once with a removed host.
+Both shortcuts are wrong when many hosts have just failed, which is when the check matters. It now makes the same calls as a deletion, and fails without a complete list of the VMs.
+
 ## Retention is written first
 
 The collection can learn of a deletion from a tombstone alone, after an outage. So the head says what to keep before the deletion is proposed, and the call fails if that write does.

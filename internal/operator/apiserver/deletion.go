@@ -37,10 +37,12 @@ const (
 	diskLost
 )
 
+func isRecordedAsLost(vm *catalog.Summary) bool { return vm.DiskLost || vm.Record.RecoveryBlock != nil }
+
 // classifyDisk takes whether a host of a complete replica has answered, and whether one is alive in gossip.
 func classifyDisk(vm *catalog.Summary, hasAnswer, hasAliveHost bool) diskCondition {
 	switch {
-	case vm.DiskLost, vm.Record.RecoveryBlock != nil:
+	case isRecordedAsLost(vm):
 		return diskLost
 	case hasAnswer:
 		return diskWorking
@@ -165,26 +167,35 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 	return &evacv1.ReplaceVMResponse{Vm: s.convertVM(entry.Summary), Deletion: describeDeletion(ctx, retentionEnd, confirm)}, nil
 }
 
-// validateNoLastCopy returns an error if host, which is down, has a copy of a disk that no running host has. It skips
-// the VMs of catalog shards that do not answer, because the removal of a compromised host must not wait for those.
+// validateNoLastCopy returns an error unless every disk of which host has a copy is known to work without it.
 func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostName string) error {
+	const advice = "start the host, or add --accept-data-loss (accept_data_loss in the API)"
 	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	entries, _ := s.Catalog.ListEntries(readCtx)
+	entries, shardErrors := s.Catalog.ListEntries(readCtx)
+	if err := shardErrors.ToError(); err != nil {
+		return newError(connect.CodeUnavailable, "host %s is not removed, because the catalog cannot list the disks of which it has copies; %s: %v", hostName, advice, err)
+	}
 	for _, entry := range entries {
-		hosts := entry.ListCompleteHosts()
-		if entry.Record.Intent == vmrecord.IntentDeleted || classifyDisk(&entry.Summary, false, s.hasRunningAgent(hosts)) != diskLost {
+		if entry.Record.Intent == vmrecord.IntentDeleted || !s.mayHaveCopy(ctx, &entry.Summary, host) {
 			continue
 		}
-		// A disk whose group has no leader is not recorded as lost, and would only delay the call.
-		disk, _, _ := diskrecord.Type.GetLocal(s.Groups, entry.Record.ID)
-		if entry.DiskLost && !slices.Contains(hosts, host) {
-			disk, _ = s.readDiskRecord(readCtx, entry.Record.ID)
-		}
-		if slices.Contains(slices.Concat(hosts, disk.ListHosts(), disk.FormerHosts), host) {
-			return newError(connect.CodeFailedPrecondition, "host %s is not removed, because it has a copy of the lost disk of VM %s, and could never return with it; "+
-				"start the host, or add --accept-data-loss (accept_data_loss in the API)", hostName, entry.Record.Spec.Name)
+		switch name := entry.Record.Spec.Name; s.probeDiskCondition(ctx, entry.Summary) {
+		case diskWorking:
+		case diskSilent:
+			return newError(connect.CodeUnavailable, "host %s is not removed, because no other host with a current copy of the disk of VM %s answers; %s", hostName, name, advice)
+		case diskLost:
+			return newError(connect.CodeFailedPrecondition, "host %s is not removed, because it has a copy of the lost disk of VM %s, and could never return with it; %s", hostName, name, advice)
 		}
 	}
 	return nil
+}
+
+// mayHaveCopy reports whether host has a complete replica of vm. For a disk that is recorded as lost, any replica counts.
+func (s *Server) mayHaveCopy(ctx context.Context, vm *catalog.Summary, host ids.HostID) bool {
+	if isComplete := slices.Contains(vm.ListCompleteHosts(), host); isComplete || !isRecordedAsLost(vm) {
+		return isComplete
+	}
+	disk, isRead := s.readDiskRecord(ctx, vm.Record.ID)
+	return !isRead || disk.HasReplica(host) || slices.Contains(disk.FormerHosts, host)
 }

@@ -79,7 +79,7 @@ func TestLostDiskIsDeletedOnlyWithConsentAndKeepsItsCheckpoint(t *testing.T) {
 }
 
 func TestHostWithACopyOfALostDiskIsRemovedOnlyWithConsent(t *testing.T) {
-	runParallelCluster(t, Options{HostCount: 12, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		replicaHosts := getVMHosts(c, subjectVM).replicas
 		c.AllowRestart(subjectVM)
