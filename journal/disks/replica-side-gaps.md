@@ -34,8 +34,8 @@ A replica whose only hole is in the checkpoint does not justify a deletion, so a
 
 - `Status.CompleteThrough` stops at any hole and is zero with any damage. One block that every copy has lost therefore prevents
   all deletions of that disk's replicas until the guest overwrites it. The evidence should be `Coverage.Includes`.
-- A new replica displaces reservations, but no replica of another disk. That needs a command of the record.
-- `placement.SharedDisksMethod` is not served, and `DiskLoad` has neither shared disks nor the ranks of the replicas.
+- A new replica displaces reservations, but no replica of another disk. That needs a command of the record, and the ranks of
+  the replicas in `DiskLoad.Occupancy`.
 - A host has no backoff after a storage failure, and a draining host that will restart does not keep its files.
 
 ## Recovery and rollback

@@ -65,7 +65,7 @@ func (s *Store) deleteFiles(ctx context.Context, replica *replicastore.Replica,
 		return s.config.Removals.Authorize(subject, evidence)
 	})
 	if worker != nil && err == nil {
-		s.announcedDisks.removeDisk(disk)
+		s.announcedDisks.RemoveDisk(disk)
 		worker.wake.Notify()
 	}
 	return err

@@ -134,7 +134,7 @@ type Store struct {
 	incomingCopies, outgoingCopies *copyrank.Limiter
 	slowness                       slownessMeter
 	admission                      admission
-	announcedDisks                 announcedDisks
+	announcedDisks                 placement.DiskAnnouncements
 
 	damage      damageMonitor
 	witness     progressWitness

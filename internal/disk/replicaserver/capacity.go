@@ -14,6 +14,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
 )
@@ -55,6 +56,7 @@ func (c *capacity) registerAdmissionHandlers() {
 	diskprotocol.PrepareMethod.Handle(t, c.handlePrepare)
 	diskprotocol.ReserveGrowthMethod.Handle(t, c.handleReserveGrowth)
 	placement.DiskLoadMethod.Handle(t, c.handleDiskLoad)
+	placement.SharedDisksMethod.Handle(t, c.replicas.handleSharedDisks)
 }
 
 func (c *capacity) getReserveBytes() int64 {
@@ -209,6 +211,10 @@ func (c *capacity) handleDiskLoad(_ context.Context, _ ids.HostID, request place
 	load := placement.DiskLoad{
 		CapacityBytes: r.config.CapacityBytes, ReserveBytes: c.getReserveBytes(), HasReplica: err == nil, HasStorageFailed: r.engine.GetWriteError() != nil,
 		Host: r.config.Node.Hosts.GetState(r.host).BuildReport(time.Now()), PrecedingCopyCount: r.receiver.CountFillsUpTo(copyrank.ComputeRank(len(request.Keep))),
+	}
+	if len(request.Keep) == diskrecord.TargetReplicaCount-1 {
+		subject := placement.SharedDisk{Disk: diskrisk.Disk{ID: request.Disk, Hosts: append(request.Keep, r.host)}}
+		load.SharedDisks = r.announcements.AnswerRequest(placement.SharedDisksRequest{Subject: subject}, r.listRecordedDisks)
 	}
 	load.Occupancy[copyrank.Standby] = r.engine.GetReservedBytes()
 	c.mu.Lock()

@@ -1,11 +1,14 @@
 package replicaserver
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/placement"
 	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
 )
@@ -55,5 +58,26 @@ func TestReservedGrowthExpires(t *testing.T) {
 		c.requireErrorClass(c.prepareReplica(host, creation), replicastore.ErrNoCapacity)
 		time.Sleep(additionTimeout + time.Second)
 		c.requireSuccess(c.prepareReplica(host, creation))
+	})
+}
+
+func TestHostReportsTheDisksThatShareAllTheirHostsWithASubject(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		host := c.hosts[0]
+		announceDisk := func(disk ids.VMID, hosts []*testHost) (shared []ids.VMID) {
+			subject := placement.SharedDisk{Disk: diskrisk.Disk{ID: disk, Hosts: listIDs(hosts), Bytes: blockSize}}
+			disks, err := placement.SharedDisksMethod.Call(c.Context(), c.control.node.Transport, host.id, placement.SharedDisksRequest{Subject: subject, IsAnnouncement: true})
+			c.requireSuccess(err)
+			for _, disk := range placement.SelectDisks(disks, false) {
+				shared = append(shared, disk.ID)
+			}
+			return slices.Sorted(slices.Values(shared))
+		}
+		if shared := announceDisk(1, c.hosts[:2]); len(shared) > 0 {
+			c.Errorf("the disks on two of the hosts are %v, expected none", shared)
+		}
+		if shared := announceDisk(2, c.hosts[:3]); !slices.Equal(shared, []ids.VMID{1, testDisk}) {
+			c.Errorf("the disks on all three hosts are %v, expected the announced and the stored one", shared)
+		}
 	})
 }

@@ -56,6 +56,7 @@ func (t *tracker) deleteCopy(ctx context.Context, local *replicastore.Copy, evid
 	if t.isDeleting = false; err == nil {
 		t.namedVersion, t.prepareTime = diskrecord.Version{}, time.Time{}
 		t.isQuarantined.Store(false)
+		t.announcements.RemoveDisk(t.disk)
 		t.recordWake.Notify()
 	}
 	return err

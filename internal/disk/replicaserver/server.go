@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/repair"
 	"evac/internal/disk/replicastore"
@@ -71,11 +72,12 @@ type Server struct {
 
 // replicaSet has the trackers of a host, and what they share.
 type replicaSet struct {
-	config   Config
-	host     ids.HostID
-	engine   *replicastore.Engine
-	receiver *repair.Receiver
-	ctx      context.Context
+	config        Config
+	host          ids.HostID
+	engine        *replicastore.Engine
+	receiver      *repair.Receiver
+	ctx           context.Context
+	announcements placement.DiskAnnouncements
 
 	// mu guards trackers, and orders the start of goroutines before the wait for them.
 	mu         sync.Mutex
