@@ -33,6 +33,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Checkpoints and backed replicas](backups/checkpoints.md)
 - [A compaction that deleted the saved disk of a restore](backups/compaction-during-a-restore.md)
 - [A recovery read the checkpoints of all disks at once](backups/concurrent-checkpoint-reads.md)
+- [Commands that destroyed the only copy](backups/consent-and-retention.md)
 - [A damaged list of images that blocked every restore](backups/damaged-image-index.md)
 - [A damaged object that blocked the restore of its VM](backups/damaged-latest-checkpoint.md)
 - [A second snapshot that returned the first](backups/default-snapshot-name.md)
@@ -41,6 +42,8 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A listing of directories ended early on SeaweedFS](backups/directory-listing-on-seaweedfs.md)
 - [A VM that a restore omitted without a word](backups/disk-without-a-document.md)
 - [Failed requests that looked like an empty bucket](backups/failed-listing.md)
+- [One head object per VM](backups/head-object.md)
+- [A restore beside a running cluster](backups/heartbeat.md)
 - [A whole snapshot that a restore passed over](backups/interrupted-import-in-a-version-2-bucket.md)
 - [A damaged object that passed for an outage](backups/interrupted-objects.md)
 - [A snapshot that passed for the latest checkpoint beside an old document](backups/lagging-minimum-version.md)
@@ -78,6 +81,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A snapshot with parts of two disks](backups/snapshot-during-import.md)
 - [A snapshot that passed for the latest checkpoint](backups/snapshot-for-a-lost-checkpoint.md)
 - [A VM with 512 snapshots that could not be restored](backups/snapshot-limit.md)
+- [Verifying a new snapshot](backups/snapshot-verification.md)
 - [Snapshots, images and the restore of a cluster](backups/snapshots-and-images.md)
 - [A deleted VM that came back on its first disk](backups/source-of-a-deleted-copy.md)
 - [A failure of checkpoints that outlasted its cause](backups/stale-checkpoint-failure.md)
@@ -106,6 +110,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A test expected a host to stay that no group needed](consensus/release-without-successor.md)
 - [Two short cuts that counted as one long one](consensus/repeated-disk-cuts.md)
 - [VMs restarted on hosts that reached none of their replicas](consensus/restart-cut-from-the-disk.md)
+- [Budgets for hedges, relays and lookups](consensus/retry-budgets.md)
 - [Detecting a rolled-back data directory](consensus/rollback-detection.md)
 - [A commit that outlasted its caller's timeout never returned](consensus/slow-commits.md)
 - [Elections did not finish under slow syncs](consensus/slow-elections.md)
@@ -119,7 +124,10 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 ## Disks
 
 - [Damage while the tail holder is away](disks/absent-tail-holder.md)
+- [A disk protocol that applies after the commit and merges by stamp](disks/apply-after-commit.md)
 - [A resync from a backed source](disks/backed-resync.md)
+- [A checkpoint when writes are applied after their commit](disks/checkpoint-after-commit.md)
+- [A leader may close the log of a writer that still runs](disks/closing-a-live-log.md)
 - [A copy freed the content that a discard had replaced](disks/copy-over-partial-discard.md)
 - [A removal on the confirmation of a crashed host](disks/crashed-confirmation.md)
 - [A deleted replica that returned as damaged](disks/deletion-on-a-full-volume.md)
@@ -132,11 +140,13 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Hosts without CPU time reported disks as lost](disks/disk-lost-without-cpu-time.md)
 - [Disk replication: one chain of batches per disk](disks/disk-replication.md)
 - [Review of the disk engine](disks/disk-review.md)
+- [Disks that share their replica hosts](disks/disks-that-share-hosts.md)
 - [A leader removed the only replica that the writer reached](disks/disputed-replicas.md)
 - [An attachment to a lost disk](disks/final-stamp.md)
 - [Repair from replicas that have left the set](disks/former-copies.md)
 - [A former copy after a growth](disks/former-copy-growth.md)
 - [Guests' shares of the link, and room for large VMs](disks/guest-shares.md)
+- [Holes are sets of blocks and stamps](disks/holes-over-blocks.md)
 - [A takeover beside a hung device](disks/hung-device-takeover.md)
 - [Reads from a hung device](disks/hung-reads.md)
 - [A failed restore that locked an intact disk](disks/import-into-a-lost-disk.md)
@@ -152,11 +162,14 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A late replacement when every holder's volume is full](disks/late-replacement-of-full-holders.md)
 - [A leader that was cut from the writer added unreachable replicas](disks/leader-cut-from-writer.md)
 - [Writes beside two leaving holders](disks/leaving-holders.md)
+- [When a writer removes a member from its log, and takes it back](disks/log-members.md)
 - [A working disk that one agent reported as lost](disks/lost-disk-from-a-cut-agent.md)
 - [A lost journal frame of an unknown replica](disks/lost-frame-without-owner.md)
 - [A merge that waited until its source had ended](disks/merge-before-source-deadline.md)
 - [Intact copies that a merge could not use](disks/merge-sources.md)
+- [One loop fills every hole](disks/one-fill-loop.md)
 - [An import that needed the block that it was to repair](disks/padding-of-an-unreadable-block.md)
+- [Pending entries on the existing engine](disks/pending-entries.md)
 - [A plan that omitted the copy of a disk](disks/plan-with-last-copy.md)
 - [A promotion and an attachment that waited for each other](disks/promotion-during-attachment.md)
 - [Replicas on a host that cannot write](disks/read-only-replicas.md)
@@ -170,6 +183,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Replica format 2: slots under a hash chain](disks/replica-format.md)
 - [A host took a replica just after its cordon](disks/replica-on-cordoned-host.md)
 - [Replica sets that keep two copies](disks/replica-set-durability.md)
+- [What the replica's side of the new protocol still lacks](disks/replica-side-gaps.md)
 - [Review of the rules that trust a disk replica](disks/replica-trust-review.md)
 - [A restarted tail holder restarted a running VM](disks/restarted-tail-holder.md)
 - [A resync requested every discarded extent](disks/resync-after-missed-discard.md)
@@ -248,6 +262,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A lost first request hid Azure's notices](hosts/lost-first-azure-request.md)
 - [A removal that left a host of that name valid](hosts/name-of-two-dead-hosts.md)
 - [A stalled volume hides a notice](hosts/notice-on-stalled-volume.md)
+- [One host state in place of flags that every package combined](hosts/one-host-state.md)
 - [A writer removed a healthy replica just after a partition](hosts/outdated-suspicion.md)
 - [An overdue event that hid a preemption](hosts/overdue-cloud-event.md)
 - [Overloaded gateways made healthy hosts evacuate](hosts/overloaded-gateway-evacuations.md)
@@ -256,15 +271,18 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A rebalance recommendation withdrew a scheduled event](hosts/partly-read-notice.md)
 - [A plan that gave the same room to two VMs](hosts/plan-beside-leaving-hosts.md)
 - [A released host was reported as down](hosts/release-across-a-postponement.md)
+- [A release that reached the catalog before the host did](hosts/release-before-the-record.md)
 - [A test waited too briefly for a release on busy CPUs](hosts/release-on-busy-cpus.md)
 - [A removed host that boots again](hosts/removed-host.md)
 - [A restart ended a guest that could not boot again](hosts/restart-on-closed-host.md)
+- [A returning host hid the replacement that had its name](hosts/returning-namesake.md)
 - [The second SIGTERM started a drain](hosts/second-signal.md)
 - [An agent with the name of a gateway](hosts/shared-host-name.md)
 - [When an agent may exit after SIGTERM](hosts/shutdown-drain.md)
 - [SIGTERM under a notice left a valid identity](hosts/shutdown-under-a-notice.md)
 - [One SIGTERM to a starting agent killed its guests](hosts/sigterm-before-gossip.md)
 - [What delays the restart of an agent](hosts/slow-agent-start.md)
+- [Slow hosts: a local score, signs of life and hold times](hosts/slow-hosts.md)
 - [A slow response that postponed a deadline](hosts/slow-metadata-response.md)
 - [Decisions that were made on an outdated view of a host](hosts/stale-liveness.md)
 - [The start of a revocation withdrew its deadline](hosts/started-revocation.md)
@@ -321,6 +339,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A stop that warned the other guests of a restart](migration/shortage-during-a-backoff.md)
 - [A running VM kept the reason "cannot leave host"](migration/shortage-of-a-former-agent.md)
 - [A standby load that hid a slow target](migration/slow-target-of-a-load.md)
+- [A small VM on the only host that fits a large one](migration/small-vm-on-the-only-large-host.md)
 - [Standby copies on a disk that repairs fill](migration/standby-eviction.md)
 - [Standby files kept the room of a last copy](migration/standby-files-before-a-last-copy.md)
 - [Where standby copies live](migration/standby-holders.md)
@@ -371,6 +390,8 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A replacement that was created twice](operations/replacement-created-twice.md)
 - [A replacement brought back a deleted VM](operations/replacement-during-deletion.md)
 - [A starting agent answered "unknown method"](operations/request-to-a-starting-agent.md)
+- [Revisions of hosts and settings](operations/revisions-of-hosts-and-settings.md)
+- [Sizes without a unit, and images without a driver](operations/sizes-without-a-unit.md)
 - [A VM without room that displaced one that fitted](operations/unplaced-vm-in-the-plan.md)
 - [Commands waited for a VM that had been deleted](operations/wait-for-deleted-vm.md)
 
@@ -382,6 +403,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A client stayed on a partitioned agent behind its gateway](packets/failover-behind-gateway.md)
 - [Gateways that stop or cannot forward, and the overlay's MTU](packets/gateway-availability.md)
 - [400 hosts with version 2](packets/gateway-congestion.md)
+- [Address pools and home zones](packets/home-zones.md)
 - [A VM received its peer's old packet after a new one](packets/old-packets-between-vms.md)
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
 - [A refused adoption left the old instance's permits valid](packets/refused-adoption-permits.md)
@@ -417,6 +439,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [The last resort adopted a copy that was known to be outdated](recovery/adoption-of-outdated-copy.md)
 - [Rebuilding the catalog from the VM groups](recovery/catalog-rebuild.md)
 - [A backed replica fetched outdated blocks from another recovery's checkpoint](recovery/checkpoint-of-another-recovery.md)
+- [Recovery as collect, plan, apply](recovery/collect-plan-apply.md)
 - [A recovery brings back a deleted snapshot, which stops the collection of objects](recovery/deleted-snapshot-after-a-recovery.md)
 - [DNS denies a VM after a recovery of the catalog](recovery/dns-after-catalog-recovery.md)
 - [The recovered entry of a deleted VM displaced its successor](recovery/entry-displaces-successor.md)
@@ -446,6 +469,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 ## Security
 
 - [A gateway missed a firewall that was closed at its start](security/closed-firewall.md)
+- [Encrypting a spot host's data directory](security/encrypted-data-directory.md)
 - [UDP exchanges lost in a move without rules](security/flows-without-rules.md)
 - [A key reset on an agent that missed a rotation](security/forked-keys.md)
 - [The guests' user, clock and input queue](security/guest-isolation.md)
@@ -493,7 +517,9 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 
 ## Upgrades
 
+- [Every change of versions 2 and 3](upgrades/changes-of-versions-2-and-3.md)
 - [The documented stop of a cluster shrank every group](upgrades/cluster-stop.md)
+- [Version 4 upgrades by one coordinated restart](upgrades/coordinated-restart.md)
 - [A version 3 field in the files of a version 2 cluster](upgrades/encoded-empty-stamp.md)
 - [Formats that can change](upgrades/format-evolution.md)
 - [A gateway that could not store the cluster version required no permits](upgrades/gateway-without-stored-version.md)
