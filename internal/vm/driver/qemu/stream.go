@@ -24,6 +24,10 @@ const (
 // returnSuccess is MIG_RP_MSG_SHUT without an error, with which a target ends a migration.
 var returnSuccess = []byte{0, 1, 0, 4, 0, 0, 0, 0}
 
+// returnStateLoaded is MIG_RP_MSG_PONG with QEMU_VM_PING_PACKAGED_LOADED, by which a target confirms that it has loaded the
+// device state. QEMU 10.2 and later neither complete nor cancel a post-copy without it. Earlier versions ignore it.
+var returnStateLoaded = []byte{0, 2, 0, 4, 0, 0, 0, 0x42}
+
 var continueCommand = command{Name: "migrate-continue", Arguments: arguments{"state": "pre-switchover"}}
 
 // streamInstance is an instance with the option migration=qemu. It implements driver.StreamMigrator.
@@ -116,6 +120,9 @@ func (s *outgoingStream) SwitchOver(ctx context.Context) (bool, error) {
 	if _, err := s.waitForStep(ctx, func(state machineState) bool { return state.migrationStatus == "pre-switchover" }); err != nil {
 		return false, err
 	}
+	if err := s.confirmStateLoaded(); err != nil {
+		return false, err
+	}
 	if err := s.instance.slot.storeStream(s.connection); err != nil {
 		return false, err
 	}
@@ -125,6 +132,16 @@ func (s *outgoingStream) SwitchOver(ctx context.Context) (bool, error) {
 	}
 	state, err := s.waitForStep(ctx, func(state machineState) bool { return state.migrationStatus == "postcopy-active" })
 	return !state.isMigrationOver(), err
+}
+
+// confirmStateLoaded answers in the name of the target before the post-copy begins, so that returnSuccess can end it
+// at any point, also after the target or the agent has ended. The commit does not depend on this message: it
+// follows the target's own WaitUntilLoaded.
+func (s *outgoingStream) confirmStateLoaded() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.connection.Write(returnStateLoaded)
+	return err
 }
 
 func (s *outgoingStream) WaitUntilComplete(ctx context.Context) error {
