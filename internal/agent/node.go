@@ -53,7 +53,6 @@ import (
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/problems"
 	"evac/internal/operator/webhook"
-	"evac/internal/route/directory"
 	"evac/internal/route/overlay"
 	"evac/internal/vm/driver"
 )
@@ -280,7 +279,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Drivers:    config.Drivers, OnGuestMemory: config.OnGuestMemory, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
 		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart, Keeper: config.Keeper,
-		DNSServer: directory.GetServerAddress(settings.VMNetwork),
+		VMNetwork: settings.VMNetwork,
 	})
 	updatePools := func() { n.Supervisor.SetAddressPools(catalogClient.GetPoolCopy()) }
 	catalogClient.OnSettingsChange(updatePools)

@@ -27,6 +27,9 @@ type ListedVM struct {
 	// IsRunning is true if the VM has booted and should run.
 	IsRunning bool                     `cbor:"4,keyasint,omitempty"`
 	Published []vmrecord.PublishedPort `cbor:"5,keyasint,omitempty"`
+	// DNSServers resolve the guest's names outside the cluster, in order of preference.
+	DNSServers      []string `cbor:"6,keyasint,omitempty"`
+	HasIngressRules bool     `cbor:"7,keyasint,omitempty"`
 }
 
 // Listing holds the active VMs of one shard.
@@ -104,8 +107,11 @@ func listEntry(data []byte) (Listing, error) {
 	if err != nil || entry.State != EntryActive || entry.IsUnconfirmed || !record.Address.Is4() {
 		return Listing{IsPartial: entry.State == EntryActive && entry.IsUnconfirmed}, err
 	}
-	vm := ListedVM{record.Spec.Name, record.Address, record.Spec.Labels, record.Booted && record.Intent == vmrecord.IntentRunning, record.Spec.Published}
-	text := fmt.Appendf(nil, "%s %s %t", vm.Name, vm.Address, vm.IsRunning)
+	vm := ListedVM{
+		Name: record.Spec.Name, Address: record.Address, Labels: record.Spec.Labels, IsRunning: record.Booted && record.Intent == vmrecord.IntentRunning,
+		Published: record.Spec.Published, DNSServers: record.Spec.Boot.DNSServers, HasIngressRules: len(record.Spec.Ingress) > 0,
+	}
+	text := fmt.Appendf(nil, "%s %s %t %s %t", vm.Name, vm.Address, vm.IsRunning, vm.DNSServers, vm.HasIngressRules)
 	for _, port := range vm.Published {
 		text = fmt.Appendf(text, " %s=%d", port, port.Slot)
 	}

@@ -13,6 +13,7 @@ import (
 	"evac/internal/control/lifecycle"
 	"evac/internal/disk/blockstore"
 	"evac/internal/memory/standby"
+	"evac/internal/route/directory"
 	"evac/internal/vm/driver"
 )
 
@@ -87,11 +88,9 @@ func (i *instance) buildDriverConfig(record vmrecord.Record) driver.Config {
 		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch, MemoryBytes: record.Spec.MemoryBytes,
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
 		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil, Boot: record.Spec.Boot,
+		VM: record.ID, HardwareRevision: record.SelectHardware().Revision, InstanceID: record.GetCloudInitInstanceID(),
 	}
-	config.Boot.DNSServers = append([]string{i.DNSServer.String()}, config.Boot.DNSServers...)
-	if spec := record.Spec; spec.Image != "" || len(spec.Boot.SSHKeys) > 0 || spec.Boot.UserData != "" {
-		config.InstanceID = "evac-" + record.ID.String()
-	}
+	config.Boot.DNSServers = directory.ListAnnouncedServers(i.VMNetwork, config.Boot.DNSServers)
 	return config
 }
 
@@ -200,7 +199,7 @@ func (i *instance) bootGuest() error {
 	}
 	bootID := ids.New[ids.BootID]()
 	command := vmrecord.Boot(i.key.Epoch, bootID)
-	command.Platform = i.getPlatform()
+	command.Platform, command.Hardware = i.getPlatform(), assigned.SelectHardware()
 	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, command)
 	if err != nil {
 		return err

@@ -78,8 +78,8 @@ type Config struct {
 	Standby    *standby.Manager
 	Drivers    map[string]driver.Driver
 	AttachDisk func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) Disk
-	// DNSServer is the first one that guests get.
-	DNSServer netip.Addr
+	// VMNetwork holds the addresses of the VMs and of the gateways' DNS server.
+	VMNetwork netip.Prefix
 	OpenPort  func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port
 	// TakeoverDelay is how long route leases can outlast a commit in the address group.
 	TakeoverDelay time.Duration

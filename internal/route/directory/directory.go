@@ -73,8 +73,9 @@ type shardIndex struct {
 	// byDomain holds the addresses of each name below Zone, in lower case. A name that only has names below it has none.
 	byDomain map[string][]netip.Addr
 	// byName holds the address of each VM under its exact name.
-	byName  map[string]netip.Addr
-	byLabel map[vmrecord.Label][]*catalog.ListedVM
+	byName    map[string]netip.Addr
+	byLabel   map[vmrecord.Label][]*catalog.ListedVM
+	byAddress map[netip.Addr]*catalog.ListedVM
 	// byServiceDomain holds the published ports of the names in byDomain that have SRV records.
 	byServiceDomain map[string][]service
 }
@@ -94,7 +95,10 @@ func (d *Directory) getDigests() (current digests) {
 }
 
 func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
-	index := &shardIndex{listing, map[string][]netip.Addr{}, map[string]netip.Addr{}, map[vmrecord.Label][]*catalog.ListedVM{}, map[string][]service{}}
+	index := &shardIndex{
+		Listing: listing, byDomain: map[string][]netip.Addr{}, byName: map[string]netip.Addr{}, byLabel: map[vmrecord.Label][]*catalog.ListedVM{},
+		byAddress: map[netip.Addr]*catalog.ListedVM{}, byServiceDomain: map[string][]service{},
+	}
 	addDomain := func(domain string, addresses ...netip.Addr) {
 		domain = strings.ToLower(domain)
 		index.byDomain[domain] = append(index.byDomain[domain], addresses...)
@@ -116,7 +120,7 @@ func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
 		vm := &listing.VMs[position]
 		addDomain(vm.Name+vmSuffix, vm.Address)
 		addServices(vm.Name+vmSuffix, vm, true)
-		index.byName[vm.Name] = vm.Address
+		index.byName[vm.Name], index.byAddress[vm.Address] = vm.Address, vm
 		for key, value := range vm.Labels {
 			label := vmrecord.Label{Key: key, Value: value}
 			index.byLabel[label] = append(index.byLabel[label], vm)
@@ -129,6 +133,16 @@ func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
 		}
 	}
 	d.shards[shard].Store(index)
+}
+
+// findVM returns nil if no listed VM has address.
+func (d *Directory) findVM(address netip.Addr) *catalog.ListedVM {
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		if vm := d.getShard(shard).byAddress[address]; vm != nil {
+			return vm
+		}
+	}
+	return nil
 }
 
 // FindAddresses returns the addresses of the VMs that have all of labels, which must not be empty.

@@ -25,9 +25,8 @@ const (
 	ttlSeconds = 5
 	// maxUDPBytes keeps an answer within one packet of the overlay.
 	maxUDPBytes = driver.MTU - 28
-	// These keep lookups from using up the gateway's descriptors.
+	// maxConnectionCount keeps lookups from using up the gateway's descriptors.
 	maxConnectionCount = 256
-	maxForwardCount    = 512
 )
 
 // GetServerAddress returns the address of the gateways' DNS servers. The catalog gives it to no VM.
@@ -36,17 +35,17 @@ func GetServerAddress(network netip.Prefix) netip.Addr { return network.Masked()
 // Server answers DNS queries from a Directory.
 type Server struct {
 	Directory *Directory
-	// Upstream, unless it is zero, answers the queries from Network for names outside Zone. Others are refused.
+	// Upstream, unless it is zero, is the last resolver for the queries from Network for names outside Zone. See listResolvers.
 	Upstream netip.AddrPort
 	Network  netip.Prefix
-	forwards chan struct{}
+	// AllowsResolver reports whether guests may send queries to an address outside Network.
+	AllowsResolver func(netip.Addr) bool
+
+	forwards forwardLimiter
 }
 
 // Serve listens on UDP and TCP at address until ctx ends. Several gateways on one machine can share the address.
 func (s *Server) Serve(ctx context.Context, address netip.AddrPort) error {
-	if s.forwards == nil { // The queries of an earlier call may still run.
-		s.forwards = make(chan struct{}, maxForwardCount)
-	}
 	config := net.ListenConfig{Control: enablePortReuse}
 	packets, err := config.ListenPacket(ctx, "udp4", address.String())
 	if err != nil {
@@ -81,13 +80,14 @@ func (s *Server) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 	client, _ := netip.ParseAddrPort(writer.RemoteAddr().String()) // An invalid address is in no network.
 	protocol := writer.RemoteAddr().Network()
 	reply := new(dns.Msg).SetRcode(query, dns.RcodeRefused)
-	reply.RecursionAvailable = s.Upstream.IsValid() && s.Network.Contains(client.Addr())
+	resolvers := s.listResolvers(client.Addr(), protocol)
+	reply.RecursionAvailable = len(resolvers) > 0
 	switch {
 	case len(query.Question) != 1 || query.Opcode != dns.OpcodeQuery:
 	case dns.IsSubDomain(Zone, query.Question[0].Name):
 		s.Directory.answerQuestion(query.Question[0], reply)
 	case reply.RecursionAvailable:
-		reply = s.forwardQuery(query, protocol)
+		reply = s.forwardQuery(client.Addr(), query, resolvers)
 	}
 	maxBytes := dns.MinMsgSize
 	if options := query.IsEdns0(); options != nil {
@@ -100,22 +100,6 @@ func (s *Server) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 	}
 	reply.Truncate(maxBytes)
 	_ = writer.WriteMsg(reply) // The client asks again.
-}
-
-func (s *Server) forwardQuery(query *dns.Msg, protocol string) *dns.Msg {
-	select {
-	case s.forwards <- struct{}{}:
-		defer func() { <-s.forwards }()
-		// The guest's own ID would make a forged answer easier.
-		forwarded := query.Copy()
-		forwarded.Id = dns.Id()
-		if reply, _, err := (&dns.Client{Net: protocol}).Exchange(forwarded, s.Upstream.String()); err == nil {
-			reply.Id = query.Id
-			return reply
-		}
-	default:
-	}
-	return new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
 }
 
 // answerQuestion denies a name only if it knows every VM of every shard.

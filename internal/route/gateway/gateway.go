@@ -198,7 +198,7 @@ func Run(ctx context.Context, config Config) error {
 
 	f := newForwarder(device, socket, fenceSocket, leases, probes, path)
 	f.guestFilter = guestfilter.New(members, config.GuestAllowed)
-	names := &directory.Server{Directory: &directory.Directory{}, Upstream: config.DNSUpstream, Network: vmNetwork}
+	names := &directory.Server{Directory: &directory.Directory{}, Upstream: config.DNSUpstream, Network: vmNetwork, AllowsResolver: f.guestFilter.AllowsResolver}
 	claimer := f.newPoolClaimer(config, peers, members, names.Directory, logger)
 	getStats := func() Stats {
 		stats := f.getStats()

@@ -97,12 +97,18 @@ func (f *Filter) AllowsPacket(packet []byte) bool {
 		return false
 	}
 	destination := netip.AddrFrom4([4]byte(packet[16:]))
-	if destination == azurePlatformAddress {
-		if isReply(packet) || IsForDNSPort(packet) {
-			return true
-		}
-	} else if destination.IsGlobalUnicast() {
-		if _, isNode := (*f.nodes.Load())[destination.As4()]; !isNode || isReply(packet) {
+	return f.allowsDestination(destination) || destination.IsGlobalUnicast() && isReply(packet) || destination == azurePlatformAddress && IsForDNSPort(packet)
+}
+
+// AllowsResolver reports whether a guest may send DNS queries to the IPv4 address destination.
+func (f *Filter) AllowsResolver(destination netip.Addr) bool {
+	return f.allowsDestination(destination) || destination == azurePlatformAddress
+}
+
+// allowsDestination reports whether a guest may send any packet to destination.
+func (f *Filter) allowsDestination(destination netip.Addr) bool {
+	if destination.IsGlobalUnicast() && destination != azurePlatformAddress {
+		if _, isNode := (*f.nodes.Load())[destination.As4()]; !isNode {
 			return true
 		}
 	}

@@ -70,6 +70,17 @@ func TestAzurePlatformServesGuestsOnlyDNS(t *testing.T) {
 	}
 }
 
+func TestResolversAreAllowedExactlyIfQueriesAre(t *testing.T) {
+	filter := newTestFilter()
+	for _, address := range []string{"192.0.2.11", nodeAddress.String(), azurePlatformAddress.String(), "169.254.7.7", "169.254.7.8", "127.0.0.53", "0.0.0.0", "224.0.0.251"} {
+		query := buildPacket(address, unix.IPPROTO_UDP, 0)
+		query[ipv4MinHeaderSize+3] = DNSPort
+		if actual, expected := filter.AllowsResolver(netip.MustParseAddr(address)), filter.AllowsPacket(query); actual != expected {
+			t.Errorf("AllowsResolver(%s) is %t, expected %t", address, actual, expected)
+		}
+	}
+}
+
 func FuzzNoUDPReachesNode(f *testing.F) {
 	f.Add(buildPacket(nodeAddress.String(), unix.IPPROTO_UDP, 0))
 	f.Add(buildPacket(nodeAddress.String(), unix.IPPROTO_TCP, tcpFlagACK))

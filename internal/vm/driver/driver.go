@@ -51,6 +51,7 @@ type PlatformProvider interface {
 
 // Config describes one instance.
 type Config struct {
+	VM       ids.VMID
 	Name     string
 	HostName string
 	Address  netip.Addr
@@ -64,6 +65,8 @@ type Config struct {
 	// SendPackets receives the guest's IPv4 packets. It must not retain or block on them.
 	SendPackets func(packets [][]byte)
 	Options     map[string]string
+	// HardwareRevision is equal for all instances of one boot.
+	HardwareRevision vmrecord.HardwareRevision
 	// Boot is for a guest that configures itself. It gets a cloud-init drive if InstanceID is not empty.
 	Boot       vmrecord.BootData
 	InstanceID string

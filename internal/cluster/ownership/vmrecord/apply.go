@@ -143,7 +143,7 @@ func (r *Record) bootGuest(command Command) error {
 		event = Event{Type: EventRestarted, Cause: r.RestartCause, PreviousHost: r.PreviousHost}
 	}
 	r.Booted, r.BootID, r.BootTime, r.Unfenced = true, command.BootID, command.Time, false
-	r.RestartCause, r.PreviousHost, r.Platform = "", "", command.Platform
+	r.RestartCause, r.PreviousHost, r.Platform, r.Hardware = "", "", command.Platform, command.Hardware
 	r.ExpectedShutdownEnd, r.CanceledStopEnd, r.FormerSpec = time.Time{}, time.Time{}, nil
 	r.appendEvent(command.Time, event)
 	return nil

@@ -114,8 +114,9 @@ type Command struct {
 	ChangeTime time.Time `cbor:"330,keyasint,omitzero"`
 	// ImportSource belongs to a BeginImport.
 	ImportSource string `cbor:"181,keyasint,omitempty"`
-	// Platform belongs to a Boot.
+	// Platform and Hardware belong to a Boot.
 	Platform Platform `cbor:"200,keyasint,omitzero"`
+	Hardware Hardware `cbor:"450,keyasint,omitzero"`
 	// EndTime belongs to an ExpectShutdown.
 	EndTime time.Time `cbor:"201,keyasint,omitzero"`
 	// CanceledStopEnd belongs to a SetIntent with IntentRunning, and Successor and Replacement to one with IntentDeleted. See Record.

@@ -152,6 +152,8 @@ type Record struct {
 	IsRestarting bool `cbor:"201,keyasint,omitempty"`
 	// Platform is that of the current guest.
 	Platform Platform `cbor:"202,keyasint,omitzero"`
+	// Hardware is that of the boot that BootID identifies.
+	Hardware Hardware `cbor:"450,keyasint,omitzero"`
 
 	// Generation is that of the VM group when it applied its latest command.
 	Generation multiraft.Generation `cbor:"40,keyasint,omitempty"`

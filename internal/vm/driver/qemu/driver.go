@@ -242,6 +242,7 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSo
 		"-netdev", fmt.Sprintf("dgram,id=network,local.type=fd,local.str=%d", networkDescriptor),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=network,romfile=,guest_announce=off,rx_queue_size=1024,host_mtu=%d,mac=%s", driver.MTU, getGuestMAC(config.Address)),
 	}
+	arguments = append(arguments, buildRevisionArguments(config, parsed)...)
 	if config.InstanceID != "" {
 		arguments = append(arguments, "-device", "virtio-blk-pci,drive=cloud-init,num-queues=1,serial=cloud-init",
 			"-blockdev", fmt.Sprint("driver=file,node-name=cloud-init,read-only=on,locking=off,filename=/proc/self/fd/", cloudInitDescriptor))
