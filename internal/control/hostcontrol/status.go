@@ -64,6 +64,7 @@ type Status struct {
 	VMsAtExpectedRisk []string                   `cbor:"95,keyasint,omitempty"`
 	AnnouncedMoves    []string                   `cbor:"96,keyasint,omitempty"`
 	Checkpoints       blockstore.CheckpointUsage `cbor:"185,keyasint,omitzero"`
+	UnreadyGuests     []UnreadyGuest             `cbor:"450,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
@@ -80,6 +81,13 @@ type StalledDisk struct {
 	blockstore.Stall
 	VM       string `cbor:"10,keyasint"`
 	IsBooted bool   `cbor:"11,keyasint,omitempty"`
+}
+
+// UnreadyGuest is a running guest with one of these fields of supervisor.InstanceStatus.
+type UnreadyGuest struct {
+	VM            string `cbor:"1,keyasint"`
+	BootFailure   string `cbor:"2,keyasint,omitempty"`
+	UnpassedProbe string `cbor:"3,keyasint,omitempty"`
 }
 
 // Instance is a guest process.
@@ -184,6 +192,9 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 			if migration != nil {
 				status.Migrations = append(status.Migrations, Migration{VM: name, MigrationStatus: *migration})
 			}
+		}
+		if instance.Running && instance.BootFailure+instance.UnpassedProbe != "" {
+			status.UnreadyGuests = append(status.UnreadyGuests, UnreadyGuest{name, instance.BootFailure, instance.UnpassedProbe})
 		}
 		for _, stall := range stalls {
 			if stall.Disk == instance.Key.VM {

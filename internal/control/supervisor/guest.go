@@ -106,6 +106,9 @@ func (i *instance) superviseGuest() {
 	if checker, ok := guest.(driver.HealthChecker); ok {
 		i.watchers.Go(func() { i.superviseProcess(checker) })
 	}
+	if checker, ok := guest.(driver.BootChecker); ok {
+		i.watchers.Go(func() { i.superviseBoot(checker) })
+	}
 	i.watchers.Go(i.superviseProbe)
 	i.watchers.Go(i.serveWarnings)
 }

@@ -55,6 +55,8 @@ type instance struct {
 	sentPacketCount, packetBytes atomic.Int64
 	// zeroByteCount estimates the populated memory that is zero, for a streamed guest that has arrived.
 	zeroByteCount atomic.Int64
+	// bootFailure says why the guest counts as not booted, or is nil.
+	bootFailure atomic.Pointer[string]
 	// passedProbe is the probe whose latest attempt has passed, or nil.
 	passedProbe atomic.Pointer[vmrecord.Probe]
 	// hasProbeFailed is set if the latest attempt of the current probe has failed.

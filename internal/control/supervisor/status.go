@@ -86,6 +86,8 @@ type InstanceStatus struct {
 	// PacketBytes estimates the wire bytes of the guest's packets in both directions, since the start of the instance.
 	PacketBytes                    int64
 	HasProbePassed, HasProbeFailed bool
+	// BootFailure says why the guest counts as not booted, and UnpassedProbe which probe is overdue. Each may be empty.
+	BootFailure, UnpassedProbe string
 	// Profile is set while PID is.
 	Profile            memory.Profile
 	Standby            standby.Status
@@ -107,6 +109,12 @@ func (i *instance) getStatus() InstanceStatus {
 	status.DiskReadBytes, status.DiskWrittenBytes = i.disk.readBytes.Load(), i.disk.writtenBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath
+	}
+	if failure := i.bootFailure.Load(); failure != nil {
+		status.BootFailure = *failure
+	}
+	if status.HasProbeFailed && i.startedProbeHash.Load() == 0 {
+		status.UnpassedProbe = describeUnpassedProbe(i.record, time.Now())
 	}
 	if status.Interference != "" {
 		status.LastInterferenceTime = time.Now()

@@ -116,6 +116,13 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 			f.addProblem(KindDiskStalled, SubjectVM, stall.VM, "its disk writes do not complete (copies: %s)", clusterstate.FormatHostNames(f.Members, stall.Hosts))
 		}
 	}
+	for _, guest := range status.UnreadyGuests {
+		if guest.BootFailure != "" {
+			f.addProblem(KindVMNotBooted, SubjectVM, guest.VM, "%s", guest.BootFailure)
+		} else {
+			f.addProblem(KindProbeNotPassed, SubjectVM, guest.VM, "%s", guest.UnpassedProbe)
+		}
+	}
 	if atRisk := status.VMsAtExpectedRisk; len(atRisk) > 0 {
 		f.addProblem(KindNoticeTooShort, SubjectHost, name, "a notice of %v would restart %s", host.Member.ExpectedNotice, strings.Join(slices.Sorted(slices.Values(atRisk)), ", "))
 	}

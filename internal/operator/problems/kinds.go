@@ -19,6 +19,8 @@ const (
 	KindStartBlocked         Kind = "start_blocked"
 	KindVMPending            Kind = "vm_pending"
 	KindVMFailing            Kind = "vm_failing"
+	KindVMNotBooted          Kind = "vm_not_booted"
+	KindProbeNotPassed       Kind = "probe_not_passed"
 	KindCapacityNeeded       Kind = "capacity_needed"
 	KindDeadlineAtRisk       Kind = "deadline_at_risk"
 	KindDiskAtLastCopy       Kind = "disk_at_last_copy"
@@ -98,6 +100,7 @@ var Definitions = []Definition{
 	{KindStartBlocked, SeverityCritical, "check the storage and the links of the hosts with the copies, and bring back any that is missing"},
 	{KindVMPending, SeverityCritical, "add or uncordon hosts, or stop other VMs; the VM then starts by itself"},
 	{KindVMFailing, SeverityCritical, "evac events --vm VM gives each failure"},
+	{KindVMNotBooted, SeverityCritical, "evac vm console VM shows where the boot has stopped; the image must boot with a BIOS and configure its network by DHCP"},
 	{KindCapacityNeeded, SeverityCritical, "add or uncordon hosts, or stop other VMs"},
 	{KindDeadlineAtRisk, SeverityCritical, "nothing helps within the notice; afterwards check the other hosts with evac host plan"},
 	{KindDiskAtLastCopy, SeverityCritical, "add hosts, and do not restart or drain the remaining holders"},
@@ -130,6 +133,7 @@ var Definitions = []Definition{
 	{KindPoolWithoutGateway, SeverityWarning, "start a gateway with that --zone, or give the gateways a --pool-hook"},
 	{KindCatalogUnreachable, SeverityWarning, "check the link between the two hosts, and the leader's load; the shard itself needs nothing"},
 	{KindCatalogRebuilding, SeverityWarning, "repair or stop the agents that do not answer"},
+	{KindProbeNotPassed, SeverityWarning, "check the guest's service and firewall with evac vm console VM; the guest is restarted at the end of the probe's start timeout"},
 	{KindVMConflict, SeverityWarning, "start or delete the VM; its disk is kept until then"},
 	{KindDiskForked, SeverityWarning, "the host takes no replica of that disk until evac vm disk delete-fork VM HOST deletes the copy"},
 	{KindDisksReadOnly, SeverityWarning, "free space on the volume of the disk replicas, or repair it; other hosts take over its copies"},

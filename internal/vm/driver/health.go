@@ -27,3 +27,16 @@ type HealthChecker interface {
 	// any other call after Boot or Resume.
 	CheckHealth(ctx context.Context) error
 }
+
+// The failures of BootChecker.CheckBoot.
+var (
+	ErrNoBootSector = errors.New("its disk has no boot sector for a BIOS")
+	ErrNoNetwork    = errors.New("its guest has neither sent an IPv4 packet nor answered an ARP request")
+)
+
+// BootChecker is implemented by an Instance whose process keeps running if the guest fails to boot.
+type BootChecker interface {
+	// CheckBoot returns nil if the guest has used its network. A new instance of a guest that has booted may
+	// need more than one call to find that out. Calls follow Boot or Resume, and do not overlap each other.
+	CheckBoot(ctx context.Context) error
+}

@@ -113,6 +113,10 @@ func (r router) handleFrame(frame []byte) (packet, reply []byte) {
 	return packet, nil
 }
 
+func isIPv4OrARP(frame []byte) bool {
+	return len(frame) >= ethernetHeaderBytes && slices.Contains([]uint16{etherTypeIPv4, etherTypeARP}, binary.BigEndian.Uint16(frame[12:]))
+}
+
 func isDHCPRequest(packet []byte, headerLength int) bool {
 	destination, isFragment := packet[16:20], binary.BigEndian.Uint16(packet[6:])&0x3fff != 0
 	return packet[9] == protocolUDP && !isFragment && len(packet) >= headerLength+udpHeaderBytes &&

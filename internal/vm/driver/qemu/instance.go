@@ -25,7 +25,7 @@ const exitTimeout = time.Second
 
 var errClosed = errors.New("guest instance was closed")
 
-// instance implements driver.Instance, driver.Adoptable, driver.Console, driver.HealthChecker and driver.PowerButton.
+// instance implements driver.Instance, driver.Adoptable, driver.BootChecker, driver.Console, driver.HealthChecker and driver.PowerButton.
 type instance struct {
 	*console
 	config     driver.Config
@@ -44,6 +44,8 @@ type instance struct {
 	// incoming is the migration stream of a target.
 	incoming *net.UnixConn
 	slot     streamSlot
+	// hasBootSignature is true once CheckBoot has found it on the disk.
+	hasBootSignature bool
 
 	// ctx ends, with the first cause, when the instance starts to terminate.
 	ctx     context.Context

@@ -61,6 +61,8 @@ type link struct {
 	queued     chan struct{}
 	// hasOutput is true if the guest has sent a frame since requestARPReply.
 	hasOutput atomic.Bool
+	// hasUsedIPv4 is true if the guest has sent this link an IPv4 or ARP frame.
+	hasUsedIPv4 atomic.Bool
 
 	mu     sync.Mutex
 	isOpen bool
@@ -104,6 +106,10 @@ func (l *link) deliverFrame(frame []byte) {
 
 func (l *link) requestARPReply() {
 	l.hasOutput.Store(false)
+	l.sendARPRequest()
+}
+
+func (l *link) sendARPRequest() {
 	l.deliverFrame(l.router.buildFrame(etherTypeARP, slices.Concat(arpRequestPrefix, routerMAC[:], routerAddress[:], make([]byte, 6), l.router.guestAddress)))
 }
 
@@ -180,6 +186,9 @@ func (l *link) readFrames() error {
 		hasMarker := false
 		for _, frame := range frames {
 			hasMarker = hasMarker || bytes.Equal(frame, l.marker)
+			if !l.hasUsedIPv4.Load() && isIPv4OrARP(frame) {
+				l.hasUsedIPv4.Store(true)
+			}
 			if packet, reply := l.router.handleFrame(frame); packet != nil {
 				packets = append(packets, packet)
 			} else if reply != nil {

@@ -1,0 +1,59 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/vm/driver"
+	"evac/internal/vm/guestcheck"
+)
+
+const (
+	// bootTimeout is how long a guest may stay off the network before it counts as not booted.
+	bootTimeout = 2 * time.Minute
+	// bootSectorTimeout lets a guest that has erased its boot sector while it runs answer on the network first.
+	bootSectorTimeout = 5 * time.Second
+	// probeReportDelay is how long after a boot a probe that has not passed yet is not reported.
+	probeReportDelay = time.Minute
+)
+
+// superviseBoot keeps i.bootFailure current until the guest has booted. It never stops the guest, whose console shows the cause.
+func (i *instance) superviseBoot(checker driver.BootChecker) {
+	ctx, cancel := context.WithCancel(i.ctx)
+	defer cancel()
+	defer i.bootFailure.Store(nil)
+	check := guestcheck.Check{
+		PID: i.pid, Requests: &i.requests, IsSuspended: i.areChecksSuspended,
+		Run: func(ctx context.Context) error {
+			err := checker.CheckBoot(ctx)
+			if err == nil {
+				cancel()
+			}
+			return err
+		},
+		GetTimeout: func(failure error) time.Duration {
+			if errors.Is(failure, driver.ErrNoBootSector) {
+				return bootSectorTimeout
+			}
+			return bootTimeout
+		},
+	}
+	for ctx.Err() == nil {
+		if failure := check.WaitForFailure(ctx); failure != nil {
+			i.bootFailure.Store(new(failure.Error()))
+		}
+	}
+}
+
+// describeUnpassedProbe takes the record of a VM whose probe has failed in every attempt since its boot or the probe's
+// change. It returns the empty string while that is normal for a guest that starts.
+func describeUnpassedProbe(record vmrecord.Record, now time.Time) string {
+	isStarting := now.Sub(record.BootTime) < probeReportDelay && record.FailureCount == 0
+	if isStarting || record.Intent != vmrecord.IntentRunning {
+		return ""
+	}
+	return fmt.Sprintf("the probe of port %d has not passed yet", record.Spec.Probe.Port)
+}
