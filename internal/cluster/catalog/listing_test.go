@@ -52,6 +52,8 @@ func TestListingChangesOnlyWithWhatItShows(t *testing.T) {
 		"move":        {func(entry *Entry) { entry.Record.Owner.Host, entry.Record.Epoch = 2, 9 }, false},
 		"label":       {func(entry *Entry) { entry.Record.Spec.Labels = map[string]string{"a": "b"} }, true},
 		"boot":        {func(entry *Entry) { entry.Record.Booted = true }, true},
+		"DNS servers": {func(entry *Entry) { entry.Record.Spec.Boot.DNSServers = []string{"192.0.2.53"} }, true},
+		"ingress":     {func(entry *Entry) { entry.Record.Spec.Ingress = []string{"tcp:22"} }, true},
 		"unconfirmed": {func(entry *Entry) { entry.IsUnconfirmed = true }, true},
 	} {
 		entry := Entry{State: EntryActive, Summary: newTestSummary(1)}
