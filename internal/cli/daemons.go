@@ -372,7 +372,7 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().IntVar(&publicPacketRate, "public-packet-rate", gateway.DefaultPublicPacketRate, "packets per second that one VM gets from public networks")
 	command.Flags().StringVar(&poolHook, "pool-hook", "", "shell `command` that makes the network route the address pool $PREFIX to this gateway; without it, pools do not fail over")
 	command.Flags().StringSliceVar(&allowedTexts, "guest-allow", nil, "`prefixes` that guests may reach although they are link-local or hold nodes")
-	command.Flags().StringVar(&upstreamText, "dns-upstream", "", "IP `address`, with an optional port, of the resolver for the guests' other names; without it they are refused")
+	command.Flags().StringVar(&upstreamText, "dns-upstream", "", "IP `address`, with an optional port, of the resolver for the guests' other names, after their dns_servers")
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")
 	addDurationFlag(command, &shutdownDelay, "shutdown-delay", 0, "time after SIGTERM for which /readyz fails and packets are still forwarded, so that routes can move first")
 	_ = command.MarkFlagRequired("listen")
