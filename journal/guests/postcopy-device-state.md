@@ -16,3 +16,11 @@ In v10.2.0 and v10.2.4 that wait has no other exit, and `SHUT` ends the thread t
 | Send the PONG once, before `migrate-continue` | Chosen. QEMU keeps the flag until the next migration, so it then behaves like 10.0 on every path. 10.0 only increments a semaphore that `postcopy-preempt` would use. |
 
 The early PONG gives up QEMU's own fallback after a failed load. evac does not use it: the commit waits for the target's load, and an abort resumes the source.
+
+## Runs
+
+No build of 10.2 was available. Debian's 11.1.4 has the same wait. Under it, `TestStreamCanBeAbortedAtEveryStep` hangs without the PONG, already in `SwitchOver`, and passes with it.
+
+That run found a second fault: `TestPostcopyKeepsHotGuestIntact/qemu` lost its guest to `UFFDIO_REGISTER: device or resource busy`. Since 10.2, a target reports `completed` from its listen thread, and
+unregisters its userfaultfd later in a bottom half. The agent attached its own in between. One more QMP round trip would still race, because the event precedes the scheduling of that bottom half.
+The driver now polls `query-yank` until the migration is gone, which is the last step of the cleanup in 10.0, 10.2 and 11.1.

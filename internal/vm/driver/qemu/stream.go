@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -203,5 +204,19 @@ func (s incomingStream) WaitUntilComplete(ctx context.Context) error {
 	if err := s.monitor.waitForMigration(ctx); err != nil {
 		return errors.Join(errors.New("QEMU has not received all memory"), err)
 	}
-	return nil
+	return s.waitForCleanup(ctx)
+}
+
+// waitForCleanup polls until QEMU has removed the migration from its yank instances, which is the last step of its
+// cleanup. QEMU 10.2 and later report a post-copy as completed before they unregister their userfaultfd, and
+// memory can be registered with only one.
+func (s incomingStream) waitForCleanup(ctx context.Context) error {
+	type yankInstance struct{ Type string }
+	for ; ; sleepBriefly() {
+		var instances []yankInstance
+		err := s.monitor.executeCommands(ctx, command{Name: "query-yank", result: &instances})
+		if err != nil || !slices.Contains(instances, yankInstance{Type: "migration"}) {
+			return err
+		}
+	}
 }
