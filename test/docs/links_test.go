@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 var (
@@ -51,7 +52,9 @@ func listFiles(t *testing.T) (names []string) {
 
 // listLinks returns the targets of the local links in text, relative to the repository's root.
 func listLinks(name, text string) (targets []string) {
-	if path.Ext(name) != ".md" {
+	if !utf8.ValidString(text) {
+		return nil
+	} else if path.Ext(name) != ".md" {
 		return sourceLinkPattern.FindAllString(text, -1)
 	}
 	text = codeSpanPattern.ReplaceAllString(codeBlockPattern.ReplaceAllString(text, ""), "")

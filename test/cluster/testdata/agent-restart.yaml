@@ -1,5 +1,6 @@
 # All agents are killed and restarted during a post-copy, and again after it.
 name: agent-restart
+address_pools: false
 scale: 256
 hosts:
   - {zone: a, count: 2, memory: 64GiB}

@@ -1,5 +1,6 @@
 # Owners crash, freeze and are cut off, hosts return with old or no data, and a gateway is lost.
 name: faults
+address_pools: false
 scale: 256
 hosts:
   - {zone: a, count: 2, memory: 64GiB}

@@ -1,5 +1,6 @@
 # The source is cut off briefly during post-copy. The last revocation gives max_pause_p99 a sample.
 name: postcopy-link-break
+address_pools: false
 scale: 256
 hosts:
   - {zone: a, count: 2, memory: 64GiB}

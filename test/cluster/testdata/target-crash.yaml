@@ -1,6 +1,7 @@
 # The target of a migration crashes at the cutover, and the VM moves live to another host.
 # Other VMs may have reached that target already, so only chat-0 must stay live.
 name: target-crash
+address_pools: false
 scale: 256
 hosts:
   - {zone: a, count: 2, memory: 64GiB}
