@@ -304,7 +304,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(n.Supervisor.Close)
 	config.Keys.Transport, config.Keys.Members = t, config.Members
 	n.Keys = keysync.New(config.Keys)
-	backups := backup.Start(backup.Config{Transport: t, Provisioner: provisioner, Objects: n.Objects, Logger: logger})
+	backups := backup.Start(backup.Config{Transport: t, Liveness: monitor, Provisioner: provisioner, Objects: n.Objects, Logger: logger})
 	n.cleanup.pushCloser(backups.Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
 		GetBackupFailure: backups.GetFailure, HasNoticeSource: config.HasNoticeSource,

@@ -44,3 +44,14 @@ deletion releases them. If that fails, `evac cluster retained list` shows them.
 
 **Tests.** `TestLostDiskIsDeletedOnlyWithConsentAndKeepsItsCheckpoint`, `TestHostWithACopyOfALostDiskIsRemovedOnlyWithConsent`, `TestReplacementKeepsTheSnapshotsUntilTheyOrTheVMAreDeleted`,
 `TestSnapshotsOutlastAnOutageDuringTheirReplacement`, `TestApplyFailsAndReplacesNoFurtherVMIfAReplacementNeverPassesItsProbe`.
+
+## A snapshot during a replacement
+
+An independent tester (a model) took a snapshot between the replacement's first write of the head and its deletion, and then failed the store. The deletion ignored
+the failure of its own write, and destroyed the only record of that snapshot.
+
+A replacement that inherits snapshots now checks that the head has them all before the disk's record goes, and otherwise stores them. It waits while it can do neither. That delays the new VM, but only for an outage that
+begins within the replacement, which is refused during one. Letting each snapshot add itself to the head would avoid the wait, but needs a mark in the head that a failed replacement would leave behind.
+If the disk's group does not answer until 8 s after the request, it counts as lost, and only the snapshots of the first write are inherited.
+
+**Test.** `TestSnapshotDuringAReplacementIsInheritedDespiteAnOutageOfTheStore`.

@@ -22,6 +22,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
 	"evac/internal/disk/objectstore"
@@ -52,6 +53,7 @@ var (
 // Config holds the service's dependencies.
 type Config struct {
 	Transport   *transport.Transport
+	Liveness    *liveness.Monitor
 	Provisioner *provision.Provisioner
 	Objects     *objectstore.Follower
 	Logger      *slog.Logger
@@ -75,6 +77,8 @@ type Service struct {
 	// metadata belongs to publishMetadata, and imageScrub to scrubImages.
 	metadata   publication
 	imageScrub scrubState
+	// predecessor belongs to writeHeartbeat.
+	predecessor predecessorWatch
 	// These belong to collectGarbage. collectionTime is the start of the collectionInterval of its last call.
 	collectionTime time.Time
 	deletionResult taskResult
@@ -123,6 +127,7 @@ func Start(config Config) *Service {
 func (s *Service) Close() {
 	s.cancel()
 	s.loops.Wait()
+	s.predecessor.watchHost(s.Liveness, 0)
 	s.publishQueue.Close()
 	s.scheduleQueue.Close()
 	s.scrubQueue.Close()

@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
@@ -27,10 +30,39 @@ const (
 // ErrSourceRunning is returned for a VM that is not started, because its former instance may run.
 var ErrSourceRunning = wire.NewError("backup.source_running", "the cluster of the bucket is still running")
 
-// writeHeartbeat has two writers. The first agent needs no majority, without which the VMs of a cluster keep running.
-func (s *Service) writeHeartbeat(ctx context.Context) {
+// predecessorWatch is the liveness watch of the agent with the next lower ID. The zero value watches none.
+type predecessorWatch struct {
+	host    ids.HostID
+	release func()
+}
+
+func (w *predecessorWatch) watchHost(monitor *liveness.Monitor, host ids.HostID) {
+	if host == w.host {
+		return
+	} else if w.host != 0 {
+		w.release()
+	}
+	if w.host = host; host != 0 {
+		w.release = monitor.Watch(host)
+	}
+}
+
+// followsLiveAgent is false for the lowest ID among any agents that reach each other, long before gossip has dropped the others.
+func (s *Service) followsLiveAgent() bool {
+	// A new watch has no verdict yet, so the previous one decides.
+	wasSuspect := s.Liveness.GetStatus(s.predecessor.host).Suspect
 	agents := membership.ListAgents(s.Provisioner.Catalog.Members)
-	if !s.Provisioner.Catalog.IsSettingsLeader() && (len(agents) == 0 || agents[0] != s.Transport.GetHost()) {
+	var predecessor ids.HostID
+	if index, _ := slices.BinarySearch(agents, s.Transport.GetHost()); index > 0 {
+		predecessor = agents[index-1]
+	}
+	s.predecessor.watchHost(s.Liveness, predecessor)
+	return predecessor != 0 && !wasSuspect
+}
+
+// writeHeartbeat has two writers in a healthy cluster. The first agent needs no majority, without which the VMs of a cluster keep running.
+func (s *Service) writeHeartbeat(ctx context.Context) {
+	if s.followsLiveAgent() && !s.Provisioner.Catalog.IsSettingsLeader() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)

@@ -285,7 +285,10 @@ func (p *Provisioner) completeDeletion(ctx context.Context, lastKnown vmrecord.R
 // VM group goes last, because its leader is what repeats this call after a failure.
 func (p *Provisioner) DestroyVM(ctx context.Context, record vmrecord.Record) error {
 	name, vm := record.Spec.Name, record.ID
-	setFinalRetention := p.buildFinalRetention(ctx, record)
+	setFinalRetention, err := p.prepareFinalRetention(ctx, record)
+	if err != nil {
+		return fmt.Errorf("keep the snapshots of VM %s for its replacement: %w", name, err)
+	}
 	destroyCtx, cancel := context.WithTimeout(ctx, destroyTimeout)
 	defer cancel()
 	var group errgroup.Group

@@ -101,21 +101,51 @@ func (p *Provisioner) prepareInheritance(ctx context.Context, replaced vmrecord.
 	return append(predecessors, replaced.ID), nil
 }
 
-// buildFinalRetention returns the change of the head that accompanies the committed deletion of record. It precedes the
-// deletion of the disk, whose record has the snapshots that were taken since prepareInheritance.
-func (p *Provisioner) buildFinalRetention(ctx context.Context, record vmrecord.Record) func(*vmhead.Head) {
+// prepareFinalRetention returns the change of the head that accompanies the committed deletion of record. It precedes the
+// deletion of the disk, whose record has the snapshots that were taken since prepareInheritance. So if the head
+// may lack one, it stores that change itself, and fails while the store does.
+func (p *Provisioner) prepareFinalRetention(ctx context.Context, record vmrecord.Record) (func(*vmhead.Head), error) {
 	var pins []diskrecord.Pin
-	var err error
-	if record.Replacement != nil && len(record.Replacement.Predecessors) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, destroyTimeout)
+	if replacement := record.Replacement; replacement != nil && len(replacement.Predecessors) > 0 {
+		readCtx, cancel := context.WithTimeout(ctx, destroyTimeout)
 		defer cancel()
-		pins, err = p.readInheritablePins(ctx, record.ID)
-	}
-	return func(head *vmhead.Head) {
-		if err == nil && !head.IsDeleted() {
-			head.Retention.Pins = pins
+		var err error
+		if pins, err = p.readInheritablePins(readCtx, record.ID); err != nil {
+			// A group that stays silent is lost, or has been destroyed by an earlier attempt.
+			if ignoreMissingGroup(err) != nil && time.Since(replacement.CreateTime) < CreateTimeout {
+				return nil, err
+			}
+			return func(*vmhead.Head) {}, nil
 		}
 	}
+	setPins := func(head *vmhead.Head) {
+		if !head.IsDeleted() {
+			head.Retention.Pins = pins
+		}
+		// As in updateRetention.
+		if len(pins) > 0 && objectstore.IsObjectLost(head.Damage) {
+			head.Damage = nil
+		}
+	}
+	if len(pins) == 0 || p.areRetained(ctx, record.ID, pins) {
+		return setPins, nil
+	}
+	_, err := p.recordDeletion(ctx, record.ID, setPins)
+	return setPins, err
+}
+
+// areRetained reports whether the head of vm is known to have all of pins.
+func (p *Provisioner) areRetained(ctx context.Context, vm ids.VMID, pins []diskrecord.Pin) bool {
+	store := p.Images.Objects.GetStore()
+	if store == nil {
+		return false
+	}
+	head, err := vmhead.Load(ctx, store, vm)
+	return err == nil && !slices.ContainsFunc(pins, func(pin diskrecord.Pin) bool {
+		return !slices.ContainsFunc(head.Retention.Pins, func(kept diskrecord.Pin) bool {
+			return kept.ID == pin.ID && kept.Checkpoint.Version == pin.Checkpoint.Version
+		})
+	})
 }
 
 func (p *Provisioner) recordDeletion(ctx context.Context, vm ids.VMID, amend func(*vmhead.Head)) (vmhead.Head, error) {
