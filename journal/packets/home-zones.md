@@ -1,1 +1,35 @@
 # Address pools and home zones
+
+**Problem.** A packet took any gateway, so two of three crossed a zone on their way to the VM. That hop was the [largest cost](../../docs/cost.md) of a host, about $77 a day.
+
+**Decision.** A /26 of the VM network has a home zone and a gateway there, and its VMs prefer that zone's hosts. The preference saves only money, so a deadline overrides it, and any gateway still carries any VM.
+[Failover](pool-failover.md) and [public endpoints](public-endpoints.md) have their own entries.
+
+| Rejected | Why |
+|---|---|
+| A route for each VM that follows it | Cloud routes take seconds to change, know no epochs, and have quotas far below 6,000. |
+| Replies straight from hosts | The hosts that pause and vanish would have to fence themselves. |
+| Evacuate to the fastest target, and always return | That target is usually the standby holder in another zone. Every revocation would cost a second move, and the hop until then. |
+
+## When an evacuation stays in the zone
+
+| Rule | Result |
+|---|---|
+| First: whole copies of the host's VMs fit two thirds of the remaining time | In `demo`, all 10 VMs stayed at home under notices of 25 and 30 s, at a ratio of 0.939. A lost target would have left little time for a second attempt. |
+| Second: they also leave 40 s | Short notices behave as without pools. In `wave`, 39 of 60 VMs stayed, and the ratio was 0.326 against a limit of 0.25. The survivors filled their evacuation reserve, and the rebalancing then moved 23 VMs out of the zone. |
+| Now: only a standby holder may use its reserve for the home zone | See below. |
+
+The copy time is multiplied by the zone's leaving hosts per staying host, because they share those links.
+
+- **A second standby copy, in the zone.** A target at home would otherwise load every page from the holder in another zone. The first copy stays there for the loss of a whole zone.
+- **The search at home ends after 300 ms.** That zone may just have failed, and a restart must not wait for its hosts.
+- **An anti-affinity group's spread outranks the home zone.** A pool over existing addresses would otherwise gather a group in one zone.
+- **A VM returns if four hours of its traffic exceed the bytes of the move**, and its zone has a gateway. An idle VM stays away.
+
+## Measurements
+
+`cost`, at scale 128, one run each on a machine that other work saturated. Bytes are the report's `billed`, not multiplied by the scale.
+
+@@TABLE@@
+
+With a warm-up of 120 s, 7 of the first revoked host's 13 VMs loaded from another zone, 607 MB in all. None of the 26 VMs of the later hosts did. Of 27 rebalancing moves, 6 did, with 210 MB.

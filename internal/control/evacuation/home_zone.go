@@ -99,8 +99,10 @@ func (r *reservations) reserveInHomeZones(ctx context.Context, waiting []vmrecor
 		if zone == "" || !r.needsReservation(record.ID) || record.Spec.MemoryBytes >= cmp.Or(refusedBytes[zone], math.MaxInt64) {
 			continue
 		}
-		startTime := time.Now()
-		if target, isReserved := e.Placer.ReserveInZone(ctx, e.getEvacuationDemand(record), zone, r.listExcluded(record, true)...); isReserved {
+		// A host that used its evacuation reserve would receive all pages now, and then rebalance a VM out of the zone.
+		startTime, demand := time.Now(), e.getEvacuationDemand(record)
+		demand.Displaced = false
+		if target, isReserved := e.Placer.ReserveInZone(ctx, demand, zone, r.listExcluded(record, true)...); isReserved {
 			r.addReservation(record.ID, reservation{target: target, isForHomeZone: true})
 		} else if refusedBytes[zone] = record.Spec.MemoryBytes; time.Since(startTime) >= minSetupTime {
 			return

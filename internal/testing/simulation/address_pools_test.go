@@ -127,6 +127,30 @@ func TestVMsLeaveTheirHomeZoneUnderAShortNotice(t *testing.T) {
 	})
 }
 
+func TestVMsWithoutACopyAtHomeDoNotUseItsEvacuationReserve(t *testing.T) {
+	const vmCountPerHost = 3 // A fourth VM fits only in the reserve.
+	options := Options{MemoryBytes: 4 * DefaultMemoryBytes, ConfigureNode: disableStandby}
+	runClusterWithPools(t, options, func(t *testing.T, c *Cluster) {
+		hosts := listHostsInZone(c, "zone-0")
+		var evacuated []string
+		for index := range vmCountPerHost*len(hosts) - 1 {
+			name := fmt.Sprint("vm-", index)
+			c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: name, Zone: "zone-0"}))
+			c.WaitUntilConverged()
+			if getVMHosts(c, name).owner == hosts[1] {
+				evacuated = append(evacuated, name)
+			}
+		}
+		c.RequireNoError(hosts[1].Revoke(2 * time.Minute))
+		waitUntilReleased(c, time.Minute, hosts[1])
+		hosts[1].Terminate()
+		awayCount := len(slices.DeleteFunc(slices.Clone(evacuated), func(name string) bool { return checkZone(c, "zone-0", name) == nil }))
+		if awayCount != 2 {
+			t.Errorf("%d of the VMs %v have left the zone, expected the 2 that exceed its memory outside the reserve", awayCount, evacuated)
+		}
+	})
+}
+
 func TestOnlyVMsWithTrafficReturnLiveAfterTheLossOfTheirZone(t *testing.T) {
 	runClusterWithPools(t, Options{}, func(t *testing.T, c *Cluster) {
 		names, _ := createVMsOnOneHost(c, 3)
