@@ -17,7 +17,10 @@
 |---|---|
 | First: whole copies of the host's VMs fit two thirds of the remaining time | In `demo`, all 10 VMs stayed at home under notices of 25 and 30 s, at a ratio of 0.939. A lost target would have left little time for a second attempt. |
 | Second: they also leave 40 s | Short notices behave as without pools. In `wave`, 39 of 60 VMs stayed, and the ratio was 0.326 against a limit of 0.25. The survivors filled their evacuation reserve, and the rebalancing then moved 23 VMs out of the zone. |
-| Now: only a standby holder may use its reserve for the home zone | See below. |
+| Now: only a standby holder may use its reserve for the home zone | In `wave`, 19 of 57 VMs stayed, the ratio was 0.243, and the rebalancing moved none out of the zone. Migrations sent 784 MiB instead of 1.56 GiB. |
+
+Each `wave` is one run on a saturated machine, and **both failed the limits of 100 ms** for the pause (328 and 306 ms) and the latency. Its worst host took 15.95 and 12.11 s.
+Without pools, an idle machine has taken [5.4 s](../../docs/performance.md#scaled-waves); the two were not compared under equal load.
 
 The copy time is multiplied by the zone's leaving hosts per staying host, because they share those links.
 
@@ -30,6 +33,12 @@ The copy time is multiplied by the zone's leaving hosts per staying host, becaus
 
 `cost`, at scale 128, one run each on a machine that other work saturated. Bytes are the report's `billed`, not multiplied by the scale.
 
-@@TABLE@@
+| Between zones | Before pools, two gateways without a zone | Second rule, a gateway in each zone |
+|---|---|---|
+| Migration, per revocation | 308 MB | 225 MB |
+| Gateway hop from hosts, per host and second when quiet | Not counted | 1.8 kB |
+| The same per revocation | Not counted | 0.4 MB |
+| Standby, per host and second when quiet | 3.4 kB | 5.1 kB |
+| Worst evacuation | 12.2 s | 10.3 s |
 
-With a warm-up of 120 s, 7 of the first revoked host's 13 VMs loaded from another zone, 607 MB in all. None of the 26 VMs of the later hosts did. Of 27 rebalancing moves, 6 did, with 210 MB.
+All 66 moves with pools stayed in their zone. With a warm-up of 120 s, 7 of the first revoked host's 13 VMs loaded from another zone, 607 MB in all. None of the 26 VMs of the later hosts did. Of 27 rebalancing moves, 6 did, with 210 MB.
