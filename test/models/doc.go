@@ -7,7 +7,7 @@
 //	spin -DNO_ABORT_WAIT -a handoff.pml && gcc -O1 -DSAFETY -o pan pan.c && ./pan -E
 //	spin -DNO_ABORT_WAIT -t -p -g handoff.pml
 //
-// The subdirectory consensus has the model of the restart rule, and disklog that of the new disk protocol. The models are
-// not generated from the code.
+// The subdirectory consensus has the model of the restart rule, disklog that of the new disk protocol, and diskconversion that
+// of the conversion to it. The models are not generated from the code.
 // A change to a protocol needs the same change to its model.
 package models

@@ -95,8 +95,10 @@ func (d *Device) commitAttachment(handoff diskrecord.Handoff, isRepeated bool) (
 			_, _ = node.ProposeCommand(d.ctx, d.disk, diskrecord.SuspendWriter(record.GetVersion())) // The next attempt shows the outcome.
 		case err == nil:
 			return record.GetWriter(), nil
-		case multiraft.IsRejected(err) && !record.Log.IsEnabled:
-			return diskrecord.Writer{}, fmt.Errorf("the disk has the format of the previous protocol, which cannot be converted yet: %w", replicastore.ErrInvalidArgument)
+		case multiraft.IsRejected(err) && !record.Log.IsEnabled && !record.Deleted:
+			if record.Lost { // Otherwise the leader is about to convert the record.
+				return diskrecord.Writer{}, describeLoss(record)
+			}
 		case errors.Is(err, diskrecord.ErrVersionMismatch):
 			continue
 		case errors.Is(err, diskprotocol.ErrDiskLost), multiraft.IsRejected(err):

@@ -11,7 +11,10 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 		return nil, err
 	}
 	if c.Copy != nil {
-		return nil, r.enableCopy().applyRecordLocked(c)
+		return nil, r.enableCopy(false).applyRecordLocked(c)
+	}
+	if c.Conversion != nil {
+		return nil, r.applyConversionLocked(c)
 	}
 	if c.State.Base != r.state.Base && !c.State.Base.IsZero() {
 		r.tail = tailMeter{} // The batches in the gap were not counted.
@@ -44,17 +47,25 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 			r.replaceRowLocked(change.Extent, change.Row, undo)
 		}
 	}
+	if err := r.applyBlockChangesLocked(c, c.IsConditional); err != nil {
+		return nil, err
+	}
+	return skippedRows, nil
+}
+
+// applyBlockChangesLocked writes the Blocks of c, whose data has been decrypted.
+func (r *Replica) applyBlockChangesLocked(c *record, isConditional bool) error {
 	data := c.data
 	for changes := range splitByExtent(c.Blocks, func(change blockChange) int64 { return change.Index }) {
 		err := r.modifyPageLocked(changes[0].Index/ExtentBlockCount, func(content *page, slot slotID) (err error) {
-			data, err = r.applyBlocksLocked(content, slot, changes, data, c.IsConditional)
+			data, err = r.applyBlocksLocked(content, slot, changes, data, isConditional)
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return skippedRows, nil
+	return nil
 }
 
 // splitByExtent yields the maximal subslices of items whose blocks are in one extent.

@@ -3,6 +3,7 @@ package replicastore
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
@@ -23,6 +24,8 @@ import (
 type Copy struct {
 	replica     *Replica
 	incarnation ids.Incarnation
+	// isConverting is set while the blocks may have values that are not committed; see conversion.go.
+	isConverting atomic.Bool
 
 	// The replica's submitMu guards these fields, which last only as long as the incarnation.
 	fence diskrecord.Writer
@@ -49,38 +52,44 @@ func (e *Engine) CreateCopy(ctx context.Context, disk ids.VMID, sizeBytes int64)
 	if err != nil {
 		return nil, err
 	}
-	if c := replica.copy.Load(); c != nil {
-		return c, nil
-	}
-	return nil, fmt.Errorf("disk %s has a replica that has not been converted: %w", disk, ErrInvalidArgument)
+	return replica.getCopy()
 }
 
-// GetCopy returns the copy of disk, ErrNotFound or ErrStorageFailed. The copy may be read-only.
+func (r *Replica) getCopy() (*Copy, error) {
+	if !r.NeedsConversion() {
+		return r.copy.Load(), nil
+	}
+	if r.creation != nil && r.creation.record.Copy != nil {
+		return nil, fmt.Errorf("disk %s: %w", r.GetDisk(), ErrNotFound) // Its creation has not been applied.
+	}
+	return nil, fmt.Errorf("disk %s: %w", r.GetDisk(), ErrNotConverted)
+}
+
+// GetCopy returns the copy of disk, ErrNotFound, ErrNotConverted or ErrStorageFailed. The copy may be read-only.
 func (e *Engine) GetCopy(disk ids.VMID) (*Copy, error) {
 	replica, err := e.GetReplica(disk)
 	if err != nil {
 		return nil, err
 	}
-	if c := replica.copy.Load(); c != nil {
-		return c, nil
-	}
-	return nil, fmt.Errorf("disk %s: %w", disk, ErrNotFound)
+	return replica.getCopy()
 }
 
 // ListCopies returns all copies in ascending order of disk.
 func (e *Engine) ListCopies() (copies []*Copy) {
 	for _, replica := range e.ListReplicas() {
-		if c := replica.copy.Load(); c != nil {
+		if c, err := replica.getCopy(); err == nil {
 			copies = append(copies, c)
 		}
 	}
 	return copies
 }
 
-// enableCopy requires r.mu.
-func (r *Replica) enableCopy() *Copy {
+// enableCopy requires r.mu. isConverting applies only to the first call.
+func (r *Replica) enableCopy(isConverting bool) *Copy {
 	if r.copy.Load() == nil {
-		r.copy.Store(&Copy{replica: r, incarnation: ids.New[ids.Incarnation]()})
+		c := &Copy{replica: r, incarnation: ids.New[ids.Incarnation]()}
+		c.isConverting.Store(isConverting)
+		r.copy.Store(c)
 	}
 	return r.copy.Load()
 }

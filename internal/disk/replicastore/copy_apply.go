@@ -53,9 +53,13 @@ func (c *Copy) applyRecordLocked(content *record) error {
 		notify()
 	}
 	c.mayLackEntries = c.mayLackEntries && !change.HasJoinedLog
-	// Progress is the bound of the blocks of a lost table chunk.
-	r.state = State{Progress: GetLaterStamp(c.coverage.Applied, r.table.latestStamp)}
+	c.updateStateLocked()
 	return nil
+}
+
+// updateStateLocked sets State.Progress, which is the bound of the blocks of a lost table chunk.
+func (c *Copy) updateStateLocked() {
+	c.replica.state = State{Progress: GetLaterStamp(c.coverage.Applied, c.replica.table.latestStamp)}
 }
 
 // addPendingLocked replaces an earlier delivery of the entry, whose slots may be damaged.
@@ -115,17 +119,7 @@ func (c *Copy) mergeChangesLocked(content *record, replacesRow func(change rowCh
 			return err
 		}
 	}
-	data := content.data
-	for changes := range splitByExtent(content.Blocks, func(change blockChange) int64 { return change.Index }) {
-		err := r.modifyPageLocked(changes[0].Index/ExtentBlockCount, func(entries *page, slot slotID) (err error) {
-			data, err = r.applyBlocksLocked(entries, slot, changes, data, true)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.applyBlockChangesLocked(content, true)
 }
 
 func (c *Copy) mergeRangeLocked(change rangeChange) error {

@@ -29,6 +29,7 @@ type storedCopy struct {
 	Coverage       coverage.Coverage `cbor:"1,keyasint,omitzero"`
 	Pending        []pendingEntry    `cbor:"2,keyasint,omitempty"`
 	MayLackEntries bool              `cbor:"3,keyasint,omitempty"`
+	IsConverting   bool              `cbor:"4,keyasint,omitempty"`
 }
 
 func (p *pendingEntry) getRecord() *record {
@@ -106,7 +107,7 @@ func (c *Copy) takeSnapshotLocked() *storedCopy {
 	if c == nil {
 		return nil
 	}
-	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries}
+	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load()}
 	for _, pending := range c.pending {
 		stored.Pending = append(stored.Pending, *pending)
 	}
@@ -127,7 +128,7 @@ func (s *storedCopy) abbreviateForDescription() *storedCopy {
 	if s == nil {
 		return nil
 	}
-	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true}
+	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true, IsConverting: s.IsConverting}
 	if len(wire.Encode(s.Coverage)) > maxDescribedCoverageBytes {
 		holes := s.Coverage.Holes
 		abbreviated.Coverage.Holes = coverage.NewSet(holes[0].First, holes[len(holes)-1].End, holes.GetBounds())
@@ -140,7 +141,7 @@ func (r *Replica) loadCopy(stored *storedCopy) error {
 	if stored == nil {
 		return nil
 	}
-	c := r.enableCopy()
+	c := r.enableCopy(stored.IsConverting)
 	c.coverage, c.mayLackEntries = stored.Coverage, stored.MayLackEntries
 	for _, pending := range stored.Pending {
 		if err := pending.getRecord().validateRecord(r.getBlockCount()); err != nil {

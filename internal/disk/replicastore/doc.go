@@ -8,7 +8,7 @@
 // gap. It then has every batch from State.First on, and copies the older blocks from its peers.
 //
 // A Copy is a replica of the protocol of package diskprotocol. It uses the same files, but applies an entry
-// only after its commit, and describes what it lacks by holes; see copy.go.
+// only after its commit, and describes what it lacks by holes; see copy.go. conversion.go makes a Copy of any other replica.
 //
 // Every block has the stamp of the batch that last wrote or discarded it, and one of the states
 // zero, data, absent (held by a checkpoint) and damaged. A hole in a file means nothing.

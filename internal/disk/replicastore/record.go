@@ -1,6 +1,7 @@
 package replicastore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -37,6 +38,8 @@ type record struct {
 	CopiedUndoStart OptionalStamp `cbor:"14,keyasint,omitzero"`
 	// Copy is set in every record of a Copy, apart from its deletion. State and IsConditional then have no meaning.
 	Copy *copyChange `cbor:"15,keyasint,omitempty"`
+	// Conversion is set in the records that make a Copy of a replica. State and IsConditional have no meaning in those either.
+	Conversion *conversionChange `cbor:"16,keyasint,omitempty"`
 
 	// data is the body of the record: the ciphertext of those Blocks that have data, and then of UndoIndexes.
 	data []byte
@@ -109,7 +112,7 @@ func (c *record) validateRecord(blockCount int64) error {
 		slices.ContainsFunc(c.Blocks, func(change blockChange) bool { return !isRangeValid(change.Index, 1, blockCount) }) {
 		return fmt.Errorf("record %d changes blocks outside a disk of %d blocks: %w", c.Number, blockCount, ErrInvalidArgument)
 	}
-	return c.Copy.validateChange()
+	return cmp.Or(c.Copy.validateChange(), c.Conversion.validateChange())
 }
 
 func isRangeValid(first, count, limit int64) bool {

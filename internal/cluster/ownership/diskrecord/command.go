@@ -111,6 +111,7 @@ var operationVersions = map[Operation]version.Number{
 	operationReportReplicas: version.V4,
 	operationReportLagging:  version.V4,
 	operationSetImporting:   version.V4,
+	operationConvertRecord:  version.V4,
 }
 
 // GetVersion implements wire.Enum.
@@ -138,6 +139,8 @@ type Command struct {
 	// PinTime is the time of an AddPin on the proposer's clock.
 	PinTime time.Time    `cbor:"410,keyasint,omitzero"`
 	Log     LogArguments `cbor:"40,keyasint,omitzero"`
+	// Conversion belongs to a ConvertRecord.
+	Conversion *Conversion `cbor:"60,keyasint,omitempty"`
 }
 
 // Attach records the owner of epoch and registers the device attachID as the only writer. It is
@@ -284,6 +287,8 @@ func (r *Record) applyCommand(command Command) error {
 		return r.relocateRebuild(command.Hosts)
 	case operationAdoptReplica:
 		return r.adoptReplicas(command.Hosts, command.IsBacked)
+	case operationConvertRecord:
+		return r.convertRecord(command)
 	case operationSetForked:
 		return r.setForked(command.Hosts, command.IsForked)
 	case operationDetach:

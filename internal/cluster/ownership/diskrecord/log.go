@@ -40,6 +40,8 @@ type Log struct {
 	IsSuspended bool `cbor:"5,keyasint,omitempty"`
 	// IsImporting means that the disk may have only a part of an image, so that only an import may use it.
 	IsImporting bool `cbor:"6,keyasint,omitempty"`
+	// Conversion is nil unless the disk was one of package blockstore.
+	Conversion *Conversion `cbor:"20,keyasint,omitempty"`
 }
 
 // EntryOutcome is what a record says of one log entry.

@@ -1,0 +1,48 @@
+package diskrecord
+
+import (
+	"fmt"
+	"slices"
+
+	"evac/internal/base/ids"
+)
+
+// operationConvertRecord is part of the disk and wire formats.
+const operationConvertRecord Operation = 160
+
+// Conversion is what is known of the history that a disk had under package blockstore. It never changes, so a host
+// converts its files by it however late it starts. Package conversion has the rules.
+type Conversion struct {
+	// End is the last batch of that history.
+	End Stamp `cbor:"1,keyasint,omitzero"`
+	// CommitPoints has, for some writers, a batch up to which all of that writer's batches are in the history.
+	CommitPoints []Stamp `cbor:"2,keyasint,omitempty"`
+	// FirstEpoch is an epoch since which the disk has had no forced recovery.
+	FirstEpoch ids.Epoch `cbor:"3,keyasint,omitempty"`
+	// BranchID is the replicastore.Lineage.BranchID of the recorded replicas.
+	BranchID uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// ConvertRecord turns a record of package blockstore into one whose log is closed at conversion.End, and lists the existing
+// copies on hosts as further replicas.
+func ConvertRecord(expected Version, conversion Conversion, isImporting bool, hosts []ids.HostID) Command {
+	return Command{Operation: operationConvertRecord, Expected: expected, Hosts: hosts, Conversion: &conversion, Log: LogArguments{IsImporting: isImporting}}
+}
+
+func (r *Record) convertRecord(command Command) error {
+	conversion := command.Conversion
+	if conversion == nil || conversion.End.IsBefore(r.Acknowledged) {
+		return fmt.Errorf("conversion %+v is missing or ends before the acknowledged batch %s: %w", conversion, r.Acknowledged, ErrInvalidCommand)
+	}
+	// A forced recovery of the group may have lost attachments. The next writer's stamps must follow the end.
+	if writer := conversion.End.GetWriter(); r.GetWriter().Compare(writer) < 0 {
+		r.Epoch, r.AttachCount = writer.Epoch, writer.AttachCount
+	}
+	replicas := slices.Clone(r.Replicas)
+	for index, replica := range replicas {
+		replicas[index] = Replica{Host: replica.Host, JoinVersion: replica.JoinVersion, Complete: replica.Complete && !replica.IsBacked()}
+	}
+	r.Replicas, r.FormerHosts, r.Acknowledged, r.Detached, r.Lost = replicas, nil, conversion.End, false, false
+	r.Log = Log{IsEnabled: true, Writer: r.GetWriter(), Start: conversion.End, IsImporting: command.Log.IsImporting, Conversion: conversion}
+	return r.addReplicas(command.Hosts)
+}

@@ -1,0 +1,80 @@
+# Converting the disks of the first protocol
+
+## Problem
+
+The new protocol needs every copy to hold only committed values, with truthful holes. The first protocol's files hold more, and its record does not say what:
+
+- A replica applies a batch before its acknowledgement, and a takeover may discard it. The record has no end of any writer's log.
+- `State.Acknowledged` lags, because a probe raises it only in memory.
+- Between `GapStart` and `First`, a resync has both copied blocks and blocks of discarded batches. `GapStart` itself may be a discarded batch.
+- An attachment that never finished has a later stamp than batches which a later attachment has kept.
+- Data of versions 1 and 2 has no undo log.
+
+A merge by stamp keeps the later value, so one discarded value on any copy would spread to all. Package `conversion` has the rules; this entry has the reasons.
+
+## Options
+
+The options without a measurement were rejected by argument, before any code.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who decides the batches in flight? | Each host alone: they become pending entries, and an ordinary takeover follows | The original design. Rejected. A merged batch has lost its intermediate values, so the entries cut from it are not truthful one by one. The log would have two writers after an unfinished attachment. Every replica would have to revert to `Acknowledged`, which version 2 cannot. Nothing would decide the entries of a former copy. |
+| | Run the first protocol's takeover once, and convert a quiet disk | Rejected. It keeps the survey, the merged batches and the resync alive, which are what should be deleted. Former copies would still be undecided. |
+| | The leader reads the frozen states, and commits a closed log | Built. No pending entry exists, and no host needs another to convert. |
+| Where does the history end? | At the highest progress, as the first protocol chose | Rejected as the rule. That protocol copied the head before it served. A closed log with an end on one host leaves a hole over the whole disk on the others, so one crash would lose the disk. It remains the fallback when only one replica is known to be intact. |
+| | At the highest `Acknowledged` | Wrong: it lags. |
+| | At the second-lowest progress | Built. It survives one rollback, and with three answers two replicas have it. A replica without a gap is preferred even if it is further ahead, because only it has the exact values without an undo log. |
+| What proves an older batch? | The replica's own `Acknowledged` | My first rule, and wrong. An attachment names its head as acknowledged. A rebuilding replica that is ahead confirms that head without storing it, and can later supply another end. The mutation `trust-head-of-attachment` shows it. |
+| | Compare chains after dropping the empty batch of an attachment | Rejected. A resyncing replica with a discarded write would then be ahead of replicas that have served reads without it. Stamps are compared as they are. |
+| | Commit points in the record, and the limit of four batches in flight | Built. A stamp alone proves the batch four before it, so at most four batches of any writer are in doubt. |
+| What replaces a doubtful or absent block? | A damaged entry with a bound | Rejected. One source must prove the value up to the bound, so a former copy and a tail holder could not repair it together. |
+| | The undo log's value, or a block that was never written, with a hole | Built. Dropping a valid copied block of a gap loses nothing: whoever fills the gap has that value or a later one. |
+| How is it restartable? | One record for the whole replica | Rejected. A backed replica may change every entry page. |
+| | Records of at most 256 extents, each with its holes | Built. The old state and the undo log stay until the last record. |
+
+The conversion creates no file and copies no extent. It rewrites entry pages, and the few blocks that it takes from the undo log. It reads the entry pages of the extents
+written after the proven prefix, which for an unfinished rebuild is all of them. The only old file is the former image, which is removed after the last record.
+A resync that was interrupted starts its gap again, since its progress was only in memory.
+
+## Results
+
+| Check | Result |
+|---|---|
+| The model in `test/models/diskconversion`, which calls the real rules | Four searches of 8,497 to 15,906 stored states have no violation. Each of 8 mutations has a counterexample. Two had none within my first bounds: `trust-head-of-attachment` needs two takeovers, two removals and two additions. |
+| A power loss at every write of `ConvertToCopy`, with torn sectors, 30 seeds | Each resumed conversion proves the same blocks. |
+| The first protocol under random faults, a power loss of all hosts, and a conversion under further power losses | 500 seeds gave no wrong block. A third of them destroy a recorded replica's host, and a third roll a host back. 211 had a former copy, 78 an unfinished rebuild and 20 a resync, but only 3 a tail holder and 4 a backed replica, so the test now provokes those. |
+| The same states, stored by the code of release 5e8de8cd at cluster versions 2 and 3 | 240 states gave no wrong block. They were not kept. |
+| The eleven recorded clusters of versions 1 to 3 in `test/upgrade` | Every block of every disk has its acknowledged value. The two with an object store were not tried. |
+
+13 of the 500 seeds and 7 of the 240 states stayed unavailable, although the files had every acknowledged block. All had lost a host for good, and the first protocol could
+not serve the same files either. In the eight that I read, one restarted replica was left that could have every write, and nothing rules out its rollback. The test accepts
+an unavailable disk only after a destroyed or rolled-back host, and only if the first protocol fails on the same files.
+
+## States that are not converted
+
+Their files and their record stay as they are. The new protocol has no forced recovery yet, so nothing else opens them either.
+
+| State | What happens |
+|---|---|
+| One replica answers, another recorded one is silent, and the record has no final stamp | The disk is reported as lost until a second answers. The first protocol waits in the same way. |
+| The copies that answer leave an interval of the history uncovered | The same, after asking every agent. |
+| An unlisted copy that may be a fork: it has another lineage, the record marks it, or it is over 512 epochs old and has no commit point | It stays quarantined until its disk is deleted. This includes harmless former copies from before a recovery. |
+| A copy with an acknowledged batch after the end, which takes two rollbacks without evidence | It stays quarantined. If the record lists it, the leader does not replace it. |
+| A replica on a full or read-only volume | Its report counts, but it supplies no block until it can write. |
+| Files that no manifest names, and replicas whose group is unknown | They stay quarantined. |
+
+## Values that the conversion does not use
+
+- The former image, and the written values in the undo log. They can repair a block that is corrupt on every replica.
+- The commit points of hosts that were silent at the decision. A late copy may therefore lose up to four batches to holes, or all its unproven blocks if it ends
+  with two unproven attachments. Both are filled from the others.
+- A suspended checkpoint, which `repair` does not read. A backed replica that a recovery has adopted then has unfillable holes.
+
+## Remaining risks
+
+- With two answers that differ, the end is on one host until the other has filled it. A loss of that host within that time makes the disk unavailable, even if the third returns.
+- Two rollbacks that lose only batches in flight, and leave no high-water mark, lose those batches. The first protocol kept them if the third replica answered.
+- A recorded replica that is rebuilding, and has the chain of an independent recovery with the same epochs, is taken for a part of the history.
+- A record with one replica and no former host that answers allows a log of one member until the leader has added a second.
+- An unacknowledged discard of whole extents is reverted through the journal, up to the undo log's 16 GiB.
+- Nothing converts back. The first protocol rejects a converted record.
