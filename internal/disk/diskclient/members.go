@@ -120,6 +120,9 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 			workingCount++
 		}
 	}
+	if m.shortageReadCount > 0 && m.observeNotices().stableMemberCount >= diskrecord.MinCopyCount {
+		m.shortageReadCount = 0
+	}
 	isShort := workingCount < m.record.GetMinMemberCount()
 	isBlocked := oldest != nil && oldest.tick >= int(refreshInterval/tickInterval)
 	for index, replica := range replicas {
@@ -241,8 +244,7 @@ func (m *memberManager) countRead(err error) error {
 	if errors.Is(err, diskprotocol.ErrDiskLost) {
 		return err
 	}
-	isStable := m.observeNotices().stableMemberCount >= diskrecord.MinCopyCount
-	if m.shortageReadCount++; err != nil || isStable {
+	if m.shortageReadCount++; err != nil {
 		m.shortageReadCount = 0
 	}
 	for _, state := range m.replicas {

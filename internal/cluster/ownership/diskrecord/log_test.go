@@ -84,6 +84,7 @@ func TestLogCommandsAreRejected(t *testing.T) {
 		"earlier epoch":              {attachSecondWriter, func(Version) Command { return AttachWriter(1, 1, 12, 1, Handoff{}) }, ErrStaleEpoch},
 		"outdated attach count":      {nil, func(Version) Command { return AttachWriter(1, 1, 12, 0, Handoff{}) }, ErrVersionMismatch},
 		"deletion of a member":       {nil, deleteHost(3, makeCopies(later, 1, 2)), ErrTooFewCopies},
+		"deletion on an old version": {nil, func(v Version) Command { v.SetVersion--; return DeleteReplicas(v, makeCopies(later, 1, 2), 4) }, ErrVersionMismatch},
 		"one other copy":             {nil, deleteHost(4, makeCopies(later, 1, 1)), ErrTooFewCopies},
 		"the deleted copy counts":    {nil, deleteHost(4, makeCopies(later, 1, 4)), ErrTooFewCopies},
 		"an unlisted copy counts":    {nil, deleteHost(4, makeCopies(later, 1, 5)), ErrTooFewCopies},
