@@ -40,6 +40,7 @@ import (
 	"evac/internal/control/recovery"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/memory"
@@ -96,6 +97,10 @@ type NodeConfig struct {
 	MigrationOptions                  migration.Options
 	StandbyOptions                    standby.Options
 	Failpoints                        *failpoint.Set
+	// UsesDiskLog replicates disks by the protocol of package diskprotocol, which needs no undo log and loses a silent replica in
+	// 200 ms instead of 1.5 s. It is off because it lacks forced recovery and the conversion of existing disks, among others. Only
+	// tests set it, until the gate in journal/disks/before-the-gate.md has passed.
+	UsesDiskLog bool
 	// OpenBucket replaces the S3 client unless it is nil.
 	OpenBucket objectstore.OpenBucketFunc
 	// Removals authorizes every removal of a disk replica or a Raft replica.
@@ -115,7 +120,7 @@ type Node struct {
 	Liveness   *liveness.Monitor
 	Groups     *multiraft.Node
 	Objects    *objectstore.Follower
-	Disks      *blockstore.Store
+	Disks      diskservice.Service
 	Standby    *standby.Manager
 	Supervisor *supervisor.Supervisor
 	Reconciler *reconciler.Reconciler
@@ -229,7 +234,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 
 	n.Objects = objectstore.NewFollower(objectstore.FollowerConfig{Catalog: catalogClient, Scheduler: t.GetScheduler(), Authority: config.Authority, OpenBucket: config.OpenBucket})
 	placer := &placement.Placer{Transport: t, Members: config.Members, GetAddressPools: catalogClient.GetAddressPools}
-	n.Disks, err = blockstore.Open(blockstore.Config{
+	n.Disks, err = diskservice.Open(blockstore.Config{
 		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,
 		WitnessPath: config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.DiskProgressFile),
 		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
@@ -239,7 +244,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 			return vmrecord.Type.Read(ctx, n.Groups, vm)
 		},
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
-	})
+	}, config.UsesDiskLog)
 	if err != nil {
 		return err
 	}

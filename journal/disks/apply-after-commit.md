@@ -33,5 +33,13 @@ tail holder, merge source. A reading of the 62 entries on disks in this journal 
 
 ## The model
 
-`test/models/disklog` checks the rules on one block. Beside the takeover, the change of members and the merge it has the leader's closing of a log and the
-handoff in one commit. CI searches seven small bounds with 2.9 million states, walks 30,000 times, and finds a counterexample for each of 17 mutations, in 5 s on four cores.
+`test/models/disklog` checks the rules on one block. Beside the takeover, the change of members and the merge it has the leader's closing of a log, the
+handoff in one commit, and checkpoints as a source. CI searches eight small bounds, walks 30,000 times, and finds a counterexample for each of 20 mutations, in 4 s on four
+cores. Before checkpoints were added, `-long` passed 11 searches of 1.7 to 112 million states and three million walks, in 10 minutes on four busy cores.
+
+## The same mutations in the code
+
+Each of the model's first 17 mutations was made in the real code, one at a time, and the tests of the record, the takeover, the coverage and `diskservice` were run.
+They caught 16. `TestRandomFaults` was among the tests that failed for only two of the eight that reached it, so the states of the commit rule have tests of their own, which hold a writer
+away from its group. The seal without a fence was missed: the test of a stale writer passed anyway, presumably because the new writer's first probe raises the fence too.
+`TestSealAloneRejectsTheEarlierWriter` seals without a new writer, and catches it.

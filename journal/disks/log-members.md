@@ -24,3 +24,16 @@ so the short timeout also applies after a verdict of `replicalag.Detector`, and 
 Both timeouts grow to 20 times the recent wait for the second acknowledgement, and while the writer's host is slow; `replicalag` computes that for both protocols.
 Lag is counted in ticks, and the time until a report in successful reads of the record, so neither a freeze nor a partition of the writer counts.
 A removed member stays out for 1 s, and twice as long after each further removal. It is reported after 10 s outside, or after 1.5 s if fewer than two members work.
+
+## Measurements
+
+Simulated time, one-way latency of 0.1 to 0.5 ms, one write every 50 ms, and the group's voters outside the log (`go test ./internal/disk/diskservice -run 'Slow|Silent' -v`):
+
+| Fault | Result |
+|---|---|
+| One member is partitioned for 2 s | One write takes 201 ms, the next slowest 1 ms. The member returns. |
+| One member needs 700 ms per sync | Writes wait for it for 30 s. In the next minute 5 are delayed, by up to 201 ms, and the replica is replaced. |
+| The writer is partitioned for 3 s, runs once per 900 ms, or loses 10% of its packets | The record does not change in a minute. |
+| All members need 0.4 to 1.2 s per sync | The record does not change in a minute. |
+
+If the silent member also leads the group, the removal waits for an election. Nothing places the leader outside the log yet, and nothing was measured on real hosts.

@@ -19,6 +19,7 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
@@ -279,7 +280,7 @@ func (s *Service) undoCopy(ctx context.Context, request copyRequest, snapshot ch
 }
 
 // copyChanges overwrites the extents from first up to end, except the blocks that changes lacks and shared may have.
-func copyChanges(ctx context.Context, changes *checkpoint.Reader, shared checkpoint.Manifest, first, end int64, device *blockstore.Device) error {
+func copyChanges(ctx context.Context, changes *checkpoint.Reader, shared checkpoint.Manifest, first, end int64, device diskservice.Device) error {
 	blocks, err := changes.ReadExtents(ctx, first, end)
 	isShared := make([]bool, end-first)
 	for extent := first; extent < end; extent++ {
@@ -319,7 +320,7 @@ func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []bl
 }
 
 // copyRanges writes zeros outside ranges. A failed read starts no further range, but interrupts no write.
-func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []blockstore.Range, device *blockstore.Device, sizeBytes int64) error {
+func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []blockstore.Range, device diskservice.Device, sizeBytes int64) error {
 	readCtx, cancelReads := context.WithCancelCause(ctx)
 	defer cancelReads(nil)
 	var copies errgroup.Group
@@ -349,7 +350,7 @@ func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []blockst
 }
 
 // overwriteRange writes zeros from holeOffset up to offset, and data from there on.
-func overwriteRange(ctx context.Context, device *blockstore.Device, holeOffset, offset int64, data []byte) error {
+func overwriteRange(ctx context.Context, device diskservice.Device, holeOffset, offset int64, data []byte) error {
 	if length := offset + int64(len(data)) - holeOffset; length > 0 {
 		if err := device.DiscardRange(ctx, holeOffset, length); err != nil {
 			return err
@@ -359,7 +360,7 @@ func overwriteRange(ctx context.Context, device *blockstore.Device, holeOffset, 
 }
 
 // writeNonZeroRuns keeps the disk as sparse as its source.
-func writeNonZeroRuns(ctx context.Context, device *blockstore.Device, data []byte, offset int64) error {
+func writeNonZeroRuns(ctx context.Context, device diskservice.Device, data []byte, offset int64) error {
 	const blockBytes = replicastore.BlockSize
 	var writes errgroup.Group
 	writes.SetLimit(copyConcurrency)

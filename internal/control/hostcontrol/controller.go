@@ -26,7 +26,7 @@ import (
 	"evac/internal/control/evacuation"
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore"
 	"evac/internal/memory/standby"
 	"evac/internal/network/transport"
@@ -55,7 +55,7 @@ type Config struct {
 	Catalog        *catalog.Client
 	Ledger         *placement.Ledger
 	Placer         *placement.Placer
-	Disks          *blockstore.Store
+	Disks          diskservice.Service
 	Objects        *objectstore.Follower
 	Standby        *standby.Manager
 	Supervisor     *supervisor.Supervisor

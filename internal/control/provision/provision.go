@@ -21,7 +21,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 )
 
@@ -46,7 +46,7 @@ const (
 type Provisioner struct {
 	Groups  *multiraft.Node
 	Catalog *catalog.Client
-	Disks   *blockstore.Store
+	Disks   diskservice.Service
 	Placer  *placement.Placer
 	Images  *image.Registry
 	// InitialGroupSize is the one that the cluster was created with. See GetGroupSize.

@@ -8,7 +8,7 @@ import (
 	"evac/internal/vm/guestcheck"
 )
 
-// Disk is a guest's attachment to its disk; see blockstore.Device.
+// Disk is a guest's attachment to its disk; see diskservice.Device.
 type Disk interface {
 	driver.BlockDevice
 	WaitUntilReady(ctx context.Context) error

@@ -5,14 +5,14 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/wire"
+	"evac/internal/disk/diskprotocol"
 )
 
 // The VM's record says whether an import is unfinished, but a forced recovery can lose that. So the import's first batch
 // sets replicastore.Lineage.IsImporting, which every copy stores with its data, and one after its last write clears it.
 
 // ErrPartialImport reports that the disk has only a part of an image. Only an import can attach it.
-var ErrPartialImport = wire.NewError("blockstore.partial_import", "the disk has only a part of an import; stop the VM, and repeat evac vm disk import or evac vm snapshot restore")
+var ErrPartialImport = diskprotocol.ErrPartialImport
 
 // attachMode is the effect of a device on the import flag.
 type attachMode uint8

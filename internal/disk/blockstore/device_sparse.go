@@ -5,10 +5,11 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskclient"
 )
 
 // Range is a range of bytes of a disk.
-type Range struct{ Offset, Length int64 }
+type Range = diskclient.Range
 
 // ListAllocatedRanges returns, in ascending order, the parts of the given range outside which every
 // byte is zero. Their unit is the extent. It reads no blocks.
@@ -22,7 +23,7 @@ func (d *Device) ListAllocatedRanges(ctx context.Context, offset, length int64) 
 	for {
 		record, acknowledged := d.getState()
 		for _, host := range d.orderReadHosts(record) {
-			if ranges, ok := d.listReplicaRanges(ctx, host, Range{offset, length}, acknowledged); ok {
+			if ranges, ok := d.listReplicaRanges(ctx, host, Range{Offset: offset, Length: length}, acknowledged); ok {
 				// The round ends after every batch that the replica had, and proves that the device is not fenced.
 				return ranges, waitUntilClosed(ctx, d.readCtx, d.requestRound())
 			}
@@ -47,7 +48,7 @@ func (d *Device) listReplicaRanges(ctx context.Context, host ids.HostID, within 
 			case last >= 0 && ranges[last].Offset+ranges[last].Length == start:
 				ranges[last].Length += end - start
 			default:
-				ranges = append(ranges, Range{start, end - start})
+				ranges = append(ranges, Range{Offset: start, Length: end - start})
 			}
 		}
 	}

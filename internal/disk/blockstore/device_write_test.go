@@ -16,14 +16,14 @@ func TestDiscardedBlocksStayZeroAndAreNotAllocated(t *testing.T) {
 		}
 		requireRanges(0, testSizeBytes)
 		c.fillDisk(device, 1)
-		requireRanges(blockSize, 2*extentBytes, Range{blockSize, 2 * extentBytes})
+		requireRanges(blockSize, 2*extentBytes, Range{Offset: blockSize, Length: 2 * extentBytes})
 		requireError(t, device.DiscardRange(t.Context(), blockSize, testSizeBytes), ErrInvalidArgument)
 		requireError(t, device.DiscardRange(t.Context(), blockSize, -blockSize), ErrInvalidArgument)
 
 		// Host 3 misses the discard and resyncs. Host 4 is rebuilt after it.
 		c.crashHost(3)
 		requireNoError(t, device.DiscardRange(t.Context(), 100*blockSize, 200*blockSize))
-		requireRanges(0, testSizeBytes, Range{0, extentBytes}, Range{2 * extentBytes, extentBytes})
+		requireRanges(0, testSizeBytes, Range{Offset: 0, Length: extentBytes}, Range{Offset: 2 * extentBytes, Length: extentBytes})
 		c.startHost(3)
 		c.setLeaving(2, true)
 		c.waitUntilReplicasAre(1, 3, 4)

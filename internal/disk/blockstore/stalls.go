@@ -5,18 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"evac/internal/base/ids"
+	"evac/internal/disk/diskclient"
 )
 
 // stallTimeout exceeds the time for which a device waits for a replica on a failed host.
 const stallTimeout = 6 * time.Second
 
 // Stall describes a device that has completed nothing for stallTimeout, although it has work.
-type Stall struct {
-	Disk ids.VMID `cbor:"1,keyasint"`
-	// Hosts have the disk's replicas.
-	Hosts []ids.HostID `cbor:"2,keyasint,omitempty"`
-}
+type Stall = diskclient.Stall
 
 // ListStalls describes the local devices that are stalled.
 func (s *Store) ListStalls() (stalls []Stall) {

@@ -10,6 +10,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskservice"
 )
 
 const exportChunkBytes = 512 << 10
@@ -53,7 +54,7 @@ func (s *Server) claimDisk(ctx context.Context, request *evacv1.ExportDiskReques
 	return vmrecord.Type.Propose(ctx, s.Groups, entry.Record.ID, vmrecord.ClaimDisk(entry.Record.Epoch))
 }
 
-func sendDisk(ctx context.Context, device *blockstore.Device, sizeBytes int64, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
+func sendDisk(ctx context.Context, device diskservice.Device, sizeBytes int64, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
 	listCtx, cancel := context.WithTimeout(ctx, diskRequestTimeout)
 	ranges, err := device.ListAllocatedRanges(listCtx, 0, sizeBytes)
 	cancel()

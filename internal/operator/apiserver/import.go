@@ -15,6 +15,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskservice"
 	"evac/internal/vm/driver"
 )
 
@@ -30,7 +31,7 @@ const (
 )
 
 // attachDisk attaches the disk under the epoch of record, so that a later epoch fences the device.
-func (s *Server) attachDisk(ctx context.Context, record vmrecord.Record) (*blockstore.Device, error) {
+func (s *Server) attachDisk(ctx context.Context, record vmrecord.Record) (diskservice.Device, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	attach := s.Provisioner.Disks.Attach

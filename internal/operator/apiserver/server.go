@@ -32,6 +32,7 @@ import (
 	"evac/internal/control/recovery"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/version"
@@ -154,6 +155,7 @@ var errorCodes = []struct {
 	{catalog.ErrAddressTaken, connect.CodeAlreadyExists},
 	{provision.ErrExists, connect.CodeAlreadyExists},
 	{placement.ErrNoCapacity, connect.CodeResourceExhausted},
+	{diskservice.ErrUnsupported, connect.CodeUnimplemented},
 	{blockstore.ErrNoCapacity, connect.CodeResourceExhausted},
 	{catalog.ErrNoAddresses, connect.CodeResourceExhausted},
 	{supervisor.ErrAborted, connect.CodeAborted},

@@ -66,6 +66,8 @@ type Options struct {
 	GroupSize int
 	// HasObjectStore gives the cluster a bucket, which receives a checkpoint of a written disk every checkpointInterval.
 	HasObjectStore bool
+	// UsesDiskLog is agent.NodeConfig.UsesDiskLog. EVAC_SIMULATION_DISK_LOG=1 sets it in every test.
+	UsesDiskLog bool
 	// AllowWaitingVMs lets a VM for which no host has room count as converged.
 	AllowWaitingVMs bool
 	// GatewayCount (2) gateways all receive every packet.
@@ -91,6 +93,7 @@ func (o Options) applyDefaults() Options {
 	o.MemoryBytes, o.DiskBytes = cmp.Or(o.MemoryBytes, 8<<20), cmp.Or(o.DiskBytes, 2<<20)
 	o.LinkBytesPerSecond, o.Workload = cmp.Or(o.LinkBytesPerSecond, 8e6), cmp.Or(o.Workload, IdleWorkload)
 	o.GroupSize, o.BlockStride = cmp.Or(o.GroupSize, placement.DefaultGroupSize), cmp.Or(o.BlockStride, 1)
+	o.UsesDiskLog = o.UsesDiskLog || os.Getenv("EVAC_SIMULATION_DISK_LOG") != ""
 	o.LogLevel = cmp.Or[slog.Leveler](o.LogLevel, slog.LevelDebug)
 	return o
 }

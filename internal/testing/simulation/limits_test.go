@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/disk/diskservice"
 )
 
 // Without a revision, the update is the same request as one that means to reset the priority.
@@ -44,7 +45,7 @@ func TestOldMajorityWithGatewayIsFencedWhenPartitionEnds(t *testing.T) {
 			for _, kind := range vmGroupKinds {
 				c.RequireNoError(survivor.Groups.ForceRecover(t.Context(), vm.GetGroup(kind), nil))
 			}
-			c.RequireNoError(survivor.Disks.ForceRecoverDisk(t.Context(), vm))
+			c.RequireNoError(survivor.Disks.(diskservice.StoreService).ForceRecoverDisk(t.Context(), vm))
 			waitUntilBootCount(c, subjectVM, 2, time.Minute)
 			time.Sleep(restartLimit)
 		}, "expected at least the acknowledged or read value")

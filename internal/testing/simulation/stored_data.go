@@ -87,12 +87,14 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 	defer engine.Close()
 	copies := map[ids.VMID]storedCopy{}
 	for _, disk := range stored {
-		if replica, err := engine.GetReplica(disk); err == nil {
-			// A guest on the host may have discarded a block since the model was copied.
-			model, o := disks[disk], h.cluster.oracle
-			o.mu.Lock()
-			model.discards = o.vms[disk].disk.discards
-			o.mu.Unlock()
+		// A guest on the host may have discarded a block since the model was copied.
+		model, o := disks[disk], h.cluster.oracle
+		o.mu.Lock()
+		model.discards = o.vms[disk].disk.discards
+		o.mu.Unlock()
+		if local, err := engine.GetCopy(disk); err == nil {
+			copies[disk] = compareLogCopy(local, model)
+		} else if replica, err := engine.GetReplica(disk); err == nil {
 			copies[disk] = compareReplica(replica, model, func() storedCheckpoint { return h.cluster.readStoredCheckpoint(disk) })
 		}
 	}

@@ -1,0 +1,122 @@
+package diskservice
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/diskrisk"
+	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskclient"
+	"evac/internal/disk/diskleader"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicaserver"
+	"evac/internal/format/wire"
+)
+
+// logService joins the three roles of package diskprotocol on one host: writer, replica and leader.
+type logService struct {
+	*diskclient.Client
+	*replicaserver.Server
+	noCheckpoints
+	noRecovery
+	node        diskpeers.Node
+	leader      *diskleader.Leader
+	unsubscribe func()
+}
+
+func openLogService(config blockstore.Config) (*logService, error) {
+	node := diskpeers.Node{
+		Transport: config.Transport, Groups: config.Groups, Logger: config.Logger,
+		Hosts: hoststate.View{Members: config.Members, Liveness: config.Liveness},
+	}
+	server, err := replicaserver.Open(replicaserver.Config{
+		Node: node, FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes, ReserveFraction: config.ReserveFraction,
+		Removals: config.Removals, JournalSegmentBytes: config.JournalSegmentBytes, ScrubInterval: config.ScrubInterval, ReportDamage: config.ReportDamage,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &logService{Client: diskclient.New(node), Server: server, node: node}
+	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
+	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)
+	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts})
+	return s, nil
+}
+
+func (s *logService) Close() error {
+	s.unsubscribe()
+	s.leader.Close()
+	s.Client.Close()
+	s.Server.Close()
+	return nil
+}
+
+func (s *logService) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
+	return s.Client.Attach(disk, sizeBytes, epoch)
+}
+
+func (s *logService) AttachForImport(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
+	return s.Client.AttachForImport(disk, sizeBytes, epoch)
+}
+
+func (s *logService) ValidateNotLost(ctx context.Context, disk ids.VMID) error {
+	record, err := s.node.ReadRecord(ctx, disk)
+	if err == nil && record.Lost {
+		return fmt.Errorf("disk %s: %w; see evac status", disk, diskprotocol.ErrDiskLost)
+	}
+	return err
+}
+
+func (s *logService) GetUsage() blockstore.Usage { return blockstore.Usage(s.Server.GetUsage()) }
+
+// ListLastCopies counts each disk at its full size. It knows only the disks in whose groups the host votes.
+func (s *logService) ListLastCopies(revokedHosts []ids.HostID) (disks []diskrisk.Disk) {
+	isStaying := func(host ids.HostID) bool {
+		return s.node.Hosts.GetState(host).IsStable() && !slices.Contains(revokedHosts, host)
+	}
+	for _, disk := range s.Server.GetUsage().Replicas {
+		record, _, _ := diskrecord.Type.GetLocal(s.node.Groups, disk)
+		if hosts := record.ListCompleteHosts(); slices.Contains(hosts, s.node.Transport.GetHost()) && !slices.ContainsFunc(hosts, isStaying) {
+			disks = append(disks, diskrisk.Disk{ID: disk, Hosts: hosts, Bytes: record.SizeBytes})
+		}
+	}
+	return disks
+}
+
+// EstimateLastCopyTime assumes that the local link alone carries every disk.
+func (s *logService) EstimateLastCopyTime(disks []diskrisk.Disk) (uplinkTime, completionTime time.Duration) {
+	for _, disk := range disks {
+		uplinkTime += s.node.EstimateLinkTime(disk.Bytes)
+	}
+	return uplinkTime, uplinkTime
+}
+
+// ExpectReturn has no effect: a host that restarts after its drain receives whole new replicas.
+func (s *logService) ExpectReturn() {}
+
+func (s *logService) handleGroupChange(group ids.GroupID) {
+	if record, _, exists := diskrecord.Type.GetLocal(s.node.Groups, ids.VMID(group.Key)); exists {
+		s.distributeRecord(ids.VMID(group.Key), record)
+	}
+}
+
+func (s *logService) handleRecordMessage(from ids.HostID, payload []byte) {
+	message, err := wire.Decode[diskprotocol.RecordMessage](payload)
+	if err != nil {
+		s.node.Logger.Warn("invalid disk record message", "from", from, "error", err)
+		return
+	}
+	s.node.Groups.AddHints(message.Disk.GetGroup(ids.KindDisk), []ids.HostID{from})
+	s.distributeRecord(message.Disk, message.Record)
+}
+
+func (s *logService) distributeRecord(disk ids.VMID, record diskrecord.Record) {
+	s.Client.ObserveRecord(disk, record)
+	s.Server.ObserveRecord(disk, record)
+}

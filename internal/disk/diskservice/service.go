@@ -1,0 +1,109 @@
+// Package diskservice is the interface between an agent and its disk protocol. There are two implementations: that of
+// package blockstore, which agents use, and the log of package diskprotocol, which is to replace it.
+package diskservice
+
+import (
+	"context"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/diskrisk"
+	"evac/internal/disk/blockstore"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/diskcopy"
+	"evac/internal/vm/driver"
+)
+
+// Service is the disk service of one host. The methods of blockstore.Store describe those of its parts.
+type Service interface {
+	Disks
+	Storage
+	Checkpoints
+	Recovery
+	Close() error
+}
+
+// Disks creates, attaches and deletes disks.
+type Disks interface {
+	CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, hosts []ids.HostID, voters ...ids.HostID) error
+	GrowDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, confirmGrowth func() error) error
+	DeleteDisk(ctx context.Context, disk ids.VMID) error
+	Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device
+	AttachForImport(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device
+	ValidateNotLost(ctx context.Context, disk ids.VMID) error
+	ListStalls() []blockstore.Stall
+}
+
+// Device is an attached disk.
+type Device interface {
+	driver.BlockDevice
+	WaitUntilReady(ctx context.Context) error
+	ListAllocatedRanges(ctx context.Context, offset, length int64) ([]blockstore.Range, error)
+	FinishImport(ctx context.Context) error
+	Failed() <-chan struct{}
+	Err() error
+	Close()
+}
+
+// Storage describes the replicas of the local host, and shares their capacity.
+type Storage interface {
+	GetUsage() blockstore.Usage
+	GetSyncLatency() time.Duration
+	ReserveSpace(bytes int64) (release func(), err error)
+	GetDemandSignal() workqueue.Signal
+	ListLastCopies(revokedHosts []ids.HostID) []diskrisk.Disk
+	EstimateLastCopyTime(disks []diskrisk.Disk) (uplinkTime, completionTime time.Duration)
+	ExpectReturn()
+}
+
+// Checkpoints copies disks to and from the object store.
+type Checkpoints interface {
+	HasObjectStore() bool
+	GetCheckpointUsage() blockstore.CheckpointUsage
+	CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, origin checkpoint.Manifest, hosts []ids.HostID, voters ...ids.HostID) error
+	UploadCheckpoint(ctx context.Context, disk ids.VMID) (diskrecord.Checkpoint, error)
+	PinCheckpoint(ctx context.Context, disk ids.VMID, id string) (diskrecord.Checkpoint, error)
+	PinLatestCheckpoint(ctx context.Context, disk ids.VMID, id string) (diskrecord.Checkpoint, error)
+	UnpinCheckpoint(ctx context.Context, disk ids.VMID, id string) error
+	ValidateHistory(ctx context.Context, disk ids.VMID) error
+	ValidateRecoveryFinished(ctx context.Context, disk ids.VMID) error
+	IsBlank(ctx context.Context, disk ids.VMID, record diskrecord.Record) bool
+	HasLostObjects(ctx context.Context, disk ids.VMID) bool
+	IsObjectOfBlockLost(ctx context.Context, disk ids.VMID, offset int64) bool
+}
+
+// Recovery is the disks' part of a forced recovery; see recovery.Disks.
+type Recovery interface {
+	// ValidateRecoverySupported returns ErrUnsupported if the other methods do.
+	ValidateRecoverySupported() error
+	SurveyCopies(ctx context.Context, disk ids.VMID, agents []ids.HostID) diskcopy.Survey
+	RebuildGroup(ctx context.Context, disk ids.VMID, agents, voters []ids.HostID, selection diskcopy.Selection) error
+	CommitSelection(ctx context.Context, disk ids.VMID, selection diskcopy.Selection) error
+	RestoreReplica(ctx context.Context, disk ids.VMID, selection diskcopy.Selection) error
+	ResumeDisk(ctx context.Context, disk ids.VMID, acceptsRecord bool) error
+	DeleteFork(ctx context.Context, disk ids.VMID, host ids.HostID) error
+}
+
+// Open starts the service of one host. All hosts of a cluster must have the same usesLog, from the cluster's creation on.
+func Open(config blockstore.Config, usesLog bool) (Service, error) {
+	if usesLog {
+		return openLogService(config)
+	}
+	store, err := blockstore.Open(config)
+	return StoreService{store}, err
+}
+
+// StoreService adapts package blockstore.
+type StoreService struct{ *blockstore.Store }
+
+func (StoreService) ValidateRecoverySupported() error { return nil }
+
+func (s StoreService) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
+	return s.Store.Attach(disk, sizeBytes, epoch)
+}
+
+func (s StoreService) AttachForImport(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
+	return s.Store.AttachForImport(disk, sizeBytes, epoch)
+}

@@ -1,0 +1,45 @@
+# What remains before the new disk protocol becomes the default
+
+Writes, reads, discards, growth, imports, takeovers, changes of members, fills, deletion and the closing of a dead writer's log work under
+[the switch](protocol-switch.md). [The replica's side](replica-side-gaps.md) lists its own gaps: the converter of files, the scheduling of checkpoints, displacement and lineage.
+
+## Missing on the side of the writer, the leader and the record
+
+| Subject | What is missing |
+|---|---|
+| Conversion | A command that turns an old record into one with an open log, and its model. The old record does not say which writer wrote last: an attachment may have issued no batch, and pending batches can belong to two writers. A device refuses an old record. |
+| Checkpoints | `diskservice.Checkpoints` returns `ErrUnsupported`, so there are no snapshots, images, clones or backups. The record accepts the commands. A checkpoint does not count for invariant 7, in the code or in the model. |
+| Forced recovery | `diskservice.Recovery` returns `ErrUnsupported`, and the record rejects `ApplyRecovery` and `SetForked`. See the next section. |
+| Imports | The mark of an unfinished import is in the record only. A forced recovery needs it in the copies and the checkpoints. |
+| Handoff | `Device.Stop` and `AttachAfterHandoff` exist, but no migration carries the final stamp. The target runs an ordinary takeover. |
+| Damage | A disk with a block that no copy has, beside one silent replica, is reported as lost as a whole. |
+| Placement | The leader ignores `diskrisk` when it rebalances, does not move a fill to a host with a shorter queue, does not delay the replacement of a small disk during migrations, and does not avoid a zone that the writer cannot reach. The forecast counts a last copy at its full size. |
+| Deletion | A silent replica leaves the record only beside two complete ones. Twelve listed replicas with one complete copy would block every addition. |
+| Reports | `Replica.IsLagging` reaches neither `evac status` nor the metrics. No failpoint keeps a stale device writing, which the fencing drills need. |
+| Availability | [One restarted member of two](last-member-after-a-restart.md) is not trusted. Nothing keeps the group's leader outside the log, so a crash of that host stalls writes until an election. |
+| Speed | Nothing was measured. Each entry is one message per member, is not compressed, and does not wait for the rest of its extent. A takeover sends the recovered entries also to members that have them. |
+
+## The report to a forced recovery
+
+The new protocol can fill `diskcopy.Report`, but `diskprotocol.Status` must grow:
+
+| Field | Source |
+|---|---|
+| `Acknowledged`, `Last` | `Applied`, and the last pending entry that follows it without a gap. A pending entry of a closed log counts only if `Ends` includes it; without a record it may have been discarded. |
+| `Holes` | The union of the intervals in `Coverage.Holes`. That ignores their ranges of blocks, so two copies that complete each other block by block would look insufficient. `Status` has only their number. |
+| `SizeBytes` | The engine's status has it. |
+| `FenceEpoch` | The fence is in memory only, so after a restart this is the epoch of `Last`. |
+| `IsStale` | Not a property of a copy. It follows from a record whose open log omits the host. |
+| `Lineage`, `IsImporting`, `IsForked` | Not stored yet. |
+
+`Selection.Source` and `Base` name two copies, where a merge can use any number.
+
+## The gate
+
+| Condition | State |
+|---|---|
+| Every regression test and script of a lost disk passes, or has a successor that an independent reviewer finds as strict | Not begun for the tests of `blockstore` and the scripts. Of the simulation, only the tests named `TestDiskLog` have run under the switch. |
+| 10,000 new seeds with aimed crashes, many extents and stalled copies lose nothing | 1,200 seeds of `TestRandomFaults` served no wrong value. One lost a block, after three destructive faults, and [29 more stayed unavailable](last-member-after-a-restart.md). Their disks have 8 extents, and they have no corrupt blocks, no object store, and no revoked host that ends. |
+| The tests catch the model's 17 mutations in the real code | [Done once](apply-after-commit.md#the-same-mutations-in-the-code). CI does not repeat it. |
+| 200 states of the previous release convert with every acknowledged block | Not begun. |
+| An independent test of the real programs | Not begun. No flag selects the protocol. |

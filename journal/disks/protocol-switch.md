@@ -1,0 +1,20 @@
+# One interface in front of both disk protocols
+
+## Problem
+
+The new protocol must run under the whole agent before it can become the default, and the old one must later go by the deletion of whole files. The agent, the API, the
+provisioner and the backups called over 30 methods of `blockstore.Store`, most of them about checkpoints and forced recovery, which the new protocol lacks.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A mode inside `blockstore.Store` | Rejected. Its deletion would be an edit of every function. |
+| A small interface, and a `*blockstore.Store` that is nil under the new protocol | Rejected. Each of about 20 calls would need a check, and a forgotten one is a panic. |
+| A choice per disk, from its record | Rejected. Both protocols would share one engine and one capacity, and releases do not mix anyway. |
+| Four interfaces in `diskservice`: disks, storage, checkpoints and recovery | Built. The last two have an implementation that returns `ErrUnsupported`, so the compiler lists what is missing. |
+
+The switch is `agent.NodeConfig.UsesDiskLog`. No flag or setting reaches it. `EVAC_SIMULATION_DISK_LOG=1` runs any simulation test with it, and CI runs the tests named
+`TestDiskLog`. The simulation's check of the files before each removal reads the new copies too; it would otherwise have passed for want of any copy.
+
+`diskservice` still takes its configuration and its usage types from `blockstore`. They move when that package goes.
