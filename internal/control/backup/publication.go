@@ -11,8 +11,8 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/vmhead"
 	"evac/internal/format/wire"
@@ -22,7 +22,7 @@ import (
 // once, and the latest checkpoint with each read-back.
 
 // divergenceTimeout is how long the other history of a disk must be silent before its report is removed from the head.
-const divergenceTimeout = 3 * blockstore.DivergenceReportInterval
+const divergenceTimeout = 3 * checkpointer.DivergenceReportInterval
 
 // errNothingToPublish ends an update of a head without a put.
 var errNothingToPublish = errors.New("the head stays as it is")
@@ -143,7 +143,7 @@ func (s *Service) validateReplacement(ctx context.Context, vm ids.VMID, stored v
 		}
 	}
 	// Otherwise a disk whose group does not answer is no reason to hold back the spec.
-	if err := s.Provisioner.Disks.ValidateHistory(ctx, vm); errors.Is(err, blockstore.ErrOutdatedRecord) {
+	if err := s.Provisioner.Disks.ValidateHistory(ctx, vm); errors.Is(err, checkpointer.ErrOutdatedRecord) {
 		return err
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/objectstore/objectstoretest"
 )
 
@@ -118,7 +119,7 @@ func runInterruptedObjects(t *testing.T, scrubInterval time.Duration, readObject
 			c.options.bucket.SetInterrupted(object.Name, strings.HasSuffix(object.Name, ".blocks"))
 		}
 		readObjects(c)
-		time.Sleep(3 * interruptionTimeout)
+		time.Sleep(3 * checkpointer.InterruptionTimeout)
 		if latest := c.readRecord().Checkpoints.Latest; latest.Version == interrupted.Version || !bytes.Equal(c.readCheckpoint(latest), bytes.Repeat(makeBlock(1), testBlockCount)) {
 			t.Fatalf("the latest checkpoint has version %d, expected a later one with the written content", latest.Version)
 		}
@@ -167,7 +168,7 @@ func TestCheckpointsContinueAfterABlockOfTheTailIsCorruptOnEveryReplica(t *testi
 			c.requireBlock(device, 201, 4)
 			c.waitUntil("three replicas are full", func() bool { return len(c.readRecord().ListFullHosts()) == 3 })
 		}
-		store := c.getObserver().getObjectStore()
+		store := c.getObserver().GetObjectStore()
 		names, err := checkpoint.ListNames(t.Context(), store, checkpoint.GetDiskPrefix(testDisk))
 		requireNoError(t, err)
 		intactNames := slices.DeleteFunc(checkpoint.ListManifests(names), func(name string) bool {

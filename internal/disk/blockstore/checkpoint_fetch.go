@@ -14,7 +14,10 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
@@ -35,17 +38,12 @@ const (
 	minFetchBytes = 4 << 20
 	// peerFillDelay is how long the store fails before blocks are copied from replicas, which may cost money.
 	peerFillDelay = 5 * time.Second
-	// maxReadAttemptCount bounds the checkpoints that one read tries while they are being replaced.
-	maxReadAttemptCount = 4
 )
 
 // backing is the state of one replica's use of checkpoints.
 type backing struct {
-	fill, confirmation, verification objectTask
+	fill, confirmation, verification checkpointer.Task
 	needsConfirmation                atomic.Bool
-	// confirmationTime is nil after a failed read.
-	confirmationTime atomic.Pointer[time.Time]
-	opened           atomic.Pointer[openedCheckpoint]
 	// insufficientManifests has the names of the checkpoints that have left blocks absent after a forced recovery.
 	insufficientManifests sync.Map
 	// verifiedObjects has the names that verifyCheckpoint has dealt with.
@@ -54,106 +52,40 @@ type backing struct {
 	intactObjects sync.Map
 }
 
-type openedCheckpoint struct {
-	// name is the record's, which after a forced recovery may not be that of the reader's manifest.
-	name   string
-	reader *checkpoint.Reader
+// getFetchPriority is the last among repairs.
+func getFetchPriority() (linksched.Class, int) {
+	return linksched.ClassRepair, copyrank.Standby.GetOrder()
 }
 
-func getFetchPriority() (linksched.Class, int) { return linksched.ClassRepair, fetchOrder }
-
-// getTailStart returns the checkpoint after which a rebuild copies blocks, or zero if it copies all.
-func getTailStart(record diskrecord.Record) diskrecord.Stamp {
-	if record.Checkpoints.IsSuspended() {
-		return diskrecord.Stamp{}
-	}
-	return record.Checkpoints.Latest.Stamp
-}
-
-// openCheckpoint returns a reader whose stamp is the one up to which it has every batch of the local chain.
-func (w *replicaWorker) openCheckpoint(ctx context.Context, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (reader *checkpoint.Reader, err error) {
-	var local replicastore.Status
-	if checkpoints.IsSuspended() {
-		replica, err := w.store.engine.GetReplica(w.disk)
-		if err == nil {
-			local, err = replica.GetStatus()
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	store, previous := w.store.getObjectStore(), w.backing.opened.Load()
-	isOpen := previous != nil && previous.name == checkpoints.Latest.Manifest
-	switch {
-	case isOpen:
-		reader = previous.reader.WithPriority(priority)
-	case store == nil:
-		return nil, fmt.Errorf("%w: %w", objectstore.ErrUnavailable, ErrNoObjectStore)
-	case checkpoints.IsSuspended():
-		reader, err = w.openCheckpointAfterRecovery(ctx, store, local.State, checkpoints, priority)
-	case checkpoints.Latest.Version == 0:
-		return nil, diskrecord.ErrNoCheckpoint
-	default:
-		reader, err = checkpoint.Open(ctx, store, checkpoints.Latest.Manifest, priority)
-	}
+func (r checkpointReplica) OpenCheckpointAfterRecovery(ctx context.Context, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (*checkpoint.Reader, error) {
+	w := r.worker
+	replica, err := w.store.engine.GetReplica(w.disk)
 	if err != nil {
 		return nil, err
 	}
-	if !isOpen {
-		if previous != nil {
-			reader.AdoptCache(previous.reader)
-		}
-		w.backing.opened.Store(&openedCheckpoint{checkpoints.Latest.Manifest, reader})
-	}
-	if checkpoints.IsSuspended() {
-		return reader.WithStamp(findProvenStamp(local.State, checkpoints, reader)), nil
-	}
-	return reader, nil
-}
-
-// readCheckpoint calls read with the latest checkpoint. An object that is lost twice leads to a rewrite.
-func (w *replicaWorker) readCheckpoint(ctx context.Context, priority objectstore.Priority, read func(*checkpoint.Reader) error) (err error) {
-	for attempt := range maxReadAttemptCount {
-		checkpoints := w.getRecord().Checkpoints
-		var reader *checkpoint.Reader
-		if reader, err = w.openCheckpoint(ctx, checkpoints, priority); err == nil {
-			err = read(reader)
-		}
-		if isObjectLost(err) && checkpoints.IsSuspended() {
-			w.backing.opened.Store(nil)
-		}
-		if !isObjectLost(err) || attempt > 0 && !w.reportObjectFailure(ctx, checkpoints.Latest.Version, err) {
-			break
-		}
-	}
+	local, err := replica.GetStatus()
 	if err != nil {
-		w.backing.confirmationTime.Store(nil)
+		return nil, err
 	}
-	if errors.Is(err, objectstore.ErrInterrupted) {
-		w.objectScrub.interruptionTime.CompareAndSwap(nil, new(time.Now()))
+	reader, err := w.checkpoints.OpenReader(checkpoints.Latest.Manifest, priority, func(store *objectstore.Store) (*checkpoint.Reader, error) {
+		return w.openCheckpointAfterRecovery(ctx, store, local.State, checkpoints, priority)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return err
-}
-
-func (w *replicaWorker) confirmBacking(ctx context.Context) error {
-	start := time.Now()
-	err := w.readCheckpoint(ctx, objectstore.FixedPriority(linksched.ClassUrgentRepair), func(reader *checkpoint.Reader) error { return reader.Verify(ctx) })
-	if err == nil {
-		w.backing.confirmationTime.Store(&start)
-	}
-	return err
+	return reader.WithStamp(findProvenStamp(local.State, checkpoints, reader)), nil
 }
 
 // describeCheckpointState completes the status for a survey, and prepares the confirmation that a later one may need.
 func (w *replicaWorker) describeCheckpointState(status *replicastore.Status) {
-	record, confirmationTime := w.getRecord(), cmp.Or(w.backing.confirmationTime.Load(), new(time.Time))
+	record, confirmationTime := w.getRecord(), w.checkpoints.GetConfirmationTime()
 	member, _ := record.GetReplica(w.store.host)
 	isBacked := status.AbsentExtentCount > 0 || member.IsBacked() && status.DamagedExtentCount > 0
-	status.HasUploadFailed = w.uploader.task.failure.Load() != nil
-	status.IsBackingUnconfirmed = isBacked && (record.Checkpoints.NeedsRewrite || time.Since(*confirmationTime) >= confirmationLifetime)
-	if (isBacked || status.Rebuilding) && record.Checkpoints.Latest.Version > 0 && time.Since(*confirmationTime) >= confirmationLifetime/2 {
+	status.HasUploadFailed = w.checkpoints.HasUploadFailed()
+	status.IsBackingUnconfirmed = isBacked && (record.Checkpoints.NeedsRewrite || time.Since(confirmationTime) >= confirmationLifetime)
+	if (isBacked || status.Rebuilding) && record.Checkpoints.Latest.Version > 0 && time.Since(confirmationTime) >= confirmationLifetime/2 {
 		w.backing.needsConfirmation.Store(true)
-		w.store.checkpoints.wake.Notify()
+		w.store.checkpoints.RequestPoll()
 	}
 }
 
@@ -180,7 +112,7 @@ func (w *replicaWorker) fetchExtents(ctx context.Context, first, end int64, prio
 	if err != nil {
 		return fetched, err
 	}
-	err = w.readCheckpoint(ctx, priority, func(reader *checkpoint.Reader) (err error) {
+	err = w.checkpoints.ReadCheckpoint(ctx, priority, func(reader *checkpoint.Reader) (err error) {
 		fetched.stamp = reader.Manifest.Stamp
 		fetched.blocks, err = reader.WithSize(replica.GetSizeBytes()).ReadExtents(ctx, first, end)
 		omitValuesAfter(fetched.blocks, fetched.stamp)
@@ -247,13 +179,13 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 	}
 	extents, err := replica.ListAbsentExtents()
 	// Each fill would otherwise keep its turn for the whole timeout of a silent store.
-	if err == nil && len(extents) > 0 && (s.getTaskFailure(&w.backing.fill) == nil || !w.mayFillFromPeers() || w.fillFromPeers(ctx, replica, w.getRecord()) != nil) {
+	if err == nil && len(extents) > 0 && (s.checkpoints.GetTaskFailure(&w.backing.fill) == nil || !w.mayFillFromPeers() || w.fillFromPeers(ctx, replica, w.getRecord()) != nil) {
 		err = w.fillFromStore(objectstore.WithoutStallRetries(ctx), replica, extents)
 		record := w.getRecord()
 		if err != nil && record.Checkpoints.IsSuspended() {
 			// A failed read may have made openCheckpointAfterRecovery go back to a pin.
-			if opened := w.backing.opened.Swap(nil); opened != nil && errors.Is(err, replicastore.ErrIncomplete) {
-				w.backing.insufficientManifests.Store(opened.reader.Name, true)
+			if opened := w.checkpoints.ReleaseReader(); opened != nil && errors.Is(err, replicastore.ErrIncomplete) {
+				w.backing.insufficientManifests.Store(opened.Name, true)
 			}
 		}
 		if err != nil && w.mayFillFromPeers() {
@@ -268,21 +200,21 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 
 // mayFillFromPeers applies after a failure of the store.
 func (w *replicaWorker) mayFillFromPeers() bool {
-	failure := w.store.getTaskFailure(&w.backing.fill)
-	return failure != nil && time.Since(failure.since) >= peerFillDelay || !slices.ContainsFunc(w.getRecord().ListFullHosts(), w.store.isStable)
+	failure := w.store.checkpoints.GetTaskFailure(&w.backing.fill)
+	return failure != nil && time.Since(failure.StartTime) >= peerFillDelay || !slices.ContainsFunc(w.getRecord().ListFullHosts(), w.store.isStable)
 }
 
 // fillFromStore continues after a lost object, which concerns only some extents.
 func (w *replicaWorker) fillFromStore(ctx context.Context, replica *replicastore.Replica, extents []int64) (lossErr error) {
 	s, start := w.store, time.Now()
-	maxCount := max(computeLinkBytes(s.getLinkRate(), fetchLinkTime, checkpoint.MaxReadExtentCount*extentBytes), minFetchBytes) / extentBytes
-	for len(extents) > 0 && (time.Since(start) < fillStepTime || lossErr != nil) && s.mayUseObjectStore(w.getRecord()) {
+	maxCount := max(diskpeers.ComputeLinkBytes(s.getLinkRate(), fetchLinkTime, checkpoint.MaxReadExtentCount*extentBytes), minFetchBytes) / extentBytes
+	for len(extents) > 0 && (time.Since(start) < fillStepTime || lossErr != nil) && s.MayUseObjectStore(w.getRecord()) {
 		count, _ := slices.BinarySearch(extents, extents[0]+maxCount)
 		fetched, err := w.fetchExtents(ctx, extents[0], extents[count-1]+1, getFetchPriority)
 		if err == nil {
 			err = installExtents(ctx, replica, fetched)
 		}
-		if err != nil && (!isObjectLost(err) && !errors.Is(err, replicastore.ErrIncomplete) || lossErr != nil && len(filterHosts(w.getRecord().ListFullHosts(), s.isAlive)) > 0) {
+		if err != nil && (!objectstore.IsObjectLost(err) && !errors.Is(err, replicastore.ErrIncomplete) || lossErr != nil && len(filterHosts(w.getRecord().ListFullHosts(), s.isAlive)) > 0) {
 			return err
 		}
 		extents, lossErr = extents[count:], cmp.Or(err, lossErr)
@@ -352,7 +284,7 @@ func (w *replicaWorker) promoteFullReplica(ctx context.Context, replica *replica
 	if member, _ := record.GetReplica(s.host); err != nil || len(extents) > 0 || !member.IsBacked() {
 		return err == nil && len(extents) == 0, err
 	}
-	w.backing.opened.Store(nil)
+	w.checkpoints.ReleaseReader()
 	record, err = s.proposeCommand(ctx, w.disk, diskrecord.PromoteReplica(record.GetVersion(), s.host))
 	if w.adoptRecord(record); errors.Is(err, diskrecord.ErrVersionMismatch) {
 		return true, nil // The next poll repeats it.

@@ -3,7 +3,6 @@ package blockstore
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -50,19 +49,16 @@ func (s *Store) observeImports(ctx context.Context, disk ids.VMID, record diskre
 	return o, err
 }
 
-// describeManifest completes the manifest of a disk whose last pin began at pinTime.
-func (s *Store) describeManifest(ctx context.Context, disk ids.VMID, before importObservation, manifest *checkpoint.Manifest, pinTime time.Time) error {
-	manifest.Time = pinTime
-	switch {
-	case before.hasWholeEpoch && manifest.Stamp.Epoch <= before.wholeEpoch:
+func (a *uploadSource) IsImporting(ctx context.Context, stamp diskrecord.Stamp) (bool, error) {
+	switch before := a.imports; {
+	case before.hasWholeEpoch && stamp.Epoch <= before.wholeEpoch:
+		return false, nil
 	case before.vm == nil:
-		return fmt.Errorf("the writer of epoch %d has attached during the upload: %w", manifest.Stamp.Epoch, replicastore.ErrChanged)
+		return false, fmt.Errorf("the writer of epoch %d has attached during the upload: %w", stamp.Epoch, replicastore.ErrChanged)
 	case before.vm.HasUnfinishedImport():
-		manifest.IsImporting = true
+		return true, nil
 	default:
-		after, err := s.readVM(ctx, disk)
-		manifest.IsImporting = after.ImportID != before.vm.ImportID
-		return err
+		after, err := a.worker.store.readVM(ctx, a.worker.disk)
+		return after.ImportID != before.vm.ImportID, err
 	}
-	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/objectstore/objectstoretest"
 )
 
@@ -49,7 +50,7 @@ func (c *testCluster) pinCheckpoint(id string) diskrecord.Checkpoint {
 
 func (c *testCluster) openCheckpoint(stored diskrecord.Checkpoint) *checkpoint.Reader {
 	c.t.Helper()
-	reader, err := checkpoint.Open(c.t.Context(), c.getObserver().getObjectStore(), stored.Manifest, getFetchPriority)
+	reader, err := checkpoint.Open(c.t.Context(), c.getObserver().GetObjectStore(), stored.Manifest, getFetchPriority)
 	requireNoError(c.t, err)
 	return reader
 }
@@ -383,7 +384,7 @@ func TestForcedRecoveryUploadsANewCheckpointAndDeletesNoEarlierObject(t *testing
 		requireNoError(t, errors.Join(err, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "lost")))
 		c.writeBlock(device, 6, 3)
 		later := c.openCheckpoint(c.pinCheckpoint("later")).Manifest.ListObjectNames()
-		time.Sleep(3 * minSweepInterval)
+		time.Sleep(3 * checkpointer.MinSweepInterval)
 		reader := c.openCheckpoint(earlier)
 		if requireNoError(t, reader.Verify(t.Context())); slices.ContainsFunc(reader.Manifest.ListObjectNames(), func(name string) bool { return slices.Contains(later, name) }) {
 			t.Fatal("the checkpoint after the recovery shares an object with an earlier one")
@@ -393,7 +394,7 @@ func TestForcedRecoveryUploadsANewCheckpointAndDeletesNoEarlierObject(t *testing
 
 func TestOnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
-		store, prefix := c.getObserver().getObjectStore(), checkpoint.GetDiskPrefix(testDisk)
+		store, prefix := c.getObserver().GetObjectStore(), checkpoint.GetDiskPrefix(testDisk)
 		abandoned := c.openCheckpoint(c.pinCheckpoint("common")).Manifest
 		_, err := c.getObserver().proposeCommand(t.Context(), testDisk, diskrecord.SuspendCheckpoints(time.Now()))
 		requireNoError(t, err)
@@ -414,7 +415,7 @@ func TestOnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery(t *testin
 		if later.Version <= checkpoint.GetVersion(abandonedName) {
 			t.Errorf("checkpoint %s precedes the abandoned %s", later.Manifest, abandonedName)
 		}
-		time.Sleep(3 * minSweepInterval)
+		time.Sleep(3 * checkpointer.MinSweepInterval)
 		_, err = checkpoint.LoadManifest(t.Context(), store, abandonedName, getFetchPriority)
 		requireNoError(t, err)
 	})

@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/transport"
 )
@@ -65,7 +66,7 @@ func (s *Store) fetchChanges(ctx context.Context, host ids.HostID, request chang
 func (s *Store) fetchSummaries(ctx context.Context, host ids.HostID, disk ids.VMID, first, end int64, checkpoint diskrecord.Stamp) iter.Seq2[replicastore.Summary, error] {
 	return func(yield func(replicastore.Summary, error) bool) {
 		for first < end {
-			maxCount := computeLinkBytes(s.getLinkRate(), summaryLinkTime, maxSummaryExtentCount*extentSummaryBytes) / extentSummaryBytes
+			maxCount := diskpeers.ComputeLinkBytes(s.getLinkRate(), summaryLinkTime, maxSummaryExtentCount*extentSummaryBytes) / extentSummaryBytes
 			summary, err := callHost(ctx, s, summaryMethod, host, summaryRequest{
 				Disk: disk, FirstExtent: first, MaxCount: max(int(maxCount), minSummaryExtentCount), Checkpoint: checkpoint,
 			})
@@ -82,14 +83,6 @@ func (s *Store) fetchSummaries(ctx context.Context, host ids.HostID, disk ids.VM
 
 // getLinkRate returns bytes per second, or zero if the link is unlimited.
 func (s *Store) getLinkRate() int64 { return s.config.Transport.GetScheduler().GetRate() }
-
-// computeLinkBytes returns what a link with a result of getLinkRate carries in duration, or maxBytes if that is less.
-func computeLinkBytes(linkRate int64, duration time.Duration, maxBytes int64) int64 {
-	if linkRate == 0 {
-		return maxBytes
-	}
-	return min(int64(float64(linkRate)*duration.Seconds()), maxBytes)
-}
 
 // describeSourceFailure keeps the failed storage of a copy's source from being taken for the local one.
 func describeSourceFailure(err error) error {

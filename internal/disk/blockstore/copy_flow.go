@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 )
@@ -45,7 +46,7 @@ func computeRequestWindow(linkRate int64, roundTrip time.Duration, streamCount i
 	if linkRate > 0 {
 		streamRate = max(linkRate/int64(streamCount), 1)
 	}
-	window := computeLinkBytes(streamRate, requestLeadTime, maxLeadBytes) + computeLinkBytes(streamRate, 2*roundTrip, maxRequestWindowBytes)
+	window := diskpeers.ComputeLinkBytes(streamRate, requestLeadTime, maxLeadBytes) + diskpeers.ComputeLinkBytes(streamRate, 2*roundTrip, maxRequestWindowBytes)
 	return min(max(window, minRequestWindowBytes), maxRequestWindowBytes)
 }
 

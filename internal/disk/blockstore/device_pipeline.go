@@ -8,6 +8,7 @@ import (
 	"evac/internal/base/bufferpool"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/replicastore"
 )
 
@@ -276,5 +277,5 @@ func (p *pipeline) acknowledgeRound(r *round) {
 // computeMaxWindowBlockCount takes a result of getLinkRate.
 func computeMaxWindowBlockCount(linkRate int64) int {
 	const replicatedBlockBytes = diskrecord.TargetReplicaCount * blockSize
-	return max(int(computeLinkBytes(linkRate, maxWindowLinkTime, maxWindowBlockCount*replicatedBlockBytes)/replicatedBlockBytes), minWindowBlockCount)
+	return max(int(diskpeers.ComputeLinkBytes(linkRate, maxWindowLinkTime, maxWindowBlockCount*replicatedBlockBytes)/replicatedBlockBytes), minWindowBlockCount)
 }

@@ -62,7 +62,7 @@ func (s *Store) getCopyBytes(disk ids.VMID) (byteCount int64, err error) {
 	if replica, lookupErr := s.engine.GetReplica(disk); lookupErr == nil {
 		byteCount, err = replica.GetStoredBytes()
 		if worker := s.getWorker(disk); worker != nil {
-			byteCount = min(byteCount, replica.EstimateTailBytes(getTailStart(worker.getRecord())))
+			byteCount = min(byteCount, replica.EstimateTailBytes(worker.getRecord().Checkpoints.GetUsableStamp()))
 		}
 	}
 	return byteCount, err

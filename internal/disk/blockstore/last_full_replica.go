@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
@@ -26,15 +27,15 @@ const (
 	maxVerifierCount = 16
 	// maxVerificationCount bounds the objects that a host reads at once for other hosts.
 	maxVerificationCount = 2
-	// verificationTimeout bounds the read of one object, which takes objectLinkTime on an idle link.
-	verificationTimeout = 5 * objectLinkTime
+	// verificationTimeout bounds the read of one object, which takes checkpointer.ObjectLinkTime on an idle link.
+	verificationTimeout = 5 * checkpointer.ObjectLinkTime
 )
 
 // verifyObjectMethod reads the named object, and reports whether it is missing or damaged.
 var verifyObjectMethod = transport.Method[string, bool]{Name: "disk.verify_object", Class: linksched.ClassControl}
 
 func (s *Store) handleVerifyObject(ctx context.Context, _ ids.HostID, name string) (isLost bool, err error) {
-	store := s.getObjectStore()
+	store := s.GetObjectStore()
 	if store == nil {
 		return false, ErrNoObjectStore
 	}
@@ -43,16 +44,16 @@ func (s *Store) handleVerifyObject(ctx context.Context, _ ids.HostID, name strin
 	}
 	defer s.checkpoints.verificationSlots.Release(1)
 	_, err = store.Get(ctx, name, func() (linksched.Class, int) { return linksched.ClassUrgentRepair, copyrank.Second.GetOrder() })
-	if isObjectLost(err) {
+	if objectstore.IsObjectLost(err) {
 		return true, nil
 	}
 	return false, err
 }
 
-func (s *Store) startVerifications(members []localMember) {
+func (s *Store) startVerifications(ctx context.Context, members []localMember) {
 	for _, local := range members {
 		if b := &local.worker.backing; s.mustVerifyCheckpoint(local) {
-			s.startObjectTask(&b.verification, nil, local.worker.verifyCheckpoint)
+			s.checkpoints.StartTask(ctx, &b.verification, nil, local.worker.verifyCheckpoint)
 		} else {
 			b.verifiedObjects.Clear()
 		}
@@ -80,7 +81,7 @@ func (w *replicaWorker) verifyCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reader, err := w.openCheckpoint(ctx, record.Checkpoints, objectstore.FixedPriority(linksched.ClassUrgentRepair))
+	reader, err := w.checkpoints.OpenCheckpoint(ctx, record.Checkpoints, objectstore.FixedPriority(linksched.ClassUrgentRepair))
 	if err != nil {
 		return err
 	}
@@ -134,7 +135,7 @@ func (w *replicaWorker) verifyObject(ctx context.Context, host ids.HostID, repli
 	isLost, err := verifyObjectMethod.Call(callCtx, w.store.config.Transport, host, object.Name)
 	if err == nil && isLost {
 		err = w.copyObjectExtents(ctx, replica, object)
-		w.reportObjectFailure(ctx, version, objectstore.ErrDamaged)
+		w.checkpoints.ReportObjectFailure(ctx, version, objectstore.ErrDamaged)
 	}
 	if err == nil {
 		w.backing.verifiedObjects.Store(object.Name, nil)

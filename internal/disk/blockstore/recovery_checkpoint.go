@@ -65,12 +65,12 @@ func (s *Store) handleAdvance(ctx context.Context, _ ids.HostID, disk ids.VMID) 
 // verifyLatestCheckpoint returns the manifest of checkpoints.Latest if all its objects are intact. The local replica may
 // have the only other copy of a block.
 func (w *replicaWorker) verifyLatestCheckpoint(ctx context.Context, checkpoints diskrecord.Checkpoints) (checkpoint.Manifest, error) {
-	store := w.store.getObjectStore()
+	store := w.store.GetObjectStore()
 	if store == nil {
 		return checkpoint.Manifest{}, ErrNoObjectStore
 	}
 	if !checkpoints.IsSuspended() { // It also reports a lost object.
-		if err := w.confirmBacking(ctx); err != nil {
+		if err := w.checkpoints.ConfirmCheckpoint(ctx); err != nil {
 			return checkpoint.Manifest{}, err
 		}
 	}
@@ -109,7 +109,7 @@ func (w *replicaWorker) advanceToCheckpoint(ctx context.Context) error {
 	if err := replica.AdvanceToCheckpoint(ctx, latest, manifest.Lineage); err != nil {
 		return err
 	}
-	w.backing.opened.Store(nil) // After a recovery, it was chosen for the former blocks.
+	w.checkpoints.ReleaseReader() // After a recovery, it was chosen for the former blocks.
 	s.config.Logger.Warn("advanced a rolled-back disk replica to the checkpoint, which may lack acknowledged writes", "disk", w.disk, "progress", latest)
 	status, err := replica.GetStatus()
 	if err != nil {

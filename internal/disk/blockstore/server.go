@@ -101,7 +101,6 @@ func (s *Store) registerHandlers() {
 	tailMethod.Handle(t, s.handleTail)
 	inspectMethod.Handle(t, s.handleInspect)
 	summaryMethod.Handle(t, s.handleSummary)
-	checkpointMethod.Handle(t, s.handleCheckpoint)
 	describeMethod.Handle(t, s.handleDescribe)
 	deleteForkMethod.Handle(t, s.handleDeleteFork)
 	t.HandleMessage(recordMessageName, s.handleRecordMessage)

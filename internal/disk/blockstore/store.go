@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
@@ -24,6 +23,8 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/disk/checkpointer"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
@@ -118,6 +119,8 @@ type Usage struct {
 
 // Store is the disk service of one host. It is safe for concurrent use.
 type Store struct {
+	*checkpointer.Client
+	node   diskpeers.Node
 	config Config
 	host   ids.HostID
 	engine *replicastore.Engine
@@ -170,10 +173,10 @@ func Open(config Config) (*Store, error) {
 		controllers: make(map[ids.VMID]*controller),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.checkpoints.wake, s.checkpoints.verificationLock = workqueue.NewSignal(), make(chan struct{}, 1)
-	s.checkpoints.verificationSlots, s.admission.demands = semaphore.NewWeighted(maxVerificationCount), map[ids.VMID]*pendingReplica{}
+	s.node = diskpeers.Node{Transport: config.Transport, Groups: config.Groups, Hosts: s.getHostView(), Logger: config.Logger}
+	s.Client, s.admission.demands = checkpointer.NewClient(s.node, config.GetObjectStore), map[ids.VMID]*pendingReplica{}
 	s.startWitness()
-	s.goroutines.Go(s.runCheckpointScheduler)
+	s.startCheckpointScheduler()
 	s.goroutines.Go(s.runScrub)
 	s.goroutines.Go(func() { s.dispatchDamage(damageFound) })
 	s.goroutines.Go(s.runOrphanCollection)
@@ -310,13 +313,9 @@ func (s *Store) handleLivenessChange(host ids.HostID) {
 
 // readRecord performs a linearizable read of the record of disk.
 func (s *Store) readRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
-	defer cancel()
-	return diskrecord.Type.Read(ctx, s.config.Groups, disk)
+	return s.node.ReadAnyRecord(ctx, disk)
 }
 
 func (s *Store) proposeCommand(ctx context.Context, disk ids.VMID, command diskrecord.Command) (diskrecord.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
-	defer cancel()
-	return diskrecord.Type.Propose(ctx, s.config.Groups, disk, command)
+	return s.node.ProposeToAnyRecord(ctx, disk, command)
 }

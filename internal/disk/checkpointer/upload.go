@@ -1,205 +1,262 @@
-// Package checkpointer uploads a copy of a disk as a checkpoint, in the format of package checkpoint.
-//
-// A checkpoint is one state of the disk that has every write acknowledged before its time. Blocks hold only committed
-// values, so no takeover can discard a part of it. Three conditions make a pinned copy such a state:
-//
-//  1. A linearizable read of the record shows a closed log, or the copy as a member in its incarnation. The copy then
-//     has every acknowledged entry after Log.Start, and the upload waits until those that were pending are decided.
-//  2. The copy has no hole after the stamp from which the upload takes blocks. Earlier holes are in the previous checkpoint.
-//  3. No fill has brought a block from after the copy's applied stamp.
-//
-// The package decides neither when to upload nor which objects to delete.
 package checkpointer
 
 import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"evac/internal/base/workqueue"
+	"golang.org/x/sync/semaphore"
+
+	"evac/internal/base/failpoint"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/checkpoint"
-	"evac/internal/disk/coverage"
-	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
 )
 
 const (
 	// maxPassCount bounds the pins of one upload. More than one is needed only if the guest outruns it.
 	maxPassCount = 16
-	// decisionTimeout bounds the wait for the commit point of the pending entries, or for the takeover that decides them.
-	decisionTimeout      = 30 * time.Second
-	decisionPollInterval = 20 * time.Millisecond
+	// compactionFactor is the ratio of a compaction's budget to a delta's share.
+	compactionFactor = 4
+	// A delta of urgentDeltaFactor shares is over its budget.
+	urgentDeltaFactor = 4
+	// ObjectLinkTime is what an object takes at most, so that a failed request wastes little.
+	ObjectLinkTime = 4 * time.Second
 )
 
-// Request describes one upload.
-type Request struct {
-	Node     diskpeers.Node
-	Copy     *replicastore.Copy
-	Store    *objectstore.Store
-	Priority objectstore.Priority
-	// ObjectBytes is the size at which an object ends.
-	ObjectBytes int
-	// CompactionBytes bounds the unchanged blocks that the upload adds, to merge layers or to drop garbage.
-	CompactionBytes int64
-}
+// uploader is the state of the checkpoints that one replica uploads.
+type uploader struct {
+	task Task
+	// waiterCount counts the callers that wait for an upload, and therefore for the one that holds lock.
+	waiterCount atomic.Int32
+	// lock is held by an upload or a sweep, and guards the next fields.
+	lock         *semaphore.Weighted
+	manifest     checkpoint.Manifest
+	manifestName string
+	collector    checkpoint.Collector
+	// isHistoryConfirmed reports that the record explains every manifest in the bucket, except foreignPins, whose objects are kept.
+	isHistoryConfirmed bool
+	foreignPins        []diskrecord.Pin
 
-// Result describes a successful upload.
-type Result struct {
-	// Record is committed. Its latest checkpoint has every write that was acknowledged before the call.
-	Record diskrecord.Record
-	// Candidates are the objects that the commit may have made garbage, for checkpoint.Collector.
-	Candidates []string
+	// The task and the scheduler use these fields in turn.
+	hasExcessGarbage bool
+	// attemptTime is that of the last success, which may have found nothing to upload.
+	attemptTime, sweepTime time.Time
+	sweptRevision          uint64
+	// dueTime is when another replica's upload of dueVersion was first expected.
+	dueTime    time.Time
+	dueVersion uint64
 }
 
 // upload is one attempt to commit a checkpoint.
 type upload struct {
-	Request
-	// record is from the start of the latest pass.
-	record diskrecord.Record
-	writer *checkpoint.Writer
+	disk *Disk
+	// record is from the start of the upload.
+	record  diskrecord.Record
+	source  Source
+	content Content
+	// isRewritten reports that parent is the zero manifest.
+	isRewritten bool
+	parent      checkpoint.Manifest
+	// deltaBytes is zero if a caller waits for the upload.
+	deltaBytes int64
+	writer     *checkpoint.Writer
 	// manifest grows with each pass.
 	manifest checkpoint.Manifest
 }
 
-// Upload commits a checkpoint unless the latest one is current. It returns replicastore.ErrIncomplete if this copy cannot prove a
-// state of the disk or has a lost block, and diskrecord.ErrStaleCheckpoint if another upload has committed first. Only one
-// upload of a copy may run at a time.
-func Upload(ctx context.Context, request Request) (Result, error) {
-	disk := request.Copy.GetDisk()
-	record, err := request.Node.ReadRecord(ctx, disk)
-	if err != nil {
-		return Result{}, err
-	}
-	checkpoints, latest := record.Checkpoints, record.Checkpoints.Latest
-	if err := request.Copy.Commit(ctx, latest.Stamp); err != nil {
-		return Result{}, err
-	}
-	// A copy with holes extends a damaged checkpoint, because it cannot replace it.
-	isWhole := len(request.Copy.GetCoverage(diskrecord.Stamp{}).Holes) == 0
-	isRewritten := latest.Version == 0 || checkpoints.IsSuspended() || checkpoints.NeedsRewrite && isWhole
-	u := &upload{Request: request}
-	if !isRewritten {
-		if u.manifest, err = checkpoint.LoadManifest(ctx, request.Store, latest.Manifest, request.Priority); err != nil {
-			return Result{}, err
-		}
-	}
-	parent := u.manifest
-	u.writer = checkpoint.NewWriter(ctx, checkpoint.Destination{
-		Store: request.Store, Prefix: checkpoint.GetDiskPrefix(disk), Version: checkpoints.GetNextVersion(), Priority: request.Priority, ObjectBytes: request.ObjectBytes,
-	})
-	var name string
-	if err = u.runPasses(ctx, latest.Stamp); err == nil && (isRewritten || !u.manifest.IsEquivalentTo(parent)) {
-		name, err = u.writer.PutManifest(u.manifest)
-	}
-	written := u.writer.Abort()
-	if err != nil || name == "" {
-		_ = checkpoint.DeleteObjects(ctx, request.Store, written) // No command names them. A sweep finds those that remain.
-		return Result{Record: record}, err
-	}
-	uploaded := u.manifest.Describe(name)
-	uploaded.Time = u.manifest.Time
-	uploader, _ := u.record.GetReplica(request.Node.Transport.GetHost())
-	if record, err = request.Node.ProposeCommand(ctx, disk, diskrecord.CommitCheckpoint(uploader, uploaded, isRewritten)); multiraft.IsRejected(err) {
-		return Result{Record: record, Candidates: written}, err
-	}
-	return Result{Record: record, Candidates: slices.Concat(written, parent.ListObjectNames(), []string{latest.Manifest, checkpoint.GetCopyName(latest.Manifest)})}, err
-}
-
-// runPasses extends u.manifest until it is exact. minStamp is that of the latest checkpoint.
-func (u *upload) runPasses(ctx context.Context, minStamp diskrecord.Stamp) error {
-	for pass := range maxPassCount {
-		if isExact, err := u.runPass(ctx, minStamp, pass == 0); err != nil || isExact {
+// loadManifest requires the uploader's lock.
+func (d *Disk) loadManifest(ctx context.Context, latest diskrecord.Checkpoint) error {
+	if u := &d.uploader; u.manifestName != latest.Manifest {
+		manifest, err := checkpoint.LoadManifest(ctx, d.client.GetObjectStore(), latest.Manifest, objectstore.FixedPriority(linksched.ClassUrgentRepair))
+		if err != nil {
+			d.ReportObjectFailure(ctx, latest.Version, err)
 			return err
 		}
+		u.cacheManifest(latest.Manifest, manifest)
 	}
-	return fmt.Errorf("the guest has outrun %d passes of the upload", maxPassCount)
+	return nil
 }
 
-func (u *upload) runPass(ctx context.Context, minStamp diskrecord.Stamp, mayCompact bool) (isExact bool, err error) {
-	contentTime := time.Now()
-	if err := u.waitForAcknowledgedWrites(ctx); err != nil {
-		return false, err
+func (u *uploader) cacheManifest(name string, manifest checkpoint.Manifest) {
+	u.manifest, u.manifestName = manifest, name
+	u.collector.AddManifest(name, manifest)
+}
+
+// uploadCheckpoint returns a committed checkpoint with every write that was acknowledged before the call.
+// isAwaited omits the compaction, and continues on a leaving host.
+func (d *Disk) uploadCheckpoint(ctx context.Context, isAwaited bool) (_ diskrecord.Checkpoint, hasExcessGarbage bool, _ error) {
+	u, store := &d.uploader, d.client.GetObjectStore()
+	if isAwaited {
+		u.waiterCount.Add(1)
+		defer u.waiterCount.Add(-1)
 	}
-	status, err := u.Copy.GetStatus()
+	if err := u.lock.Acquire(ctx, 1); err != nil {
+		return diskrecord.Checkpoint{}, false, err
+	}
+	defer u.lock.Release(1)
+	a, err := d.prepareUpload(ctx)
 	if err != nil {
-		return false, err
+		return diskrecord.Checkpoint{}, false, err
 	}
-	compaction := checkpoint.Compaction{Backing: status.Coverage.Holes.GetBounds().Through, LiveBytes: status.StoredBytes}
-	if mayCompact {
-		compaction.BudgetBytes = u.CompactionBytes
+	latest, compaction := a.record.Checkpoints.Latest, checkpoint.Compaction{Backing: a.content.Backing}
+	if !isAwaited {
+		a.deltaBytes = max(d.replica.EstimateBytesAfter(latest.Stamp), 1)
+		compaction.BudgetBytes, compaction.LiveBytes = compactionFactor*d.scheduler.deltaShareBytes.Load(), a.content.LiveBytes
 	}
-	u.manifest.SizeBytes = max(u.manifest.SizeBytes, status.SizeBytes)
-	plan := u.manifest.PlanUpload(compaction)
-	earliest := slices.MinFunc(plan.Spans, func(a, b checkpoint.Span) int { return a.After.Compare(b.After) })
-	pin, err := u.Copy.PinChanges(earliest.After, plan.GetAfter)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	a.writer = checkpoint.NewWriter(ctx, checkpoint.Destination{
+		Store: store, Prefix: checkpoint.GetDiskPrefix(d.id), Version: a.record.Checkpoints.GetNextVersion(), Priority: a.getPriority,
+		ObjectBytes: int(d.scheduler.computeLinkBytes(ObjectLinkTime, checkpoint.MaxObjectBytes)),
+	})
+	name, err := a.storeObjects(ctx, compaction)
+	written := a.writer.Abort()
+	if err != nil {
+		_ = checkpoint.DeleteObjects(ctx, store, written) // No command names them. A sweep finds those that remain.
+	}
+	if err != nil || name == "" {
+		return latest, false, err
+	}
+	uploaded, err := a.commitManifest(ctx, name, written)
+	return uploaded, a.content.Backing.IsZero() && a.manifest.HasExcessGarbage(a.content.LiveBytes), err
+}
+
+// prepareUpload requires the uploader's lock.
+func (d *Disk) prepareUpload(ctx context.Context) (a *upload, err error) {
+	if !d.uploader.isHistoryConfirmed || d.replica.GetRecord().Checkpoints.FirstVersion > 0 {
+		if _, err := d.confirmHistory(ctx); err != nil {
+			return nil, err
+		}
+	}
+	a = &upload{disk: d}
+	if a.record, err = d.client.node.ReadAnyRecord(ctx, d.id); err != nil {
+		return nil, err
+	}
+	d.replica.ObserveRecord(a.record)
+	if a.source, a.content, err = d.replica.OpenSource(ctx, a.record); err != nil {
+		return nil, err
+	}
+	checkpoints, isBacked := a.record.Checkpoints, !a.content.Backing.IsZero()
+	if a.record.Deleted || checkpoints.IsSuspended() && isBacked {
+		return nil, fmt.Errorf("host %s has no replica from which a checkpoint can be made: %w", d.client.node.Transport.GetHost(), replicastore.ErrIncomplete)
+	}
+	// A backed replica extends a damaged checkpoint, because it cannot replace it.
+	if a.isRewritten = checkpoints.Latest.Version == 0 || checkpoints.NeedsRewrite && !isBacked; !a.isRewritten {
+		if err := d.loadManifest(ctx, checkpoints.Latest); err != nil {
+			return nil, err
+		}
+		a.parent, a.manifest = d.uploader.manifest, d.uploader.manifest
+	}
+	a.manifest.SizeBytes, err = a.source.PrepareUpload(ctx, a.parent)
+	return a, err
+}
+
+// storeObjects returns the name of the stored manifest, which is empty if the latest checkpoint is current.
+func (a *upload) storeObjects(ctx context.Context, compaction checkpoint.Compaction) (name string, err error) {
+	if err := a.runPasses(ctx, compaction); err != nil {
+		return "", err
+	}
+	if a.manifest.IsImporting, err = a.source.IsImporting(ctx, a.manifest.Stamp); err != nil || !a.isRewritten && a.manifest.IsEquivalentTo(a.parent) {
+		return "", err
+	}
+	// A restore uses a manifest whether or not its commit follows.
+	if err := a.source.ConfirmState(ctx, a.manifest.Stamp); err != nil {
+		return "", err
+	}
+	return a.writer.PutManifest(a.manifest)
+}
+
+// commitManifest also deletes the objects that the outcome has made garbage, of which written may be some.
+func (a *upload) commitManifest(ctx context.Context, name string, written []string) (diskrecord.Checkpoint, error) {
+	d, node, latest := a.disk, a.disk.client.node, a.record.Checkpoints.Latest
+	member, _ := a.record.GetReplica(node.Transport.GetHost())
+	uploaded := a.manifest.Describe(name)
+	uploaded.Time = a.manifest.Time
+	record, err := node.ProposeToAnyRecord(ctx, d.id, diskrecord.CommitCheckpoint(member, uploaded, a.isRewritten))
+	if d.replica.ObserveRecord(record); err != nil && !multiraft.IsRejected(err) {
+		return latest, err
+	}
+	if err == nil {
+		d.scheduler.committedCount.Add(1)
+		d.uploader.cacheManifest(name, a.manifest)
+	}
+	if err := d.collectGarbage(ctx, record, slices.Concat(written, a.parent.ListObjectNames(), []string{latest.Manifest, checkpoint.GetCopyName(latest.Manifest)})); err != nil {
+		node.Logger.Debug("objects are left to the next sweep", "disk", d.id, "error", err)
+	}
+	return uploaded, err
+}
+
+// getPriority lets a delta that is over its budget, or a checkpoint that is an urgent copy, outrank other repair. It never delays guest
+// memory, because no write depends on it. Otherwise an upload follows the second copies.
+func (a *upload) getPriority() (linksched.Class, int) {
+	d, s := a.disk, a.disk.scheduler
+	if s.config.Failpoints.IsArmed(failpoint.Seeding, "", "") {
+		return linksched.ClassGuestIO, 0
+	}
+	rank, isUrgent := copyrank.Third, d.uploader.waiterCount.Load() > 0 || a.deltaBytes >= urgentDeltaFactor*s.deltaShareBytes.Load()
+	// It follows every first copy on a host, and a first checkpoint needs as long as a whole copy.
+	if record := d.replica.GetRecord(); record.Checkpoints.Latest.Version > 0 && d.client.getRank(record).IsUrgent() {
+		rank, isUrgent = copyrank.Second, true
+	}
+	if isUrgent && !s.isMigrating.Load() {
+		return linksched.ClassUrgentRepair, rank.GetOrder()
+	}
+	return linksched.ClassRepair, rank.GetOrder()
+}
+
+// runPasses extends a.manifest until it is exact.
+func (a *upload) runPasses(ctx context.Context, compaction checkpoint.Compaction) error {
+	for range maxPassCount {
+		if isExact, err := a.runPass(ctx, a.manifest.PlanUpload(compaction)); err != nil || isExact {
+			return err
+		}
+		compaction.BudgetBytes = 0
+	}
+	return fmt.Errorf("the guest has outrun %d passes", maxPassCount)
+}
+
+func (a *upload) runPass(ctx context.Context, plan checkpoint.Plan) (isExact bool, err error) {
+	pinTime := time.Now()
+	pin, err := a.source.PinChanges(ctx, plan)
 	if err != nil {
 		return false, err
 	}
 	defer pin.Release()
-	if err := u.confirmPin(ctx); err != nil {
-		return false, err
-	}
 	for _, extent := range pin.ListExtents() {
-		if err := u.addExtent(pin, plan, extent); err != nil {
+		blocks, err := a.readExtent(ctx, pin, extent)
+		if err == nil {
+			err = a.writer.AddExtent(plan.GetAfter(extent), blocks)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
 	pin.Release()
-	objects, err := u.writer.Flush()
-	u.manifest = u.manifest.Extend(plan, objects, replicastore.GetLaterStamp(pin.GetStamp(), replicastore.GetLaterStamp(u.manifest.Stamp, minStamp)))
-	u.manifest.Time, u.manifest.IsImporting = contentTime, u.record.Log.IsImporting
+	objects, err := a.writer.Flush()
+	stamp := replicastore.GetLaterStamp(pin.GetStamp(), replicastore.GetLaterStamp(a.manifest.Stamp, a.record.Checkpoints.Latest.Stamp))
+	a.manifest = a.manifest.Extend(plan, objects, stamp)
+	a.manifest.Lineage, a.manifest.Time = pin.GetStatus().Lineage, pinTime
 	return pin.IsExact(), err
 }
 
-func (u *upload) addExtent(pin *replicastore.Pin, plan checkpoint.Plan, extent int64) error {
+// readExtent returns a block that is not intact only if it is lost for good, so that the checkpoints of its disk continue.
+func (a *upload) readExtent(ctx context.Context, pin *replicastore.Pin, extent int64) ([]replicastore.Block, error) {
 	blocks, err := pin.ReadExtent(extent)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, block := range blocks {
-		if !block.IsIntact() {
-			_, _ = u.Copy.VerifyExtent(extent) // It starts the repair.
-			return fmt.Errorf("block %d is corrupt or unreadable: %w", block.Index, replicastore.ErrIncomplete)
-		}
+	if client := a.disk.client; a.deltaBytes > 0 && !client.MayUseObjectStore(a.disk.replica.GetRecord()) {
+		return nil, fmt.Errorf("host %s is leaving", client.node.Transport.GetHost())
 	}
-	return u.writer.AddExtent(plan.GetAfter(extent), blocks)
-}
-
-// waitForAcknowledgedWrites returns once the copy has applied every write that was acknowledged before the call, or has a hole for it.
-func (u *upload) waitForAcknowledgedWrites(ctx context.Context) (err error) {
-	if u.record, err = u.Node.ReadRecord(ctx, u.Copy.GetDisk()); err != nil {
-		return err
+	if lost := slices.DeleteFunc(slices.Clone(blocks), replicastore.Block.IsIntact); len(lost) > 0 && !a.source.ConfirmLoss(ctx, lost) {
+		return nil, fmt.Errorf("block %d is corrupt or unreadable, and may yet be repaired: %w", lost[0].Index, replicastore.ErrIncomplete)
 	}
-	host, log := u.Node.Transport.GetHost(), u.record.Log
-	if member, _ := log.GetMember(host); !u.record.HasReplica(host) || log.IsOpen() && member.Incarnation != u.Copy.GetIncarnation() {
-		return fmt.Errorf("the replica on host %s is not a member of the log in its incarnation: %w", host, replicastore.ErrIncomplete)
-	}
-	if err := u.Copy.ApplyRecord(ctx, u.record); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, decisionTimeout)
-	defer cancel()
-	status, err := u.Copy.GetStatus()
-	for awaited := status.Pending; err == nil; status, err = u.Copy.GetStatus() {
-		if !slices.ContainsFunc(awaited, func(entry coverage.Interval) bool { return slices.Contains(status.Pending, entry) }) {
-			return nil
-		}
-		if err := workqueue.Sleep(ctx, decisionPollInterval); err != nil {
-			return fmt.Errorf("the pending entries %v are undecided: %w", awaited, err)
-		}
-	}
-	return err
-}
-
-// confirmPin rules out that an import has begun or ended, or that the disk has grown, between the read of u.record and the pin.
-func (u *upload) confirmPin(ctx context.Context) error {
-	record, err := u.Node.ReadRecord(ctx, u.Copy.GetDisk())
-	if err == nil && (record.GetVersion() != u.record.GetVersion() || u.Copy.GetSizeBytes() > u.manifest.SizeBytes) {
-		err = fmt.Errorf("the record has changed from version %s to %s during the pin: %w", u.record.GetVersion(), record.GetVersion(), replicastore.ErrChanged)
-	}
-	return err
+	return blocks, nil
 }

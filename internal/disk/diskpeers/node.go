@@ -38,16 +38,26 @@ type Node struct {
 
 // ReadRecord performs a linearizable read. It returns diskprotocol.ErrDiskLost for a deleted disk.
 func (n Node) ReadRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, GroupTimeout)
-	defer cancel()
-	return classifyDeletion(diskrecord.Type.Read(ctx, n.Groups, disk))
+	return classifyDeletion(n.ReadAnyRecord(ctx, disk))
 }
 
-// ProposeCommand is diskrecord.Type.Propose with GroupTimeout. It returns diskprotocol.ErrDiskLost for a deleted disk.
-func (n Node) ProposeCommand(ctx context.Context, disk ids.VMID, command diskrecord.Command) (diskrecord.Record, error) {
+// ReadAnyRecord is diskrecord.Type.Read with GroupTimeout. It also returns the record of a deleted disk.
+func (n Node) ReadAnyRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, GroupTimeout)
 	defer cancel()
-	return classifyDeletion(diskrecord.Type.Propose(ctx, n.Groups, disk, command))
+	return diskrecord.Type.Read(ctx, n.Groups, disk)
+}
+
+// ProposeCommand is ProposeToAnyRecord, but returns diskprotocol.ErrDiskLost for a deleted disk.
+func (n Node) ProposeCommand(ctx context.Context, disk ids.VMID, command diskrecord.Command) (diskrecord.Record, error) {
+	return classifyDeletion(n.ProposeToAnyRecord(ctx, disk, command))
+}
+
+// ProposeToAnyRecord is diskrecord.Type.Propose with GroupTimeout.
+func (n Node) ProposeToAnyRecord(ctx context.Context, disk ids.VMID, command diskrecord.Command) (diskrecord.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, GroupTimeout)
+	defer cancel()
+	return diskrecord.Type.Propose(ctx, n.Groups, disk, command)
 }
 
 func classifyDeletion(record diskrecord.Record, err error) (diskrecord.Record, error) {
@@ -85,4 +95,12 @@ func (n Node) EstimateLinkTime(byteCount int64) time.Duration {
 		return time.Duration(float64(byteCount) / float64(rate) * float64(time.Second))
 	}
 	return 0
+}
+
+// ComputeLinkBytes returns what linkRate bytes per second carry in duration, or maxBytes if that is less. A linkRate of zero is unlimited.
+func ComputeLinkBytes(linkRate int64, duration time.Duration, maxBytes int64) int64 {
+	if linkRate == 0 {
+		return maxBytes
+	}
+	return min(int64(float64(linkRate)*duration.Seconds()), maxBytes)
 }

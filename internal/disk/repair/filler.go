@@ -41,20 +41,22 @@ type Filler struct {
 	// getRecord returns the latest committed record that the host has seen.
 	getRecord func() diskrecord.Record
 	// startTime is when the copy began to lack something, or zero.
-	startTime  time.Time
-	watches    diskpeers.Watches
-	checkpoint checkpointSource
+	startTime   time.Time
+	watches     diskpeers.Watches
+	checkpoints Checkpoints
 }
 
 // NewFiller returns the filler of disk. getRecord must not block, and may return an outdated record.
-func (r *Receiver) NewFiller(disk ids.VMID, getRecord func() diskrecord.Record) *Filler {
-	return &Filler{receiver: r, disk: disk, getRecord: getRecord, checkpoint: checkpointSource{Checkpoints: r.checkpoints, disk: disk}}
+func (r *Receiver) NewFiller(disk ids.VMID, getRecord func() diskrecord.Record, checkpoints Checkpoints) *Filler {
+	return &Filler{receiver: r, disk: disk, getRecord: getRecord, checkpoints: checkpoints}
 }
 
 // Close releases what the filler holds between two passes. It may be used again.
 func (f *Filler) Close() {
+	if !f.startTime.IsZero() {
+		f.checkpoints.ReleaseReader()
+	}
 	f.startTime = time.Time{}
-	f.checkpoint.opened.Store(nil)
 	f.receiver.removeFill(f.disk)
 	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, nil)
 }
@@ -75,8 +77,11 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	}
 	record := f.getRecord()
 	p := &pass{
-		Filler: f, target: target, hosts: record.ListHosts(), checkpoints: record.Checkpoints,
-		situation: situation{holes: held.Holes, lost: lost, checkpointed: f.checkpoint.getCovered(record.Checkpoints)},
+		Filler: f, target: target, hosts: record.ListHosts(), checkpointBytes: record.Checkpoints.Latest.StoredBytes,
+		situation: situation{holes: held.Holes, lost: lost},
+	}
+	if f.checkpoints.HasObjectStore() {
+		p.situation.checkpointed = getCheckpointed(record)
 	}
 	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, p.hosts)
 	p.pollPeers(ctx, held.Applied)
@@ -120,7 +125,7 @@ func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, comm
 	}
 	needed := target.GetCoverage(commitPoint).Holes.SelectBlocks(firstExtent*extentBlockCount, endExtent*extentBlockCount).Union(lost)
 	record := f.getRecord()
-	sources := []source{f.checkpoint.getSource(record.Checkpoints, objectstore.FixedPriority(linksched.ClassGuestIO))}
+	sources := []source{newCheckpointSource(f.checkpoints, getCheckpointed(record), objectstore.FixedPriority(linksched.ClassGuestIO))}
 	for _, host := range record.ListHosts() {
 		if host != node.Transport.GetHost() {
 			sources = append(sources, source{covered: needed, connect: func(context.Context) (fetchFunc, error) {

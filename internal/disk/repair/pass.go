@@ -39,9 +39,10 @@ type pass struct {
 	*Filler
 	target *replicastore.Copy
 	// hosts are those of the record's replicas, in its order.
-	hosts       []ids.HostID
-	checkpoints diskrecord.Checkpoints
-	situation   situation
+	hosts []ids.HostID
+	// checkpointBytes is the stored size of the latest checkpoint.
+	checkpointBytes int64
+	situation       situation
 }
 
 func (p *pass) describePeers(ctx context.Context, request describeRequest, isSufficient func(description) bool) map[ids.HostID]description {
@@ -95,7 +96,7 @@ func (p *pass) estimateBytes(ctx context.Context, needed coverage.Set) (byteCoun
 	}
 	request := describeRequest{Disk: p.disk, After: needed.GetBounds().After}
 	if request.After.IsZero() {
-		byteCount = p.checkpoints.Latest.StoredBytes
+		byteCount = p.checkpointBytes
 	}
 	for _, described := range p.describePeers(ctx, request, func(described description) bool { return described.ByteCount > 0 }) {
 		byteCount = max(byteCount, described.ByteCount)
@@ -121,7 +122,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		return false, errNoSlot
 	}
 	defer release()
-	sources := []source{p.checkpoint.getSource(p.checkpoints, func() (linksched.Class, int) {
+	sources := []source{newCheckpointSource(p.checkpoints, p.situation.checkpointed, func() (linksched.Class, int) {
 		priority := copyrank.SelectPriority(*r.fill.Load())
 		return priority.Class, priority.Order
 	})}

@@ -17,9 +17,8 @@ import (
 
 // Receiver shares the slots and the link of a host among the fills of its copies. It is safe for concurrent use.
 type Receiver struct {
-	node        diskpeers.Node
-	slots       *copyrank.Limiter
-	checkpoints Checkpoints
+	node  diskpeers.Node
+	slots *copyrank.Limiter
 
 	receivedBytes, repairedBlockCount atomic.Int64
 
@@ -29,8 +28,8 @@ type Receiver struct {
 }
 
 // NewReceiver returns a receiver without fills, which it describes to the link scheduler of node from then on.
-func NewReceiver(node diskpeers.Node, checkpoints Checkpoints) *Receiver {
-	r := &Receiver{node: node, checkpoints: checkpoints, slots: copyrank.NewIncomingLimiter(), fills: make(map[ids.VMID]copyrank.Copy)}
+func NewReceiver(node diskpeers.Node) *Receiver {
+	r := &Receiver{node: node, slots: copyrank.NewIncomingLimiter(), fills: make(map[ids.VMID]copyrank.Copy)}
 	node.Transport.GetScheduler().SetLocalLeases(r.listLeases)
 	return r
 }

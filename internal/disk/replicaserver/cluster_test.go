@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +26,6 @@ import (
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/disk/repair"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
@@ -44,12 +44,16 @@ const (
 // testCluster has servers without a leader or a writer. The test plays both from a host that stores no replica.
 type testCluster struct {
 	*testing.T
-	network  *simnet.Network
-	members  *membership.Static
-	bucket   *objectstoretest.Bucket
-	linkRate int64
-	control  *testHost
-	hosts    []*testHost
+	network *simnet.Network
+	members *membership.Static
+	bucket  *objectstoretest.Bucket
+	// hasObjectStore makes bucket known to the hosts.
+	hasObjectStore atomic.Bool
+	linkRate       int64
+	// scrubInterval applies from the next start of a host.
+	scrubInterval time.Duration
+	control       *testHost
+	hosts         []*testHost
 
 	record diskrecord.Record
 	// committed is the commit point of the test's writer, and values has the stamp that last wrote each block.
@@ -146,8 +150,13 @@ func (c *testCluster) startHost(host *testHost) {
 	host.node = diskpeers.Node{Transport: peers, Groups: groups, Logger: logger, Hosts: hoststate.View{Members: directory, Liveness: monitor}}
 	store := c.bucket.OpenStore(scheduler)
 	server, err := Open(Config{
-		Node: host.node, FS: host.diskFS, Directory: testDirectory, CapacityBytes: 3 * testSizeBytes, ReserveFraction: 0.25,
-		Checkpoints: repair.Checkpoints{GetStore: func() *objectstore.Store { return store }},
+		Node: host.node, FS: host.diskFS, Directory: testDirectory, CapacityBytes: 3 * testSizeBytes, ReserveFraction: 0.25, ScrubInterval: c.scrubInterval,
+		GetObjectStore: func() *objectstore.Store {
+			if !c.hasObjectStore.Load() {
+				return nil
+			}
+			return store
+		},
 	})
 	c.requireSuccess(err)
 	host.server, host.store, host.stop = server, store, func() {
@@ -177,9 +186,13 @@ func (h *testHost) setNotice(duration time.Duration) {
 // propose commits command, and passes the record to the running hosts.
 func (c *testCluster) propose(command diskrecord.Command) {
 	c.Helper()
-	var err error
-	c.record, err = c.control.node.ProposeCommand(c.Context(), testDisk, command)
+	record, err := c.control.node.ProposeCommand(c.Context(), testDisk, command)
 	c.requireSuccess(err)
+	c.publishRecord(record)
+}
+
+func (c *testCluster) publishRecord(record diskrecord.Record) {
+	c.record = record
 	for _, host := range c.hosts {
 		if host.server != nil {
 			host.server.ObserveRecord(testDisk, c.record)

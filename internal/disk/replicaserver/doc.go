@@ -2,7 +2,7 @@
 // answers reads and polls, admits new replicas, and follows each disk's record: it applies or drops the pending entries
 // that the record decides, lets package repair fill the holes, and deletes the copies that the record no longer needs.
 //
-// A replica decides nothing about the log or the set of replicas, and proposes no command.
+// It also supplies its copies to package checkpointer. A replica decides nothing about the log or the set of replicas.
 //
 // # Evidence for the deletion of other replicas
 //

@@ -61,10 +61,6 @@ func (t *tracker) fillCopy(ctx context.Context) {
 }
 
 func (t *tracker) getFillableCopy() (*replicastore.Copy, replicastore.CopyStatus, bool) {
-	local, err := t.engine.GetCopy(t.disk)
-	if record := t.getRecord(); err != nil || record.Deleted || !record.HasReplica(t.host) {
-		return nil, replicastore.CopyStatus{}, false
-	}
-	status, err := local.GetStatus()
-	return local, status, err == nil && !status.IsReadOnly
+	local, status, _, isListed := t.getListedCopy()
+	return local, status, isListed && !status.IsReadOnly
 }

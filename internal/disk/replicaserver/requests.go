@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ func (h *requestHandler) registerHandlers() {
 	diskprotocol.EntryMethod.Handle(t, h.handleEntry)
 	diskprotocol.ReadMethod.Handle(t, h.handleRead)
 	diskprotocol.AllocationMethod.Handle(t, h.handleAllocation)
+	canUploadMethod.Handle(t, h.replicas.handleCanUpload)
 	diskprotocol.DeleteMethod.Handle(t, h.replicas.handleDelete)
 }
 
@@ -140,16 +142,21 @@ func (h *requestHandler) handleRead(ctx context.Context, from ids.HostID, payloa
 		return nil, err
 	}
 	blocks, err := local.ReadBlocks(request.Committed, request.First, request.Count)
-	if err == nil && request.MustFill && slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return !block.IsIntact() }) {
-		if err := t.filler.FillBlocks(ctx, local, request.Committed, request.First, request.Count); err != nil {
-			h.replicas.config.Node.Logger.Debug("blocks were not filled for a read", "disk", request.Disk, "error", err)
+	if err == nil && request.MustFill && !areIntact(blocks) {
+		fillErr := t.filler.FillBlocks(ctx, local, request.Committed, request.First, request.Count)
+		// The reader takes an answer for proof that no source has the block, so it must wait for one that has failed.
+		if blocks, err = local.ReadBlocks(request.Committed, request.First, request.Count); fillErr != nil && !areIntact(blocks) {
+			return nil, fmt.Errorf("fill %d blocks from block %d of disk %s: %w", request.Count, request.First, request.Disk, fillErr)
 		}
-		blocks, err = local.ReadBlocks(request.Committed, request.First, request.Count)
 	}
 	if err == nil {
 		err = h.waitForLink(ctx, linksched.Egress, from, request.Disk, blocks)
 	}
 	return replicastore.EncodeMessage(diskprotocol.ReadResponse{}, blocks), err
+}
+
+func areIntact(blocks []replicastore.Block) bool {
+	return !slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return !block.IsIntact() })
 }
 
 func (h *requestHandler) handleAllocation(_ context.Context, _ ids.HostID, request diskprotocol.AllocationRequest) (response diskprotocol.AllocationResponse, err error) {

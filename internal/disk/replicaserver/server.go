@@ -9,12 +9,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/repair"
 	"evac/internal/disk/replicastore"
 )
@@ -33,7 +36,12 @@ type Config struct {
 	JournalSegmentBytes int64
 	// ScrubInterval is the time between the starts of two passes of the scrub. Zero selects 6 hours.
 	ScrubInterval time.Duration
-	Checkpoints   repair.Checkpoints
+	// GetObjectStore, if set, returns the store for checkpoints, or nil while there is none.
+	GetObjectStore func() *objectstore.Store
+	// CheckpointInterval is checkpointer.Config.Interval.
+	CheckpointInterval time.Duration
+	// Failpoints is nil unless failpoints are enabled.
+	Failpoints *failpoint.Set
 	// ReportDamage, if set, is called when a replica has damaged extents, at most once per damageReportInterval and disk.
 	ReportDamage func(ctx context.Context, disk ids.VMID, extentCount int64)
 }
@@ -79,6 +87,9 @@ type replicaSet struct {
 	ctx           context.Context
 	announcements placement.DiskAnnouncements
 
+	checkpointClient *checkpointer.Client
+	scheduler        *checkpointer.Scheduler
+
 	// mu guards trackers, and orders the start of goroutines before the wait for them.
 	mu         sync.Mutex
 	trackers   map[ids.VMID]*tracker
@@ -97,9 +108,10 @@ func Open(config Config) (*Server, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	replicas := &replicaSet{
-		config: config, host: config.Node.Transport.GetHost(), engine: engine, receiver: repair.NewReceiver(config.Node, config.Checkpoints),
-		ctx: ctx, trackers: make(map[ids.VMID]*tracker),
+		config: config, host: config.Node.Transport.GetHost(), engine: engine, receiver: repair.NewReceiver(config.Node),
+		ctx: ctx, trackers: make(map[ids.VMID]*tracker), checkpointClient: checkpointer.NewClient(config.Node, config.GetObjectStore),
 	}
+	replicas.scheduler = replicas.newCheckpointScheduler()
 	replicas.mu.Lock()
 	for _, loaded := range engine.ListCopies() {
 		replicas.startTrackerLocked(loaded.GetDisk())
@@ -115,6 +127,7 @@ func Open(config Config) (*Server, error) {
 	replicas.goroutines.Go(func() { replicas.wakeFillers(lacking) })
 	replicas.goroutines.Go(replicas.runScrub)
 	replicas.goroutines.Go(replicas.runOrphanCollection)
+	replicas.goroutines.Go(replicas.runCheckpoints)
 	repair.ServeFills(ctx, config.Node, engine)
 	s.requests.registerHandlers()
 	s.registerAdmissionHandlers()
@@ -136,6 +149,11 @@ func (s *Server) ObserveRecord(disk ids.VMID, record diskrecord.Record) {
 
 // GetSyncLatency returns how long the local replicas currently wait for a sync.
 func (s *Server) GetSyncLatency() time.Duration { return s.engine.GetSyncLatency() }
+
+// GetCheckpointUsage describes the part that the host has in checkpoints.
+func (s *Server) GetCheckpointUsage() checkpointer.Usage {
+	return s.replicas.scheduler.GetUsage(s.replicas.listReplicaStates())
+}
 
 // GetUsage returns the current usage.
 func (s *Server) GetUsage() Usage {

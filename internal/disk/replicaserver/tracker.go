@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/repair"
 	"evac/internal/disk/replicastore"
 )
@@ -38,6 +39,8 @@ type tracker struct {
 	disk                             ids.VMID
 	recordWake, fillWake, verifyWake workqueue.Signal
 	filler                           *repair.Filler
+	checkpoints                      *checkpointer.Disk
+	startTime                        time.Time
 	verification                     verification
 	// isQuarantined is set while the copy has data and no record is known to list it.
 	isQuarantined atomic.Bool
@@ -64,10 +67,11 @@ func (r *replicaSet) startTrackerLocked(disk ids.VMID) *tracker {
 	t := r.trackers[disk]
 	if t == nil {
 		t = &tracker{
-			replicaSet: r, disk: disk, namedTime: time.Now(),
+			replicaSet: r, disk: disk, startTime: time.Now(), namedTime: time.Now(),
 			recordWake: workqueue.NewSignal(), fillWake: workqueue.NewSignal(), verifyWake: workqueue.NewSignal(),
 		}
-		t.filler, r.trackers[disk] = r.receiver.NewFiller(disk, t.getRecord), t
+		t.checkpoints = r.scheduler.NewDisk(disk, checkpointReplica{t})
+		t.filler, r.trackers[disk] = r.receiver.NewFiller(disk, t.getRecord, t.checkpoints), t
 		if r.ctx.Err() == nil {
 			ctx, cancel := context.WithCancel(r.ctx)
 			r.goroutines.Go(func() { t.fillCopy(ctx) })
@@ -129,8 +133,12 @@ func (t *tracker) nameVersionLocked(version diskrecord.Version) error {
 func (t *tracker) observeRecord(record diskrecord.Record) {
 	t.stateMu.Lock()
 	defer t.stateMu.Unlock()
-	if record.IsLaterThan(t.record) || record.Deleted && !t.record.Deleted {
-		t.record = record
+	previous := t.record
+	if !record.IsLaterThan(previous) && (!record.Deleted || previous.Deleted) {
+		return
+	}
+	// A fill that finds a lost object changes the record, and must not wake itself.
+	if t.record = record; record.Deleted || record.GetVersion() != previous.GetVersion() || record.Checkpoints.Latest.Version != previous.Checkpoints.Latest.Version {
 		t.recordWake.Notify()
 		t.fillWake.Notify()
 	}
@@ -140,6 +148,16 @@ func (t *tracker) getRecord() diskrecord.Record {
 	t.stateMu.Lock()
 	defer t.stateMu.Unlock()
 	return t.record
+}
+
+// getListedCopy returns the copy and the latest known record, if that lists it.
+func (t *tracker) getListedCopy() (local *replicastore.Copy, status replicastore.CopyStatus, record diskrecord.Record, isListed bool) {
+	local, err := t.engine.GetCopy(t.disk)
+	if record = t.getRecord(); err != nil || record.Deleted || !record.HasReplica(t.host) {
+		return nil, status, record, false
+	}
+	status, err = local.GetStatus()
+	return local, status, record, err == nil
 }
 
 // getTimeSincePrepare is very long if the replica has not been prepared since the start of the server.

@@ -87,6 +87,14 @@ func (c Checkpoints) GetNextVersion() uint64 { return max(c.Latest.Version+1, c.
 // IsSuspended reports that no checkpoint has been committed since a forced recovery.
 func (c Checkpoints) IsSuspended() bool { return c.Latest.Version < c.FirstVersion }
 
+// GetUsableStamp returns the stamp up to which Latest has every write, or zero while it may belong to another history.
+func (c Checkpoints) GetUsableStamp() Stamp {
+	if c.IsSuspended() {
+		return Stamp{}
+	}
+	return c.Latest.Stamp
+}
+
 // GetPin returns the checkpoint that the pin id keeps.
 func (c Checkpoints) GetPin(id string) (Checkpoint, bool) {
 	if index := slices.IndexFunc(c.Pins, func(pin Pin) bool { return pin.ID == id }); index >= 0 {

@@ -1,0 +1,124 @@
+package replicaserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
+	"evac/internal/disk/coverage"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// canUploadMethod reports whether the called host is expected to upload the next checkpoint of a disk.
+var canUploadMethod = transport.Method[ids.VMID, bool]{Name: "disk.v4.can_upload", Class: linksched.ClassControl}
+
+func (r *replicaSet) newCheckpointScheduler() *checkpointer.Scheduler {
+	return checkpointer.NewScheduler(r.checkpointClient, checkpointer.Config{
+		Interval: r.config.CheckpointInterval, ScrubInterval: cmp.Or(r.config.ScrubInterval, defaultScrubInterval), Failpoints: r.config.Failpoints,
+		FindDisk: func(disk ids.VMID) *checkpointer.Disk {
+			if t := r.getTracker(disk); t != nil {
+				return t.checkpoints
+			}
+			return nil
+		},
+	})
+}
+
+func (r *replicaSet) runCheckpoints() {
+	r.scheduler.Run(r.ctx, func(ctx context.Context) { r.scheduler.StartDueTasks(ctx, r.listReplicaStates()) })
+}
+
+func (r *replicaSet) listReplicaStates() (states []checkpointer.ReplicaState) {
+	for _, t := range r.listTrackers() {
+		if state, isListed := t.describeReplica(); isListed {
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+func (r *replicaSet) handleCanUpload(_ context.Context, _ ids.HostID, disk ids.VMID) (bool, error) {
+	t := r.getTracker(disk)
+	if t == nil || !r.checkpointClient.HasObjectStore() {
+		return false, nil
+	}
+	state, _ := t.describeReplica()
+	return state.IsCurrent && r.checkpointClient.MayUseObjectStore(state.Record) && !t.checkpoints.HasUploadFailed(), nil
+}
+
+// describeReplica returns the zero state unless the latest known record lists the copy.
+func (t *tracker) describeReplica() (state checkpointer.ReplicaState, isListed bool) {
+	_, status, record, isListed := t.getListedCopy()
+	if !isListed {
+		return state, false
+	}
+	holes := status.Coverage.Holes
+	state = checkpointer.ReplicaState{
+		Disk: t.checkpoints, Record: record, StartTime: t.startTime, IsCurrent: validateUploader(record, t.host, status) == nil,
+		IsBacked: len(holes) > 0, AbsentBytes: holes.CountBlocks(status.SizeBytes/replicastore.BlockSize) * replicastore.BlockSize,
+	}
+	if state.IsBacked {
+		state.FetchFailure = t.checkpoints.GetReadFailure()
+	}
+	return state, true
+}
+
+// validateUploader returns replicastore.ErrIncomplete unless record shows that the copy on host has, applied or pending, every
+// acknowledged write after the latest checkpoint. A member has those after Log.Start, and its coverage shows the earlier ones.
+func validateUploader(record diskrecord.Record, host ids.HostID, status replicastore.CopyStatus) error {
+	if member, _ := record.Log.GetMember(host); !record.HasReplica(host) || record.Log.IsOpen() && member.Incarnation != status.Incarnation {
+		return fmt.Errorf("the replica on host %s is not a member of the log in its incarnation: %w", host, replicastore.ErrIncomplete)
+	}
+	required := coverage.Interval{After: record.Checkpoints.GetUsableStamp(), Through: replicastore.GetLaterStamp(record.Log.Start, status.Coverage.Applied)}
+	if !status.Coverage.HasInterval(required) {
+		return fmt.Errorf("the replica on host %s lacks some of the writes %s: %w", host, required, replicastore.ErrIncomplete)
+	}
+	return nil
+}
+
+// checkpointReplica implements checkpointer.Replica.
+type checkpointReplica struct{ tracker *tracker }
+
+func (r checkpointReplica) GetRecord() diskrecord.Record { return r.tracker.getRecord() }
+
+func (r checkpointReplica) ObserveRecord(record diskrecord.Record) { r.tracker.observeRecord(record) }
+
+func (r checkpointReplica) EstimateBytesAfter(stamp diskrecord.Stamp) int64 {
+	local, err := r.tracker.engine.GetCopy(r.tracker.disk)
+	if err != nil {
+		return 0
+	}
+	return local.EstimateBytesAfter(stamp)
+}
+
+func (r checkpointReplica) HasWorkingUploader(ctx context.Context, hosts []ids.HostID) bool {
+	for _, host := range hosts {
+		if canUpload, err := diskpeers.CallHost(ctx, r.tracker.config.Node, canUploadMethod, host, r.tracker.disk); err == nil && canUpload {
+			return true
+		}
+	}
+	return false
+}
+
+// OpenCheckpointAfterRecovery has no lineage by which it could tell the history of a stored checkpoint.
+func (r checkpointReplica) OpenCheckpointAfterRecovery(context.Context, diskrecord.Checkpoints, objectstore.Priority) (*checkpoint.Reader, error) {
+	return nil, fmt.Errorf("the checkpoints of disk %s are suspended: %w", r.tracker.disk, diskrecord.ErrNoCheckpoint)
+}
+
+func (r checkpointReplica) OpenSource(ctx context.Context, record diskrecord.Record) (checkpointer.Source, checkpointer.Content, error) {
+	local, err := r.tracker.engine.GetCopy(r.tracker.disk)
+	if err != nil {
+		return nil, checkpointer.Content{}, err
+	}
+	source := &uploadSource{tracker: r.tracker, local: local}
+	status, err := source.applyRecord(ctx, record)
+	return source, checkpointer.Content{Backing: status.Coverage.Holes.GetBounds().Through, LiveBytes: status.StoredBytes}, err
+}
