@@ -93,6 +93,9 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	statuses, errs := c.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: c.disk}, nil)
 	o, writer := c.observeReplicas(record, statuses, errs), c.queryWriter(ctx, record)
+	if len(o.listDeletableHosts()) > 0 {
+		o.inventories = c.node.PollInventories(ctx, c.disk, record, statuses)
+	}
 	isLost := c.isLost(o, writer, voters)
 	switch command, isNeeded := o.planCommand(); {
 	case isLost != record.Lost:

@@ -44,6 +44,8 @@ type replicaObservation struct {
 type observation struct {
 	record   diskrecord.Record
 	replicas []replicaObservation
+	// inventories is nil unless a replica waits for its deletion beside a write that may be lost.
+	inventories diskpeers.Inventories
 }
 
 func (r replicaObservation) hasAnswered() bool { return r.status.Incarnation != 0 }
@@ -196,6 +198,22 @@ func (o observation) listCopyReports() (copies []diskrecord.CopyReport) {
 	return copies
 }
 
+// listDeletionsByInventory returns a command for each of hosts whose writes are known. The record rejects it unless two replicas include them.
+func (o observation) listDeletionsByInventory(hosts []ids.HostID) (commands []diskrecord.Command) {
+	for _, r := range o.selectReplicas(func(r replicaObservation) bool { return slices.Contains(hosts, r.Host) }) {
+		deleted, isKnown := o.inventories[r.Host]
+		if !isKnown && !r.isMissing {
+			continue
+		}
+		copies := o.listCopyReports()
+		for index, report := range copies {
+			copies[index].IncludesDeleted = o.inventories[report.Host].Includes(deleted, o.record)
+		}
+		commands = append(commands, diskrecord.DeleteReplicas(o.record.GetVersion(), copies, r.Host))
+	}
+	return commands
+}
+
 // planCommand returns the next report, deletion or trim.
 func (o observation) planCommand() (command diskrecord.Command, isNeeded bool) {
 	record, version, copies := o.record, o.record.GetVersion(), o.listCopyReports()
@@ -206,8 +224,10 @@ func (o observation) planCommand() (command diskrecord.Command, isNeeded bool) {
 	}
 	// The record checks invariant 7.
 	if hosts := o.listDeletableHosts(); len(hosts) > 0 {
-		if command, trial := diskrecord.DeleteReplicas(version, copies, hosts...), record; diskrecord.Apply(&trial, command) == nil {
-			return command, true
+		for _, command := range append([]diskrecord.Command{diskrecord.DeleteReplicas(version, copies, hosts...)}, o.listDeletionsByInventory(hosts)...) {
+			if trial := record; diskrecord.Apply(&trial, command) == nil {
+				return command, true
+			}
 		}
 	}
 	if len(record.Ends) >= minTrimmedEndCount && record.HasCopiesThrough(record.Ends[0], copies) {

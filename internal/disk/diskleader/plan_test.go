@@ -10,6 +10,8 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 )
 
@@ -25,9 +27,14 @@ func makeNotice(lifetime time.Duration) hoststate.State {
 // in a zone of its own.
 func makeObservation(t *testing.T, descriptions ...string) observation {
 	o := observation{record: diskrecord.Record{Epoch: 1, AttachCount: 1, Log: diskrecord.Log{IsEnabled: true, Start: testStart}}}
+	o.inventories = diskpeers.Inventories{}
 	for index, description := range descriptions {
 		r, isMember := replicaObservation{Replica: diskrecord.Replica{Host: ids.HostID(index + 1), Complete: true}}, true
 		r.zone, r.status = fmt.Sprint(index), diskprotocol.Status{Incarnation: 1, CompleteThrough: testStart}
+		loseBlock := func(block int64) {
+			held := coverage.Coverage{Applied: testStart, Holes: coverage.NewSet(block, block+1, coverage.Interval{Through: testStart})}
+			r.status.CompleteThrough, o.inventories[r.Host] = diskrecord.Stamp{}, diskprotocol.Inventory{Coverage: held, IsVerified: true}
+		}
 		for trait := range strings.FieldsSeq(description) {
 			applyTrait := map[string]func(){
 				"outside":     func() { isMember, r.Complete = false, false },
@@ -43,6 +50,8 @@ func makeObservation(t *testing.T, descriptions ...string) observation {
 				"suspect":     func() { r.state.Reachability, r.status = hoststate.Suspect, diskprotocol.Status{} },
 				"failed":      func() { r.state.Reachability, r.status = hoststate.Failed, diskprotocol.Status{} },
 				"missing":     func() { r.isMissing, r.status = true, diskprotocol.Status{} },
+				"lacks-5":     func() { loseBlock(5) },
+				"lacks-6":     func() { loseBlock(6) },
 				"first-zone":  func() { r.zone = "0" },
 			}[trait]
 			if applyTrait == nil {
@@ -93,6 +102,10 @@ func TestPlans(t *testing.T) {
 		",,,filling":                          {complete: hosts{1, 2, 3}, leaving: hosts{4}},
 		",,first-zone,filling":                {},
 		",,first-zone,":                       {complete: hosts{1, 2, 3, 4}, leaving: hosts{3}},
+		"lacks-5,lacks-5,lacks-5 notice leaving outside":   {deleted: hosts{3}, missingCount: 1},
+		"lacks-5,lacks-6,lacks-5 notice leaving outside":   {missingCount: 1},
+		"lacks-5,lacks-5,notice leaving outside":           {missingCount: 1},
+		"lacks-5,lacks-5,missing outside":                  {deleted: hosts{3}, missingCount: 1},
 		",,filling" + strings.Repeat(",outside failed", 3): {deleted: hosts{4, 5, 6}},
 	} {
 		o := makeObservation(t, strings.Split(replicas, ",")...)

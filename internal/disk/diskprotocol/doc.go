@@ -18,7 +18,8 @@
 //  5. A block is served only with a proof: no hole lies between its stamp and the reader's commit point.
 //  6. An entry is committed when all members have synced it, each in the incarnation that the record names. There are
 //     at least two members, unless the disk has never had two replicas.
-//  7. A replica is deleted only outside the log, and after two others have applied every write up to Log.Start.
+//  7. A replica is deleted only outside the log, and after two others have applied every write up to Log.Start, or
+//     every write that it has itself. The latter releases a host although every copy has lost a block.
 //
 // So no old data is served after any crashes and one rollback of a host's files, and no write is lost after any
 // completed revocations and one crash, rollback or damage. Change the model in test/models/disklog before any of

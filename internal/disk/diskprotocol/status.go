@@ -52,4 +52,6 @@ type Status struct {
 	IsFillBlocked bool `cbor:"8,keyasint,omitempty"`
 	// StoredBytes is the size of the extents with data.
 	StoredBytes int64 `cbor:"9,keyasint,omitempty"`
+	// IsDamaged reports a block that is known to be corrupt or unreadable.
+	IsDamaged bool `cbor:"10,keyasint,omitempty"`
 }

@@ -136,7 +136,7 @@ func (t *tracker) collectUnlistedCopy(ctx context.Context, local *replicastore.C
 	if !content.HasProgress {
 		return t.deleteCopy(ctx, local, content, validateLocked)
 	}
-	if err = t.deleteCopy(ctx, local, t.confirmRedundancy(ctx, t.disk, record, removal.MinRemainingCopyCount), validateLocked); err != nil && !t.isUndeletable.Load() {
+	if err = t.deleteCopy(ctx, local, t.collectEvidence(ctx, local, record), validateLocked); err != nil && !t.isUndeletable.Load() {
 		t.quarantineCopy()
 	}
 	return err
@@ -159,7 +159,7 @@ func (t *tracker) quarantineCopy() {
 }
 
 // confirmRedundancy takes the result of a linearizable read, and waits for requiredCount confirmations.
-func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, record diskrecord.Record, requiredCount int) removal.Redundancy {
+func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, record diskrecord.Record, requiredCount int) (removal.Redundancy, diskpeers.Statuses) {
 	listComplete := func(statuses diskpeers.Statuses) (hosts []ids.HostID) {
 		for host, status := range statuses {
 			if !status.CompleteThrough.IsBefore(record.Log.Start) {
@@ -171,7 +171,22 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 	statuses, _ := r.config.Node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk}, func(statuses diskpeers.Statuses) bool {
 		return len(listComplete(statuses)) >= requiredCount
 	})
-	return removal.Redundancy{Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: listComplete(statuses)}
+	return removal.Redundancy{Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: listComplete(statuses)}, statuses
+}
+
+// collectEvidence also counts the replicas that lack some writes, but none that local has.
+func (t *tracker) collectEvidence(ctx context.Context, local *replicastore.Copy, record diskrecord.Record) removal.Redundancy {
+	evidence, statuses := t.confirmRedundancy(ctx, t.disk, record, removal.MinRemainingCopyCount)
+	if len(evidence.VerifiedHosts) >= removal.MinRemainingCopyCount {
+		return evidence
+	}
+	deleted, err := t.buildInventory(local)
+	for host, inventory := range t.config.Node.PollInventories(ctx, t.disk, record, statuses) {
+		if err == nil && inventory.Includes(deleted, record) {
+			evidence.VerifiedHosts = append(evidence.VerifiedHosts, host)
+		}
+	}
+	return evidence
 }
 
 // runOrphanCollection removes the files that no manifest names once their disk is deleted or at full strength.
@@ -192,7 +207,7 @@ func (r *replicaSet) removeOrphan(ctx context.Context, orphan replicastore.Orpha
 	var evidence removal.Evidence = newDeletion(orphan.Disk)
 	if record, err := r.config.Node.ReadRecord(ctx, orphan.Disk); err == nil {
 		r.engine.SetOrphanDiskSize(orphan.Disk, record.SizeBytes)
-		evidence = r.confirmRedundancy(ctx, orphan.Disk, record, removal.FullStrengthCopyCount)
+		evidence, _ = r.confirmRedundancy(ctx, orphan.Disk, record, removal.FullStrengthCopyCount)
 	} else if !errors.Is(err, diskprotocol.ErrDiskLost) {
 		return err
 	}

@@ -100,3 +100,25 @@ func TestUsedCopyOutlastsAFailedCreationOfItsDisk(t *testing.T) {
 		c.requireCurrentDisk(host)
 	})
 }
+
+func TestCopyIsDeletedBesideTwoThatHaveLostOnlyWhatItHasLost(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		unlisted := c.hosts[0]
+		c.writeBlocks(0, 4*extentBlockCount)
+		c.closeLog()
+		c.waitUntilComplete(c.hosts[:3]...)
+		c.crashHost(unlisted)
+		c.deleteReplica(unlisted)
+		c.corruptBlock(c.hosts[1], 5)
+		c.corruptBlock(c.hosts[2], 5)
+		c.listUnservedBlocks(c.hosts[1]) // The reads find the damage.
+		c.listUnservedBlocks(c.hosts[2])
+		c.startHost(unlisted)
+		if time.Sleep(time.Minute); !unlisted.hasFiles(testDisk) {
+			c.Fatal("the only copy of block 5 was deleted")
+		}
+		c.corruptBlock(unlisted, 5)
+		c.listUnservedBlocks(unlisted)
+		c.waitUntil("the copy is deleted", func() bool { return !unlisted.hasFiles(testDisk) })
+	})
+}

@@ -7,11 +7,13 @@
 // # Evidence for the deletion of other replicas
 //
 // Status.CompleteThrough is zero while the copy has known damage. A copy that was loaded from files and has then filled a hole
-// also reports zero until it has read and verified all its blocks, because it may have been idle for long.
+// also reports zero until it has read and verified all its blocks, because it may have been idle for long. If every copy
+// has lost a block, the evidence is a diskprotocol.Inventory instead, to which the same verification applies.
 //
 // # Deletion of the local copy
 //
 // A copy is deleted if its disk is deleted, if it is empty and nobody has added it to a record, or if a linearizable read
-// of the record does not list it and two listed replicas confirm every write up to Log.Start. Any other unlisted copy is
-// quarantined. Every request names the sender's version of the record, and a deletion on an earlier version is refused.
+// of the record does not list it and two listed replicas confirm every write up to Log.Start, or every write of the copy.
+// Any other unlisted copy is quarantined. Every request names the sender's version of the record, and a deletion on an earlier
+// version is refused.
 package replicaserver

@@ -37,10 +37,10 @@ func (t *tracker) fillCopy(ctx context.Context) {
 			t.goroutines.Go(func() { report(ctx, t.disk, status.DamagedExtentCount) })
 		}
 		outcome, err := t.filler.RunPass(ctx, local)
-		if outcome == repair.Complete {
+		isBlocked := outcome == repair.Blocked || outcome == repair.Exhausted
+		if t.isFillBlocked.Store(isBlocked); isBlocked || outcome == repair.Complete {
 			t.verifyWake.Notify()
 		}
-		t.isFillBlocked.Store(outcome == repair.Blocked || outcome == repair.Exhausted)
 		switch {
 		case err != nil:
 			t.config.Node.Logger.Debug("disk fill is delayed", "disk", t.disk, "error", err)

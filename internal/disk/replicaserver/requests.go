@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
@@ -30,6 +31,7 @@ func (h *requestHandler) registerHandlers() {
 	t := h.replicas.config.Node.Transport
 	diskprotocol.AppendMethod.Handle(t, h.handleAppend)
 	diskprotocol.StatusMethod.Handle(t, h.handleStatus)
+	diskprotocol.InventoryMethod.Handle(t, h.handleInventory)
 	diskprotocol.EntryMethod.Handle(t, h.handleEntry)
 	diskprotocol.ReadMethod.Handle(t, h.handleRead)
 	diskprotocol.AllocationMethod.Handle(t, h.handleAllocation)
@@ -105,6 +107,7 @@ func describeCopy(local replicastore.CopyStatus, isVerified, isFillBlocked bool)
 	status := diskprotocol.Status{
 		Incarnation: local.Incarnation, Applied: held.Applied, HoleCount: held.CountHoles(), MayLackEntries: local.MayLackEntries,
 		IsReadOnly: local.IsReadOnly, IsFillBlocked: isFillBlocked && len(held.Holes) > 0, StoredBytes: local.StoredBytes,
+		IsDamaged: local.DamagedExtentCount > 0,
 	}
 	switch {
 	case !isVerified, local.DamagedExtentCount > 0:
@@ -117,6 +120,23 @@ func describeCopy(local replicastore.CopyStatus, isVerified, isFillBlocked bool)
 		status.Pending = append(status.Pending, pending.Through)
 	}
 	return status
+}
+
+func (h *requestHandler) handleInventory(_ context.Context, _ ids.HostID, request diskprotocol.StatusRequest) (diskprotocol.Inventory, error) {
+	t, local, err := h.replicas.findCopy(request.Disk, request.Version)
+	if err != nil {
+		return diskprotocol.Inventory{}, err
+	}
+	return t.buildInventory(local)
+}
+
+func (t *tracker) buildInventory(local *replicastore.Copy) (diskprotocol.Inventory, error) {
+	status, statusErr := local.GetStatus()
+	isVerified := t.verification.isVerified(status) // The verification may find the damage, so it precedes the list.
+	lost, err := local.ListLostBlocks(0, coverage.EndOfDisk)
+	held := status.Coverage
+	held.Holes = held.Holes.Union(lost.Intersect(held.GetCovered()))
+	return diskprotocol.Inventory{Coverage: held, Pending: status.Pending, IsVerified: isVerified}, errors.Join(statusErr, err)
 }
 
 func (h *requestHandler) handleEntry(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {

@@ -51,6 +51,7 @@ var mutations = []model{
 	{mutation: copyOverwritesLaterStamp, hostCount: 4, budget: budget{writes: 2, changes: 1, copies: 1}},
 	{mutation: removeWithOneOtherCopy, hostCount: 4, budget: budget{writes: 1, changes: 1, revocations: 2, losses: 1}},
 	{mutation: removeWithoutVersionCheck, hostCount: 4, budget: budget{writes: 1, changes: 1, revocations: 2, losses: 1}},
+	{mutation: removeWithPendingEntry, hostCount: 4, budget: budget{writes: 1, changes: 1, revocations: 2, losses: 1}},
 	{mutation: admitRemovedMember, hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1, revocations: 2, losses: 1}},
 	{mutation: probeOneMember, hostCount: 3, budget: budget{writes: 1, attachments: 1}},
 	{mutation: quorumWithOneAnswer, hostCount: 3, lagCount: 1, budget: budget{writes: 1, attachments: 1, rollbacks: 1}},

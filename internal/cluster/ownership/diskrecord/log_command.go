@@ -33,6 +33,8 @@ type Handoff struct {
 type CopyReport struct {
 	Host            ids.HostID `cbor:"1,keyasint"`
 	CompleteThrough Stamp      `cbor:"2,keyasint"`
+	// IncludesDeleted reports that it has applied every write of the replicas that the command deletes.
+	IncludesDeleted bool `cbor:"3,keyasint,omitempty"`
 }
 
 // LogArguments are the fields of a Command that only the operations of this file use.
@@ -84,7 +86,8 @@ func TrimEnds(expected Version, copies []CopyReport) Command {
 }
 
 // DeleteReplicas removes the replicas on hosts, which then delete their files. It is rejected with ErrTooFewCopies if
-// one of them is a member, or unless copies shows that two other replicas have every write up to Log.Start.
+// one of them is a member, or unless copies shows that two other replicas have every write up to Log.Start, or every
+// write of the deleted ones.
 func DeleteReplicas(expected Version, copies []CopyReport, hosts ...ids.HostID) Command {
 	return Command{Operation: operationDeleteReplicas, Expected: expected, Hosts: hosts, Log: LogArguments{Copies: copies}}
 }
@@ -264,7 +267,10 @@ func (r *Record) deleteReplicas(hosts []ids.HostID, copies []CopyReport) error {
 		}
 		r.Replicas = slices.DeleteFunc(r.Replicas, func(replica Replica) bool { return replica.Host == host })
 	}
-	if r.RemovalVersion = r.SetVersion; !r.HasCopiesThrough(r.Log.Start, copies) {
+	r.RemovalVersion = r.SetVersion
+	if !r.hasTwoCopies(copies, func(report CopyReport) bool {
+		return report.IncludesDeleted || !report.CompleteThrough.IsBefore(r.Log.Start)
+	}) {
 		return fmt.Errorf("fewer than %d replicas beside %v have every write up to %s: %w", MinCopyCount, hosts, r.Log.Start, ErrTooFewCopies)
 	}
 	return nil
@@ -272,11 +278,13 @@ func (r *Record) deleteReplicas(hosts []ids.HostID, copies []CopyReport) error {
 
 // HasCopiesThrough reports whether copies shows that two replicas of r have applied every write up to stamp.
 func (r Record) HasCopiesThrough(stamp Stamp, copies []CopyReport) bool {
+	return r.hasTwoCopies(copies, func(report CopyReport) bool { return !report.CompleteThrough.IsBefore(stamp) })
+}
+
+func (r Record) hasTwoCopies(copies []CopyReport, isSufficient func(CopyReport) bool) bool {
 	copyCount := 0
 	for _, replica := range r.Replicas {
-		if slices.ContainsFunc(copies, func(report CopyReport) bool {
-			return report.Host == replica.Host && !report.CompleteThrough.IsBefore(stamp)
-		}) {
+		if slices.ContainsFunc(copies, func(report CopyReport) bool { return report.Host == replica.Host && isSufficient(report) }) {
 			copyCount++
 		}
 	}
