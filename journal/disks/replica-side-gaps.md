@@ -19,21 +19,21 @@ built, because these cases need the model and the conversion of the record first
 
 ## Checkpoints
 
-A checkpoint is a source, and `checkpointer.Upload` commits one. Nothing calls the upload yet. These parts are still methods
-of `blockstore.Store`; they do not depend on the protocol, and should move rather than be copied:
+Both protocols use [one checkpoint service](one-checkpoint-service.md). The new one still differs in these points:
 
-- when to upload, from which replica, and the substitution of an uploader that fails;
-- the check of the bucket for a later history, which must precede every upload and every deletion of an object;
-- the collection and the scrub of objects, and `repair.Checkpoints.ReportLostObject`;
-- pins, clones and the usage report.
-
-An upload fails on a lost block. The old one stores it as corrupt once no copy can supply it, so that checkpoints continue.
-A replica whose only hole is in the checkpoint does not justify a deletion, so a revoked host is released only after a whole fill.
+- A checkpoint does not count as a copy for a deletion, so a revoked host is released only after two whole fills. The model must
+  get that rule first. It would also need the old protocol's confirmation of the checkpoint, and its
+  [parallel verification](last-full-replica.md) before the last full replica ends.
+- A fill uses the checkpoint and the replicas at once. The old one prefers the store, whose traffic is free between zones.
+- The record does not report which replicas lack only checkpointed writes, so `evac status` shows them as rebuilding.
+- After a forced recovery, the stored checkpoints are no source until a whole copy has uploaded a new one. That needs lineage.
+- A lost block is uploaded as corrupt only by a copy that had it. If all remaining copies have a hole for it after the latest checkpoint,
+  uploads stop until the guest overwrites the block.
 
 ## Deletion and space
 
-- `Status.CompleteThrough` stops at any hole and is zero with any damage. One block that every copy has lost therefore prevents
-  all deletions of that disk's replicas until the guest overwrites it. The evidence should be `Coverage.Includes`.
+- Beside a block that every copy has lost, [a replica is deleted](deletion-beside-a-lost-block.md) only if it answers or is known to be missing.
+  A silent one stays listed, no replica with a hole is reported as complete, and files that no manifest names are kept.
 - A new replica displaces reservations, but no replica of another disk. That needs a command of the record, and the ranks of
   the replicas in `DiskLoad.Occupancy`.
 - A host has no backoff after a storage failure, and a draining host that will restart does not keep its files.

@@ -20,6 +20,12 @@ import (
 // replicastore.ErrNoCapacity if one of hosts is full. After a failure it deletes what it has created; a host that it cannot
 // reach deletes its replica by itself. If the creation of the group has failed, the ID cannot be used again.
 func (c *Client) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, hosts []ids.HostID, voters ...ids.HostID) error {
+	return c.CreateDiskFromRecord(ctx, disk, diskrecord.NewLogRecord(sizeBytes, hosts), voters)
+}
+
+// CreateDiskFromRecord is CreateDisk for the initial record, which may be that of a clone.
+func (c *Client) CreateDiskFromRecord(ctx context.Context, disk ids.VMID, record diskrecord.Record, voters []ids.HostID) error {
+	sizeBytes, hosts := record.SizeBytes, record.ListHosts()
 	if err := replicastore.ValidateSize(sizeBytes); err != nil {
 		return err
 	}
@@ -31,7 +37,7 @@ func (c *Client) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64,
 		c.deleteReplicas(cleanupContext, hosts, cleanup)
 		return fmt.Errorf("create replicas of disk %s: %w", disk, err)
 	}
-	if err := diskrecord.Type.Create(ctx, c.node.Groups, disk, listDistinctHosts(slices.Concat(hosts, voters)), diskrecord.NewLogRecord(sizeBytes, hosts)); err != nil {
+	if err := diskrecord.Type.Create(ctx, c.node.Groups, disk, listDistinctHosts(slices.Concat(hosts, voters)), record); err != nil {
 		c.deleteReplicas(cleanupContext, hosts, cleanup)
 		cleanupContext, cancel := context.WithTimeout(cleanupContext, diskpeers.GroupTimeout)
 		defer cancel()

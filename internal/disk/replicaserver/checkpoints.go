@@ -74,7 +74,7 @@ func (t *tracker) describeReplica() (state checkpointer.ReplicaState, isListed b
 // validateUploader returns replicastore.ErrIncomplete unless record shows that the copy on host has, applied or pending, every
 // acknowledged write after the latest checkpoint. A member has those after Log.Start, and its coverage shows the earlier ones.
 func validateUploader(record diskrecord.Record, host ids.HostID, status replicastore.CopyStatus) error {
-	if member, _ := record.Log.GetMember(host); !record.HasReplica(host) || record.Log.IsOpen() && member.Incarnation != status.Incarnation {
+	if !record.HasReplica(host) || !record.Log.ReachesReplica(host, status.Incarnation) {
 		return fmt.Errorf("the replica on host %s is not a member of the log in its incarnation: %w", host, replicastore.ErrIncomplete)
 	}
 	required := coverage.Interval{After: record.Checkpoints.GetUsableStamp(), Through: replicastore.GetLaterStamp(record.Log.Start, status.Coverage.Applied)}

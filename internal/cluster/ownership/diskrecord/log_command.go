@@ -281,6 +281,11 @@ func (r Record) HasCopiesThrough(stamp Stamp, copies []CopyReport) bool {
 	return r.hasTwoCopies(copies, func(report CopyReport) bool { return !report.CompleteThrough.IsBefore(stamp) })
 }
 
+// ReachesReplica reports whether the replica on host, in the given incarnation, has stored every committed entry after Start.
+func (l Log) ReachesReplica(host ids.HostID, incarnation ids.Incarnation) bool {
+	return !l.IsOpen() || slices.Contains(l.Members, Member{Host: host, Incarnation: incarnation})
+}
+
 func (r Record) hasTwoCopies(copies []CopyReport, isSufficient func(CopyReport) bool) bool {
 	copyCount := 0
 	for _, replica := range r.Replicas {
