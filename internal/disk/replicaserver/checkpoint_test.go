@@ -252,8 +252,8 @@ func TestBlockIsUploadedAsCorruptOnlyOnceNoReplicaCanRepairIt(t *testing.T) {
 			c.corruptBlock(host, 5)
 		}
 		c.crashHost(c.hosts[2])
-		c.corruptBlock(c.hosts[0], 700)
-		c.corruptBlock(c.hosts[1], 700)
+		c.corruptBlock(c.hosts[0], 300)
+		c.corruptBlock(c.hosts[1], 300)
 		c.hasObjectStore.Store(true)
 		if time.Sleep(2 * time.Minute); c.readCheckpoints().Latest.Version > 0 {
 			c.Fatal("a checkpoint was committed while a replica was silent")
@@ -327,6 +327,8 @@ func TestReadIsNotDeniedDuringAnOutageOfTheStore(t *testing.T) {
 		for _, host := range c.hosts[:3] {
 			c.crashHost(host)
 			host.diskFS = vfs.NewCrashableMem()
+		}
+		for _, host := range c.hosts[:3] {
 			c.startHost(host)
 			c.waitUntil("the replica is prepared", func() bool {
 				return c.prepareReplica(host, diskprotocol.PrepareRequest{Disk: testDisk, SizeBytes: testSizeBytes, Version: c.record.GetVersion()}) == nil
