@@ -5,17 +5,7 @@ copies. The new protocol is off by default. It must not become the default while
 
 ## Stored data
 
-**The converter of old replica files.** A server lists an old replica as quarantined and never serves it. The converter was not
-built, because these cases need the model and the conversion of the record first:
-
-- `State.Acknowledged` can be far behind, since a probe raises it only in memory. The later batches become pending entries, and
-  nothing decides them on a removed replica: the old record has no `Ends`.
-- A merged batch has blocks of several stamps, and a pending entry has one.
-- A resync may hold blocks of discarded batches. They have stamps between `GapStart` and `First`, like the valid blocks that
-  the resync has already copied. A merge by stamp would keep them, so the converter must read every entry page of such a
-  replica, and make those blocks lost up to the end of the gap.
-- Data of version 2 has no undo log, so an unacknowledged batch has destroyed the values that it overwrote.
-- An absent block must become a hole. `Copy` treats it as lost, but only requests the blocks of damaged extents.
+[The conversion](conversion.md) of old records and replicas is built, and lists what it lacks itself.
 
 ## Checkpoints
 
