@@ -11,6 +11,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskleader"
 	"evac/internal/disk/diskpeers"
@@ -23,7 +24,7 @@ import (
 type logService struct {
 	*diskclient.Client
 	*replicaserver.Server
-	noCheckpoints
+	*checkpointClient
 	noRecovery
 	node        diskpeers.Node
 	leader      *diskleader.Leader
@@ -38,11 +39,12 @@ func openLogService(config blockstore.Config) (*logService, error) {
 	server, err := replicaserver.Open(replicaserver.Config{
 		Node: node, FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes, ReserveFraction: config.ReserveFraction,
 		Removals: config.Removals, JournalSegmentBytes: config.JournalSegmentBytes, ScrubInterval: config.ScrubInterval, ReportDamage: config.ReportDamage,
+		GetObjectStore: config.GetObjectStore, CheckpointInterval: config.CheckpointInterval, Failpoints: config.Failpoints,
 	})
 	if err != nil {
 		return nil, err
 	}
-	s := &logService{Client: diskclient.New(node), Server: server, node: node}
+	s := &logService{Client: diskclient.New(node), Server: server, checkpointClient: checkpointer.NewClient(node, config.GetObjectStore), node: node}
 	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
 	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)
 	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts})

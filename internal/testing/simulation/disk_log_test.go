@@ -83,6 +83,18 @@ func TestDiskLogLeavesRevokedHosts(t *testing.T) {
 	})
 }
 
+func TestDiskLogKeepsItsCheckpointsCurrentAcrossACrash(t *testing.T) {
+	options := diskLogOptions
+	options.HasObjectStore = true
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		createSnapshot(c, subjectVM, "before")
+		getVMHosts(c, subjectVM).replicas[0].Crash()
+		c.WaitUntilConverged()
+		c.WaitUntilCheckpointsIntact()
+	})
+}
+
 func TestDiskLogRefusesAForcedRecovery(t *testing.T) {
 	runParallelCluster(t, Options{UsesDiskLog: true, HostCount: 3}, func(t *testing.T, c *Cluster) {
 		_, err := CallAPI(getAPIHost(c), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
