@@ -20,6 +20,15 @@ Both protocols use [one checkpoint service](one-checkpoint-service.md). The new 
 - A lost block is uploaded as corrupt only by a copy that had it. If all remaining copies have a hole for it after the latest checkpoint,
   uploads stop until the guest overwrites the block.
 
+With `EVAC_SIMULATION_DISK_LOG=1`, 76 of the simulation's 90 tests of the object store, snapshots, images and restores passed in one run. The others:
+
+| Tests | Cause |
+|---|---|
+| Ten | They need a forced recovery. |
+| `TestSnapshotsOfSeveralVolumesServeNoOldData`, `TestRecoveryTrustsSnapshotsOfAllVolumes` | The VM boots although several replicas were rolled back. The file of high-water marks is missing; see below. |
+| `TestStatusReportsWhatTheStoreDoesNotProtect` | It expects a replica that is complete and still depends on the checkpoint. |
+| `TestLostDiskIsDeletedOnlyWithConsentAndKeepsItsCheckpoint` | The VM is still running a minute after all replicas were erased. Whether its checkpoint had every write was not examined. |
+
 ## Deletion and space
 
 - Beside a block that every copy has lost, [a replica is deleted](deletion-beside-a-lost-block.md) only if it answers or is known to be missing.
