@@ -32,8 +32,8 @@ func TestInheritedSnapshotOutlastsWrongRepliesForItsHead(t *testing.T) {
 		})
 		time.Sleep(2 * time.Minute)
 		b.clearHook()
-		err := b.restoreSnapshot("first")
-		knownbug.ExpectFailure(b.t, "absent-head-without-conditions", func(t testing.TB) {
+		t, err := b.t, b.restoreSnapshot("first")
+		knownbug.ExpectFailure(t, "absent-head-without-conditions", func(t testing.TB) {
 			if err != nil {
 				t.Errorf("the restore of the snapshot returned %v, and the bucket has the blocks %v; expected a success", err, listObjectNames(b.Cluster, ".blocks"))
 			}

@@ -1,0 +1,53 @@
+# The independent check of version 4
+
+## Problem
+
+Version 4 changed the code that can destroy data: last copies, the bucket's heads, deletions and the recovery. A model that wrote none of it
+read those paths, aimed faults at them, and recorded real clusters. [Verification](../../docs/verification.md) has the verdicts.
+
+## Aimed faults
+
+| Guess | Result |
+|---|---|
+| A recovery passes over manifests that the store lists but cannot return | **Confirmed** at 320f42c8. It succeeded, and served the outdated survivor. An unreadable head gave the old spec. |
+| A slow store counts as silent | **Confirmed** at a latency of 1 s with four snapshots, not at 0.6 s. `--source checkpoint` was refused too. |
+| The heartbeat stops after the loss of most hosts, until gossip has dropped every lower ID | **Confirmed** at c7baa470 in 1 of 2 runs with 20 agents: the restore exited with 0 and started the VM. Fixed in c737c39d. |
+| A snapshot that is taken during a replacement is lost if one put fails | **Confirmed**, and fixed in c737c39d. |
+| A head that reads as absent is overwritten without its retention | **Confirmed** on a store that ignores conditions. Open: `absent-head-without-conditions`. |
+| The same for a head that reads as damaged | Wrong in 9 runs. The read-back of the first put fails, so the second object survives and prevails. |
+| A replica that is rebuilt during an import keeps the import flag | Wrong in 4 runs |
+| Hosts that return during or after a recovery lose their later writes | Wrong in 13 runs: they became forks, or the disk's content. |
+
+## Records
+
+| Commit | Store | Pools | Violations |
+|---|---|---|---|
+| 320f42c8 | Yes | No | None |
+| 320f42c8 | No | No | None |
+| c7baa470 | No | Yes | 10 revisions of the settings were accepted twice. 6 writes took 15 to 19 s. |
+| c7baa470 | Yes | Yes | 5 revisions of the settings were accepted twice. |
+
+`Setting.SetValue` reports a lost race as a success (`concurrent-settings-updates`). Only the record found that; reading had not.
+The slow writes overlapped a fault that let an agent run for 0.1 s per 1.1 s. The checker's limit is 15 s, and the documented one for a slow host is a minute.
+
+## Earlier reproductions
+
+73 scripts for fixed bugs ran at c7baa470, and 68 passed. The other five failed in their setup:
+
+| Scripts | Cause |
+|---|---|
+| A VM that is deleted shortly before the loss of its cluster | Obsolete: it waits for the removal of a document, and a head now outlives its VM. |
+| Two names that differ only in case | It parses only a TTL of 5 s, and fails at 5e8de8cd too. |
+| Three faults during a rebuild on slow links | They allow 30 s for a release. The last three Raft replicas left after 28.9 s at 5e8de8cd and after 29.7 s now, for an unknown reason. |
+
+## Replaced tests
+
+Every change of an existing test from 5e8de8cd to 320f42c8 was read. The successors are as strict, or their subject was removed with version 2, except:
+
+- `TestRepeatedRedirectFencesFrozenGatewayAfterLostAnnouncement` now has permits, and passes if the gateway ignores its fence socket.
+  `TestFenceSocketStopsPacketOfSupersededEpoch` still fails then.
+- `TestLastCopyKeepsItsSlotBesideEarlierOnes` waits for copies that have had a slot, not for ones that have it.
+- `TestWholeExtentsBypassJournalAndSpaceIsReturned` allows a fifth spare slot, which the undo log holds.
+- `TestDamagedCheckpointReplacesNoOutdatedReplica` no longer expects that a recovery passes over the checkpoint, because that served old data.
+- The simulation deletes and replaces VMs with `accept_data_loss`, so no seed detects a wrong refusal. The records deleted their VMs without it.
+- Two kinds of episode draw from one more variant, so existing seeds have other faults.
