@@ -98,7 +98,7 @@ type NodeConfig struct {
 	StandbyOptions                    standby.Options
 	Failpoints                        *failpoint.Set
 	// UsesDiskLog replicates disks by the protocol of package diskprotocol, which needs no undo log and loses a silent replica in
-	// 200 ms instead of 1.5 s. It is off because it lacks forced recovery and the conversion of existing disks, among others. Only
+	// 200 ms instead of 1.5 s. It is off because it lacks forced recovery, and converts existing disks for good. Only
 	// tests set it, until the gate in journal/disks/before-the-gate.md has passed.
 	UsesDiskLog bool
 	// OpenBucket replaces the S3 client unless it is nil.

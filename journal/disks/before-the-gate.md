@@ -1,14 +1,14 @@
 # What remains before the new disk protocol becomes the default
 
 Writes, reads, discards, growth, imports, takeovers, changes of members, fills, deletion and the closing of a dead writer's log work under
-[the switch](protocol-switch.md). [The replica's side](replica-side-gaps.md) lists its own gaps: the converter of files, the scheduling of checkpoints, displacement and lineage.
+[the switch](protocol-switch.md). [The replica's side](replica-side-gaps.md) lists its own gaps: displacement and lineage.
 
 ## Missing on the side of the writer, the leader and the record
 
 | Subject | What is missing |
 |---|---|
-| Conversion | A command that turns an old record into one with an open log, and its model. The old record does not say which writer wrote last: an attachment may have issued no batch, and pending batches can belong to two writers. A device refuses an old record. |
-| Checkpoints | `diskservice.Checkpoints` returns `ErrUnsupported`, so there are no snapshots, images, clones or backups. The record accepts the commands. A checkpoint does not count for invariant 7, in the code or in the model. |
+| Conversion | [Some states](conversion.md#states-that-are-not-converted) stay unconverted, and nothing opens them without a forced recovery. |
+| Checkpoints | A checkpoint does not count for invariant 7, in the code or in the model. |
 | Forced recovery | `diskservice.Recovery` returns `ErrUnsupported`, and the record rejects `ApplyRecovery` and `SetForked`. See the next section. |
 | Imports | The mark of an unfinished import is in the record only. A forced recovery needs it in the copies and the checkpoints. |
 | Handoff | `Device.Stop` and `AttachAfterHandoff` exist, but no migration carries the final stamp. The target runs an ordinary takeover. |
@@ -41,5 +41,5 @@ The new protocol can fill `diskcopy.Report`, but `diskprotocol.Status` must grow
 | Every regression test and script of a lost disk passes, or has a successor that an independent reviewer finds as strict | Not begun for the tests of `blockstore` and the scripts. Of the simulation, only the tests named `TestDiskLog` have run under the switch. |
 | 10,000 new seeds with aimed crashes, many extents and stalled copies lose nothing | 1,200 seeds of `TestRandomFaults` served no wrong value. One lost a block, after three destructive faults, and [29 more stayed unavailable](last-member-after-a-restart.md). Their disks have 8 extents, and they have no corrupt blocks, no object store, and no revoked host that ends. |
 | The tests catch the model's 17 mutations in the real code | [Done once](apply-after-commit.md#the-same-mutations-in-the-code). CI does not repeat it. |
-| 200 states of the previous release convert with every acknowledged block | Not begun. |
+| 200 states of the previous release convert with every acknowledged block | [Done once](conversion.md#results) for 240 states of its disk service, of which 7 are unavailable under both protocols, and for the recorded clusters without an object store. None is kept as a fixture, and none is from the simulation of whole agents. |
 | An independent test of the real programs | Not begun. No flag selects the protocol. |

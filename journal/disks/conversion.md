@@ -40,13 +40,14 @@ A resync that was interrupted starts its gap again, since its progress was only 
 
 | Check | Result |
 |---|---|
-| The model in `test/models/diskconversion`, which calls the real rules | Four searches of 8,497 to 15,906 stored states have no violation. Each of 8 mutations has a counterexample. Two had none within my first bounds: `trust-head-of-attachment` needs two takeovers, two removals and two additions. |
+| The model in `test/models/diskconversion`, which calls the real rules | Four searches of 8,497 to 15,906 stored states have no violation. Each of 8 mutations has a counterexample. Two had none within my first bounds: `trust-head-of-attachment` was found with two takeovers, two removals and two additions. The searches of `-long` did not finish within 400 s on a busy machine. |
 | A power loss at every write of `ConvertToCopy`, with torn sectors, 30 seeds | Each resumed conversion proves the same blocks. |
 | The first protocol under random faults, a power loss of all hosts, and a conversion under further power losses | 500 seeds gave no wrong block. A third of them destroy a recorded replica's host, and a third roll a host back. 211 had a former copy, 78 an unfinished rebuild and 20 a resync, but only 3 a tail holder and 4 a backed replica, so the test now provokes those. |
+| The same test, with provoked rebuilds | 400 seeds gave no wrong block: 289 had a former copy, 104 a tail holder, 144 an unfinished rebuild, 35 a resync and 29 a backed replica. A converter that keeps every uncommitted value failed only 2 of 60 seeds, so the model and the engine's test carry that rule. |
 | The same states, stored by the code of release 5e8de8cd at cluster versions 2 and 3 | 240 states gave no wrong block. They were not kept. |
 | The eleven recorded clusters of versions 1 to 3 in `test/upgrade` | Every block of every disk has its acknowledged value. The two with an object store were not tried. |
 
-13 of the 500 seeds and 7 of the 240 states stayed unavailable, although the files had every acknowledged block. All had lost a host for good, and the first protocol could
+13 of the 500 seeds, 65 of the 400 and 7 of the 240 states stayed unavailable, although the files had every acknowledged block. All had lost a host for good, and the first protocol could
 not serve the same files either. In the eight that I read, one restarted replica was left that could have every write, and nothing rules out its rollback. The test accepts
 an unavailable disk only after a destroyed or rolled-back host, and only if the first protocol fails on the same files.
 

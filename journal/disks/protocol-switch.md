@@ -12,7 +12,7 @@ provisioner and the backups called over 30 methods of `blockstore.Store`, most o
 | A mode inside `blockstore.Store` | Rejected. Its deletion would be an edit of every function. |
 | A small interface, and a `*blockstore.Store` that is nil under the new protocol | Rejected. Each of about 20 calls would need a check, and a forgotten one is a panic. |
 | A choice per disk, from its record | Rejected. Both protocols would share one engine and one capacity, and releases do not mix anyway. |
-| Four interfaces in `diskservice`: disks, storage, checkpoints and recovery | Built. The last two have an implementation that returns `ErrUnsupported`, so the compiler lists what is missing. |
+| Four interfaces in `diskservice`: disks, storage, checkpoints and recovery | Built. Recovery has an implementation that returns `ErrUnsupported`, so the compiler lists what is missing. |
 
 The switch is `agent.NodeConfig.UsesDiskLog`. No flag or setting reaches it. `EVAC_SIMULATION_DISK_LOG=1` runs any simulation test with it, and CI runs the tests named
 `TestDiskLog`. The simulation's check of the files before each removal reads the new copies too; it would otherwise have passed for want of any copy.

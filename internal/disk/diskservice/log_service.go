@@ -12,6 +12,7 @@ import (
 	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpointer"
+	"evac/internal/disk/conversion"
 	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskleader"
 	"evac/internal/disk/diskpeers"
@@ -28,6 +29,7 @@ type logService struct {
 	noRecovery
 	node        diskpeers.Node
 	leader      *diskleader.Leader
+	converter   *conversion.Converter
 	unsubscribe func()
 }
 
@@ -48,11 +50,19 @@ func openLogService(config blockstore.Config) (*logService, error) {
 	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
 	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)
 	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts})
+	highWaterMarks, err := blockstore.ReadHighWaterMarks(config)
+	if err != nil { // The conversion still compares the replicas with each other.
+		config.Logger.Warn("the recorded progress of the disk replicas is unreadable", "path", config.WitnessPath, "error", err)
+	}
+	s.converter = conversion.Start(conversion.Config{
+		Node: node, Engine: server.GetEngine(), Removals: config.Removals, HighWaterMarks: highWaterMarks, TrackReplica: server.TrackReplica,
+	})
 	return s, nil
 }
 
 func (s *logService) Close() error {
 	s.unsubscribe()
+	s.converter.Close()
 	s.leader.Close()
 	s.Client.Close()
 	s.Server.Close()

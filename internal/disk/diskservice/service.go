@@ -86,7 +86,8 @@ type Recovery interface {
 	DeleteFork(ctx context.Context, disk ids.VMID, host ids.HostID) error
 }
 
-// Open starts the service of one host. All hosts of a cluster must have the same usesLog, from the cluster's creation on.
+// Open starts the service of one host. All hosts of a cluster must have the same usesLog. The first start with it
+// converts the existing disks, so every host must have stopped before, and none may start without it again.
 func Open(config blockstore.Config, usesLog bool) (Service, error) {
 	if usesLog {
 		return openLogService(config)

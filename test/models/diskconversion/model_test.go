@@ -63,6 +63,7 @@ func (m model) search() (int, error) {
 }
 
 func TestEveryStoredStateConverts(t *testing.T) {
+	t.Parallel()
 	searches := shortSearches
 	if *isLong {
 		searches = longSearches
@@ -79,6 +80,7 @@ func TestEveryStoredStateConverts(t *testing.T) {
 }
 
 func TestEachMutationHasACounterexample(t *testing.T) {
+	t.Parallel()
 	for _, m := range mutations {
 		t.Run(string(m.mutation), func(t *testing.T) {
 			t.Parallel()
