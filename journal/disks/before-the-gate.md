@@ -38,8 +38,19 @@ The new protocol can fill `diskcopy.Report`, but `diskprotocol.Status` must grow
 
 | Condition | State |
 |---|---|
-| Every regression test and script of a lost disk passes, or has a successor that an independent reviewer finds as strict | Not begun for the tests of `blockstore` and the scripts. Of the simulation, only the tests named `TestDiskLog` have run under the switch. |
+| Every regression test and script of a lost disk passes, or has a successor that an independent reviewer finds as strict | Not begun for the tests of `blockstore` and the scripts. A part of the simulation [has run](#simulation-tests-under-the-switch) under the switch. |
 | 10,000 new seeds with aimed crashes, many extents and stalled copies lose nothing | 1,200 seeds of `TestRandomFaults` served no wrong value. One lost a block, after three destructive faults, and [29 more stayed unavailable](last-member-after-a-restart.md). Their disks have 8 extents, and they have no corrupt blocks, no object store, and no revoked host that ends. |
 | The tests catch the model's 17 mutations in the real code | [Done once](apply-after-commit.md#the-same-mutations-in-the-code). CI does not repeat it. |
 | 200 states of the previous release convert with every acknowledged block | [Done once](conversion.md#results) for 240 states of its disk service, of which 7 are unavailable under both protocols, and for the recorded clusters without an object store. None is kept as a fixture, and none is from the simulation of whole agents. |
 | An independent test of the real programs | Not begun. No flag selects the protocol. |
+
+## Simulation tests under the switch
+
+One run with `EVAC_SIMULATION_DISK_LOG=1` covered the files on evacuation, failures, transfers, resizing, agent restarts, partitions and releases. 47 tests passed before a panic ended it. Four failed:
+
+| Test | Symptom |
+|---|---|
+| `TestTwoCrashesAfterReleaseOfTwoOfFiveHostsLoseNoWrite` | It needs a forced recovery. |
+| `TestSecondSignalStartsNoDrain` | One VM does not boot while the last of five hosts stays down. A log of two members would explain it; that was not confirmed. |
+| `TestRecordedLastHolderIsNotReleasedAfterRestartWithoutVotes` | The VM never reaches the state that the test waits for. Not analyzed. |
+| `TestRecordedLastHolderIsNotReleased` | The test panics, because it finds no other host for its API calls. Not analyzed. |
