@@ -9,9 +9,9 @@ read those paths, aimed faults at them, and recorded real clusters. [Verificatio
 
 | Guess | Result |
 |---|---|
-| A recovery passes over manifests that the store lists but cannot return | **Confirmed** at 320f42c8. It succeeded, and served the outdated survivor. An unreadable head gave the old spec. |
-| A slow store counts as silent | **Confirmed** at a latency of 1 s with four snapshots, not at 0.6 s. `--source checkpoint` was refused too. |
-| The heartbeat stops after the loss of most hosts, until gossip has dropped every lower ID | **Confirmed** at c7baa470 in 1 of 2 runs with 20 agents: the restore exited with 0 and started the VM. Fixed in c737c39d. |
+| A recovery passes over manifests that the store lists but cannot return | **Confirmed** at 320f42c8 and c25010be. It succeeded, and served the outdated survivor. An unreadable head gave the old spec. |
+| A slow store counts as silent | **Confirmed** at a latency of 1 s with four snapshots, not at 0.6 s. `--source checkpoint` was refused too. It still shows at c25010be. |
+| The heartbeat stops after the loss of most hosts, until gossip has dropped every lower ID | **Confirmed** at c7baa470 in 1 of 2 runs with 20 agents: the restore exited with 0 and started the VM. Fixed in c737c39d: 4 of 4 later runs were refused. |
 | A snapshot that is taken during a replacement is lost if one put fails | **Confirmed**, and fixed in c737c39d. |
 | A head that reads as absent is overwritten without its retention | **Confirmed** on a store that ignores conditions. Open: `absent-head-without-conditions`. |
 | The same for a head that reads as damaged | Wrong in 9 runs. The read-back of the first put fails, so the second object survives and prevails. |
@@ -26,9 +26,14 @@ read those paths, aimed faults at them, and recorded real clusters. [Verificatio
 | 320f42c8 | No | No | None |
 | c7baa470 | No | Yes | 10 revisions of the settings were accepted twice. 6 writes took 15 to 19 s. |
 | c7baa470 | Yes | Yes | 5 revisions of the settings were accepted twice. |
+| 5ace9387, three voters | Yes | Yes | 5 such revisions |
+| c25010be | Yes | Yes | 1 such revision |
+| c25010be | No | No | 2 such revisions |
 
 `Setting.SetValue` reports a lost race as a success (`concurrent-settings-updates`). Only the record found that; reading had not.
-The slow writes overlapped a fault that let an agent run for 0.1 s per 1.1 s. The checker's limit is 15 s, and the documented one for a slow host is a minute.
+The slow writes overlapped a fault that let an agent run for 0.1 s per 1.1 s. The checker's limit is 15 s, and the documented one for a slow host is a minute. The checker detected each of 18 violations that were planted in the first record.
+
+A script found that `evac vm start` fails with `disk_lost` right after `evac vm recover --source checkpoint`, although the VM then starts. The cause is not known.
 
 ## Earlier reproductions
 
@@ -40,9 +45,13 @@ The slow writes overlapped a fault that let an agent run for 0.1 s per 1.1 s. Th
 | Two names that differ only in case | It parses only a TTL of 5 s, and fails at 5e8de8cd too. |
 | Three faults during a rebuild on slow links | They allow 30 s for a release. The last three Raft replicas left after 28.9 s at 5e8de8cd and after 29.7 s now, for an unknown reason. |
 
+The first two passed at 4f9d3152 after those steps were adapted. Of the last three, one passed in a repetition and two with 60 s for the release, which no promise limits to 30 s.
+
+The 16 scripts that need QEMU ran at 4f9d3152, and 15 passed. The one that kills an agent during a cutover finds no guest in that state, at 5e8de8cd too.
+
 ## Replaced tests
 
-Every change of an existing test from 5e8de8cd to 320f42c8 was read. The successors are as strict, or their subject was removed with version 2, except:
+Every change of an existing test from 5e8de8cd to 320f42c8 was read, and later ones were skimmed. The successors are as strict, or their subject was removed with version 2, except:
 
 - `TestRepeatedRedirectFencesFrozenGatewayAfterLostAnnouncement` now has permits, and passes if the gateway ignores its fence socket.
   `TestFenceSocketStopsPacketOfSupersededEpoch` still fails then.
