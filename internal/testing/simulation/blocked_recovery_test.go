@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -209,5 +210,51 @@ func TestRecoveryReportsTheReplacementThatItDrops(t *testing.T) {
 		waitUntilProblem(c, problems.KindVMMissing, true)
 		c.RequireNoError(survivor.CreateVM(&evacv1.VMSpec{Name: subjectVM}))
 		waitUntilProblem(c, problems.KindVMMissing, false)
+	})
+}
+
+// The first recovery gives up the later copy, which returns when the disk's group has lost its majority again.
+func TestRecoveryBesideTwoHistoriesNeedsANamedSource(t *testing.T) {
+	runSilentVolumeCluster(t, func(_ *testing.T, s silentVolumeCluster) {
+		s.current.Crash()
+		time.Sleep(gossipTimeout)
+		s.requireRecovered(s.sendRecovery(&evacv1.RecoverGroupsRequest{}))
+		s.fillDisk(3)
+		time.Sleep(time.Minute)
+		for _, host := range listOtherHosts(s.Cluster, s.survivor) {
+			host.Crash()
+		}
+		s.Heal()
+		s.current.Start()
+		time.Sleep(gossipTimeout)
+		s.AllowLostChanges()
+		s.AllowLostWrites(subjectVM)
+		for range 2 {
+			s.requireBlocked(s.sendRecovery(&evacv1.RecoverGroupsRequest{}), "different histories")
+		}
+		s.RequireNoError(getError(s.recoverFromSource(s.current.Name)))
+		s.requireDisk(2)
+		waitUntilProblem(s.Cluster, problems.KindDiskForked, true)
+	})
+}
+
+// The link fails once the VM's group has its new generation, so the plan has seen the copy that it cannot use.
+func TestHostThatFallsSilentAfterThePlanBlocksTheVM(t *testing.T) {
+	runSilentVolumeCluster(t, func(_ *testing.T, s silentVolumeCluster) {
+		s.Heal()
+		time.Sleep(gossipTimeout)
+		groups := s.survivor.GetNode().Groups
+		unsubscribe := groups.OnChange(ids.KindVM, func(group ids.GroupID) {
+			if groups.GetNewestGeneration(group) > 0 {
+				s.BlockLink(s.survivor, s.current)
+			}
+		})
+		response := s.sendRecovery(&evacv1.RecoverGroupsRequest{})
+		unsubscribe()
+		s.requireBlocked(response, s.current.Name)
+		s.Heal()
+		time.Sleep(gossipTimeout)
+		s.requireRecovered(s.sendRecovery(&evacv1.RecoverGroupsRequest{}))
+		s.requireDisk(2)
 	})
 }

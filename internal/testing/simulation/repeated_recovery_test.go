@@ -77,12 +77,27 @@ func TestRecoveryFailsIfCatalogHasNoSurvivor(t *testing.T) {
 }
 
 func TestRecoveryNamesAVMThatOnlyTheObjectStoreHas(t *testing.T) {
-	for name, isDismissed := range map[string]bool{"dismissed": true, "returned and deleted": false} {
-		t.Run(name, func(t *testing.T) { checkVMThatOnlyTheObjectStoreHas(t, isDismissed) })
+	for name, endProblem := range map[string]func(*Cluster, ids.VMID){
+		"dismissed": func(c *Cluster, _ ids.VMID) {
+			c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).DismissMissingVM, &evacv1.DismissMissingVMRequest{Name: subjectVM})))
+		},
+		"restored": func(c *Cluster, vm ids.VMID) {
+			c.AddHost()
+			c.AddHost()
+			request := &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: vm.String(), Stopped: true}
+			c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).RestoreBackup, request)))
+		},
+		"returned and deleted": func(c *Cluster, _ ids.VMID) {
+			restoreCluster(c)
+			time.Sleep(2 * time.Minute)
+			c.RequireNoError(getAPIHost(c).DeleteVM(subjectVM))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkVMThatOnlyTheObjectStoreHas(t, endProblem) })
 	}
 }
 
-func checkVMThatOnlyTheObjectStoreHas(t *testing.T, isDismissed bool) {
+func checkVMThatOnlyTheObjectStoreHas(t *testing.T, endProblem func(*Cluster, ids.VMID)) {
 	runParallelCluster(t, Options{HostCount: 4, GroupSize: 5, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
 		outdated := c.ListHosts()[3]
 		time.Sleep(gossipTimeout)
@@ -103,18 +118,11 @@ func checkVMThatOnlyTheObjectStoreHas(t *testing.T, isDismissed bool) {
 			}
 		}
 		waitUntilProblem(c, problems.KindVMMissing, true)
-		if isDismissed {
-			c.RequireNoError(getError(CallAPI(outdated, (*apiserver.Server).DismissMissingVM, &evacv1.DismissMissingVMRequest{Name: subjectVM})))
-		} else {
-			restoreCluster(c)
-			time.Sleep(2 * time.Minute)
-			c.RequireNoError(outdated.DeleteVM(subjectVM))
-		}
+		endProblem(c, vm)
 		waitUntilProblem(c, problems.KindVMMissing, false)
 		if response := recoverAll(c); len(response.Failures) > 0 {
 			t.Errorf("the recovery has the failures %v, expected none", response.Failures)
 		}
-		restoreCluster(c)
 	})
 }
 
