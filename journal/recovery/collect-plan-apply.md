@@ -69,6 +69,10 @@ On paper it gave one address to two VMs if the holder returned between those ste
 - Passing the backing of an adopted replica in an existing field changed the effect of recorded commands of versions 2 and 3. The replay test found it.
 - The property test, at seed 15, found a named source that had the highest stamps but lacked another history's writes. The plan reported no loss.
 - The plan first took the import flag only from a source. If only the VM's group is lost, the disk has no source, and the flag matters most.
+- A store that lists an object but answers its read with "missing" or with damaged bytes counted as one without that object, and an outdated replica was served.
+  An unreadable head or latest manifest now blocks the VM like a silent store, and the stamp of the head's checkpoint counts as acknowledged.
+- All reads for one VM were serial and shared 15 s, which four snapshots exceeded at a latency of 1 s. The checkpoints are now read in parallel, with a timeout of their own.
+- A block gives the VM's group a majority, beside which a deletion in the store was ignored. So a repetition revived a VM that was deleted. It now fails with both remedies.
 
 ## What cannot be fixed
 

@@ -2,9 +2,12 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -17,8 +20,9 @@ import (
 )
 
 const (
-	// storeTimeout bounds the reads of the object store for one VM.
-	storeTimeout = 15 * time.Second
+	// storeTimeout bounds the read of the head of one VM, and checkpointsTimeout the reads of its checkpoints that follow.
+	storeTimeout       = 15 * time.Second
+	checkpointsTimeout = 45 * time.Second
 	// maxCheckpointCount bounds the checkpoints that are offered to the operator.
 	maxCheckpointCount = 4
 )
@@ -32,47 +36,82 @@ func (r *run) collectBucket(ctx context.Context, e *Evidence) BucketEvidence {
 	if err := r.storeTimeout.Load(); err != nil {
 		return BucketEvidence{Failure: (*err).Error()}
 	}
-	ctx, cancel := context.WithTimeout(objectstore.WithoutStallRetries(ctx), storeTimeout)
-	defer cancel()
-	bucket, err := r.readBucket(ctx, e)
-	if err == nil {
-		return bucket
-	}
-	if ctx.Err() != nil {
-		r.storeTimeout.Store(&err)
-	}
-	return BucketEvidence{Failure: err.Error()}
-}
-
-func (r *run) readBucket(ctx context.Context, e *Evidence) (bucket BucketEvidence, err error) {
-	if r.Objects.GetStore() == nil { // Only another agent knows the setting, which a rebuilt catalog gets from it.
-		<-r.catalogDone
-	}
-	store, err := r.Objects.RequireStore(ctx)
+	ctx = objectstore.WithoutStallRetries(ctx)
+	store, head, err := r.readHead(ctx, e.Record.ID)
 	if err != nil {
-		return bucket, err
+		return BucketEvidence{Failure: err.Error()}
 	}
-	heads, err := vmhead.LoadHeads(ctx, store, e.Record.ID)
-	if err != nil {
-		return bucket, err
-	}
-	head := heads[e.Record.ID]
-	if bucket.IsDeleted = head.IsDeleted(); head.HasDocument() {
+	bucket := BucketEvidence{IsDeleted: head.IsDeleted()}
+	if head.Damage != nil {
+		bucket.Damage = fmt.Sprintf("the VM's spec (%v)", head.Damage)
+	} else if head.HasDocument() {
 		bucket.Settings = convertDocument(e.Record, head.Document)
 	}
 	if isDiskIntact(e) && len(r.request.Sources) == 0 {
-		return bucket, nil
+		return bucket
 	}
+	if err := collectCheckpoints(ctx, store, e, &bucket); err != nil {
+		return BucketEvidence{Failure: err.Error()}
+	}
+	isLater := len(bucket.Checkpoints) == 0 || head.Checkpoint.Version > bucket.Checkpoints[0].Checkpoint.Version
+	if isLater && strings.HasPrefix(head.Checkpoint.Manifest, checkpoint.GetDiskPrefix(e.Record.ID)) {
+		bucket.Acknowledged = head.Checkpoint.Stamp
+	}
+	return bucket
+}
+
+// readHead sets head.Damage also for a head that the store lists, but reports as missing.
+func (r *run) readHead(ctx context.Context, vm ids.VMID) (store *objectstore.Store, head vmhead.Head, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			r.storeTimeout.Store(&err)
+		}
+	}()
+	if r.Objects.GetStore() == nil { // Only another agent knows the setting, which a rebuilt catalog gets from it.
+		<-r.catalogDone
+	}
+	if store, err = r.Objects.RequireStore(ctx); err != nil {
+		return nil, head, err
+	}
+	heads, err := vmhead.LoadHeads(ctx, store, vm)
+	head, exists := heads[vm]
+	if err != nil || exists {
+		return store, head, err
+	}
+	isListed, err := vmhead.IsListed(ctx, store, vm)
+	if isListed {
+		head.Damage = objectstore.ErrNotFound
+	}
+	return store, head, err
+}
+
+func collectCheckpoints(ctx context.Context, store *objectstore.Store, e *Evidence, bucket *BucketEvidence) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointsTimeout)
+	defer cancel()
 	names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(e.Record.ID))
-	if err != nil || len(names) == 0 {
-		bucket.MissingPins = listMissingPins(e.Record.ID, e.Disk.Checkpoints.Pins, nil)
-		return bucket, err
+	if err != nil {
+		return err
+	} else if len(names) > 0 {
+		bucket.LastVersion = checkpoint.GetVersion(names[len(names)-1])
 	}
 	manifestNames := checkpoint.ListManifests(names)
-	bucket.LastVersion = checkpoint.GetVersion(names[len(names)-1])
 	bucket.MissingPins = listMissingPins(e.Record.ID, e.Disk.Checkpoints.Pins, manifestNames)
-	bucket.Checkpoints, err = readCheckpoints(ctx, store, manifestNames)
-	return bucket, err
+	for batch := range slices.Chunk(manifestNames, maxCheckpointCount) {
+		reports, err := readCheckpoints(ctx, store, batch)
+		if err != nil {
+			return err
+		} else if batch[0] == manifestNames[0] && !reports[0].IsCheckpoint() {
+			bucket.Damage = "the latest checkpoint " + batch[0]
+		}
+		bucket.Checkpoints = append(bucket.Checkpoints, slices.DeleteFunc(reports, func(report diskcopy.Report) bool { return !report.IsWritten() })...)
+		if len(bucket.Checkpoints) >= maxCheckpointCount {
+			bucket.Checkpoints = bucket.Checkpoints[:maxCheckpointCount]
+			break
+		}
+	}
+	return nil
 }
 
 // convertDocument returns the settings of document. Its IsImporting lasts until a checkpoint has the import, so it proves no
@@ -103,29 +142,25 @@ func listMissingPins(disk ids.VMID, pins []diskrecord.Pin, manifestNames []strin
 	return missing
 }
 
-// readCheckpoints passes over a manifest that is lost, because nothing tells which writes it had.
-func readCheckpoints(ctx context.Context, store *objectstore.Store, manifestNames []string) (reports []diskcopy.Report, _ error) {
-	for _, name := range manifestNames {
-		reader, err := checkpoint.Open(ctx, store, name, storePriority)
-		if objectstore.IsObjectLost(err) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		report := describeCheckpoint(name, reader.Manifest)
-		if err := reader.Verify(ctx); objectstore.IsObjectLost(err) {
-			report.IsUnreadable = true
-		} else if err != nil {
-			return nil, err
-		}
-		if report.IsWritten() {
-			reports = append(reports, report)
-		}
-		if len(reports) == maxCheckpointCount {
-			break
-		}
+// readCheckpoints returns one report for each of manifestNames, which is zero if the manifest is lost.
+func readCheckpoints(ctx context.Context, store *objectstore.Store, manifestNames []string) ([]diskcopy.Report, error) {
+	reports := make([]diskcopy.Report, len(manifestNames))
+	var reads errgroup.Group
+	for index, name := range manifestNames {
+		reads.Go(func() error {
+			reader, err := checkpoint.Open(ctx, store, name, storePriority)
+			if err == nil {
+				err = reader.Verify(ctx)
+				reports[index] = describeCheckpoint(name, reader.Manifest)
+				reports[index].IsUnreadable = err != nil
+			}
+			if objectstore.IsObjectLost(err) {
+				return nil
+			}
+			return err
+		})
 	}
-	return reports, nil
+	return reports, reads.Wait()
 }
 
 func describeCheckpoint(name string, manifest checkpoint.Manifest) diskcopy.Report {

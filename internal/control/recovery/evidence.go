@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/diskcopy"
 )
@@ -66,6 +67,10 @@ type Evidence struct {
 type BucketEvidence struct {
 	// Failure, unless it is empty, says why the store did not answer. The other fields are then zero.
 	Failure string
+	// Damage, unless it is empty, names the head or the latest manifest, which the store lists but does not return intact.
+	Damage string
+	// Acknowledged is the stamp of the head's checkpoint if that is later than all of Checkpoints, and otherwise zero.
+	Acknowledged diskrecord.Stamp
 	// IsDeleted is true if the store has the VM's deletion.
 	IsDeleted bool
 	// Settings has a zero Revision if the store has no spec, or none of a known revision.

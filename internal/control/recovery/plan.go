@@ -90,6 +90,10 @@ func ComputePlan(e *Evidence, request Request) Plan {
 		return Plan{Action: ActionDelete, Err: ErrDeleted}
 	case e.IsRemoved, e.IsDiskDestroyed:
 		return Plan{Action: ActionRefuse, Err: ErrDeleted}
+	case e.Bucket.IsDeleted && e.Record.RecoveryBlock != nil && e.Record.Intent != vmrecord.IntentDeleted && len(request.Sources) == 0:
+		// The recovery that blocked the VM has rebuilt its group without reading the deletion.
+		return Plan{Action: ActionRefuse, Err: fmt.Errorf("%w: the object store has its deletion; repeat that with evac vm delete %s --accept-data-loss, "+
+			"or keep the VM with evac vm recover %[2]s --source COPY", ErrBlocked, e.Record.Spec.Name)}
 	case e.HasSupersededMajority && !request.IsForOneVM:
 		return Plan{Action: ActionRefuse, Err: errMissedRecovery}
 	case isRebuilt && e.IsUnlisted && !request.IsForOneVM:
@@ -144,8 +148,12 @@ func findBlock(e *Evidence, request Request, choice sourceChoice) *vmrecord.Reco
 	if len(silentHosts) > 0 {
 		reasons = append(reasons, fmt.Sprintf("the hosts %v did not answer, and may have later data", silentNames))
 	}
-	if e.Bucket.Failure != "" && !slices.Contains(request.Ignored, ObjectStoreName) {
-		reasons, silentNames = append(reasons, "the object store did not answer, and may have later data"), append(silentNames, ObjectStoreName)
+	if (e.Bucket.Failure != "" || e.Bucket.Damage != "") && !slices.Contains(request.Ignored, ObjectStoreName) {
+		reason := "the object store did not answer, and may have later data"
+		if e.Bucket.Damage != "" {
+			reason = fmt.Sprintf("the object store did not return %s, which may have later data", e.Bucket.Damage)
+		}
+		reasons, silentNames = append(reasons, reason), append(silentNames, ObjectStoreName)
 	}
 	if len(choice.conflict) > 0 {
 		reasons = append(reasons, fmt.Sprintf("the copies %s and %s of the disk have different histories", e.getCopyName(choice.conflict[0]), e.getCopyName(choice.conflict[1])))

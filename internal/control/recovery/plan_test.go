@@ -83,6 +83,10 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 	type change = func(*Evidence)
 	silenceHost := func(e *Evidence) { e.Disk.SilentHosts = []ids.HostID{2} }
 	silenceStore := func(e *Evidence) { e.Bucket.Failure = "timeout" }
+	damageStore := func(e *Evidence) { e.Bucket.Damage = "the latest checkpoint" }
+	proveWrite := func(sequence uint64) change { return func(e *Evidence) { e.Bucket.Acknowledged = makeStamp(sequence) } }
+	storeDeletion := func(e *Evidence) { e.Bucket.IsDeleted = true }
+	ignoreStore := Request{Ignored: []string{ObjectStoreName}}
 	rememberHost := func(host ids.HostID) change {
 		return func(e *Evidence) { e.Record.RecoveryBlock = &vmrecord.RecoveryBlock{SilentHosts: []ids.HostID{host}} }
 	}
@@ -120,6 +124,10 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 
 		{"silent host", []change{silenceHost}, Request{}, ActionBlock, "", "--ignore host-2"},
 		{"silent store", []change{silenceStore}, one, ActionBlock, "", "--ignore object-store"},
+		{"damaged object", []change{damageStore}, one, ActionBlock, "", "did not return the latest checkpoint"},
+		{"ignored damage", []change{damageStore, proveWrite(10)}, ignoreStore, ActionRecover, "host-1", ""},
+		{"ignored damage covers no proven loss", []change{damageStore, proveWrite(11)}, ignoreStore, ActionAwaitDisk, "", "lacks acknowledged"},
+		{"named source beside damage", []change{damageStore, proveWrite(11)}, nameSources("host-1"), ActionRecover, "host-1", "up to 1.b"},
 		{"silent host beside consent to a stale copy", []change{silenceHost}, Request{IsForOneVM: true, AllowsStaleCopy: true}, ActionBlock, "", "host-2"},
 		{"remembered host is dead", []change{heal, rememberHost(8)}, Request{}, ActionBlock, "", "host-8"},
 		{"remembered host answers", []change{rememberHost(2)}, Request{}, ActionRecover, "host-1", ""},
@@ -145,6 +153,7 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 		{"checkpoint without a lineage", []change{removeLineages}, one, ActionAwaitDisk, "", "second --source"},
 		{"named replica and checkpoint", []change{removeLineages}, nameSources("checkpoint", "host-1"), ActionRecover, "host-1", ""},
 		{"unused disk", []change{removeReplicas, func(e *Evidence) { e.Record.BootID = 0 }}, Request{}, ActionRecover, "", ""},
+		{"disk whose head proves a write", []change{removeReplicas, proveWrite(1), func(e *Evidence) { e.Record.BootID = 0 }}, Request{}, ActionAwaitDisk, "", ""},
 		{"disk that only seems unused", []change{removeReplicas, addCheckpoints(makeCheckpoint(7, 20)), func(e *Evidence) { e.Record.BootID = 0 }}, Request{}, ActionAwaitDisk, "", ""},
 
 		{"unknown source", nil, nameSources("host-3"), ActionRefuse, "", "[host-1]"},
@@ -156,8 +165,10 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 		{"missed recovery", []change{func(e *Evidence) { e.HasSupersededMajority = true }}, Request{}, ActionRefuse, "", "missed an earlier recovery"},
 		{"unlisted VM", []change{func(e *Evidence) { e.IsUnlisted = true }}, Request{}, ActionRefuse, "", "may have been deleted"},
 		{"tombstone", []change{func(e *Evidence) { e.IsRemoved = true }}, one, ActionRefuse, "", "has been deleted"},
-		{"deletion in the store", []change{func(e *Evidence) { e.Bucket.IsDeleted = true }}, Request{}, ActionDelete, "", ""},
-		{"deletion in the store beside a majority", []change{heal, func(e *Evidence) { e.Bucket.IsDeleted = true }}, one, ActionNone, "", ""},
+		{"deletion in the store", []change{storeDeletion}, Request{}, ActionDelete, "", ""},
+		{"deletion in the store beside a majority", []change{heal, storeDeletion}, one, ActionNone, "", ""},
+		{"deletion in the store of a blocked VM", []change{heal, rememberHost(2), storeDeletion}, Request{}, ActionRefuse, "", "evac vm delete lobby"},
+		{"named source for that VM", []change{heal, rememberHost(2), storeDeletion}, nameSources("host-1"), ActionRecover, "", ""},
 	} {
 		e := makeEvidence()
 		for _, applyChange := range test.changes {

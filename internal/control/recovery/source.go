@@ -62,7 +62,8 @@ func isDiskIntact(e *Evidence) bool {
 // isDiskUnused reports whether no evidence shows a writer, so that a new replica is as good as a lost one.
 func isDiskUnused(e *Evidence) bool {
 	isNeverImported := e.Record.ImportState == vmrecord.ImportNone || e.Record.ImportState == vmrecord.ImportAwaited
-	return e.Record.BootID == 0 && isNeverImported && !slices.ContainsFunc(e.listCopies(), diskcopy.Report.IsWritten)
+	isWritten := slices.ContainsFunc(e.listCopies(), diskcopy.Report.IsWritten) || diskrecord.OriginStamp.IsBefore(e.Bucket.Acknowledged)
+	return e.Record.BootID == 0 && isNeverImported && !isWritten
 }
 
 // listCurrentHistory omits the quarantined forks and all but the latest checkpoint, which earlier recoveries may have left.
@@ -73,7 +74,7 @@ func listCurrentHistory(e *Evidence) []diskcopy.Report {
 
 // findAcknowledged returns the latest write that any evidence shows to be acknowledged.
 func findAcknowledged(e *Evidence) diskrecord.Stamp {
-	acknowledged := e.Disk.Acknowledged
+	acknowledged := replicastore.GetLaterStamp(e.Disk.Acknowledged, e.Bucket.Acknowledged)
 	for _, report := range listCurrentHistory(e) {
 		acknowledged = replicastore.GetLaterStamp(acknowledged, report.Acknowledged)
 	}

@@ -140,6 +140,12 @@ func LoadHeads(ctx context.Context, store *objectstore.Store, vms ...ids.VMID) (
 	return heads, err
 }
 
+// IsListed reports whether a listing has an object of the head of vm. A faulty store may still answer a read with ErrNotFound.
+func IsListed(ctx context.Context, store *objectstore.Store, vm ids.VMID) (bool, error) {
+	objects, err := store.List(ctx, formatName(Prefix, vm))
+	return len(objects) > 0, err
+}
+
 // Fingerprint is derived from a listing. It changes when the head does, unless the store's clock and the size do not.
 type Fingerprint string
 

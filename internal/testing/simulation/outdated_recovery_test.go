@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,55 @@ func TestRecoveryBesideASilentStoreServesNoOutdatedHolder(t *testing.T) {
 			runBackupCluster(t, bucket, (*backupCluster).restoreGrownDisk)
 		})
 	}
+}
+
+func TestRecoveryBesideUnreadableObjectsServesNoOutdatedHolder(t *testing.T) {
+	for name, injectFault := range map[string]func(*objectstoretest.Bucket){
+		"missing": func(bucket *objectstoretest.Bucket) { bucket.SetFaults(objectstoretest.Faults{MissingFraction: 1}) },
+		"damaged": func(bucket *objectstoretest.Bucket) { bucket.SetFaults(objectstoretest.Faults{DamageFraction: 1}) },
+		"interrupted head": func(bucket *objectstoretest.Bucket) {
+			setInterrupted(bucket, func(name string) bool { return strings.Contains(name, ".head") })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+				b.createFilledVM(1)
+				b.requireBlocked(b.recoverFromOutdatedHost(true, func() { injectFault(b.bucket) }), "object store")
+				b.bucket.SetFaults(objectstoretest.Faults{})
+				setInterrupted(b.bucket, func(string) bool { return false })
+				b.requireRecovered(recoverAll(b.Cluster))
+				b.requireGrownDisk()
+				b.requireUpdatedSpec()
+			})
+		})
+	}
+}
+
+func TestHeadProvesTheWritesOfALostManifest(t *testing.T) {
+	t.Parallel()
+	runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.requireBlocked(b.recoverFromOutdatedHost(true, func() { editObjects(b.bucket, ".manifest", nil, flipFirstByte) }), "latest checkpoint")
+		response, err := b.api.RecoverGroups(t.Context(), &evacv1.RecoverGroupsRequest{All: true, Ignored: []string{"object-store"}})
+		if b.RequireNoError(err); len(response.RecoveredVms) > 0 || !hasFailure(response, "lacks acknowledged") {
+			b.t.Fatalf("the recovery returned %v, expected a failure for the writes that the replica lacks", response)
+		}
+	})
+}
+
+func TestRecoveryReadsManyCheckpointsFromASlowStore(t *testing.T) {
+	t.Parallel()
+	runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		for index := range 4 {
+			createSnapshot(b.Cluster, subjectVM, fmt.Sprint("snapshot-", index))
+			b.fillDisk(1)
+		}
+		b.requireRecovered(b.recoverFromOutdatedHost(true, func() { b.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second}) }))
+		b.bucket.SetFaults(objectstoretest.Faults{})
+		b.requireGrownDisk()
+	})
 }
 
 func (b *backupCluster) requireUpdatedSpec() {

@@ -9,6 +9,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/operator/apiserver"
 	"evac/internal/operator/problems"
 )
@@ -222,6 +223,30 @@ func TestRebuiltCatalogDoesNotListDeletedVM(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first recovery cannot read the deletion, and rebuilds the VM's group to store the block.
+func TestRepeatedRecoveryDoesNotReviveBlockedVMThatWasDeleted(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 4, GroupSize: 5, HasObjectStore: true}, func(t *testing.T, c *Cluster) {
+		voter, vm := deleteVMWithoutVoter(c)
+		eraseRunningHosts(c)
+		c.AllowLostChanges()
+		c.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		voter.Start()
+		time.Sleep(gossipTimeout)
+		if response := recoverAll(c); !hasFailure(response, "the object store did not answer") {
+			t.Fatalf("the recovery returned %v, expected a block", response)
+		}
+		c.bucket.SetFaults(objectstoretest.Faults{})
+		time.Sleep(5 * time.Minute)
+		if response := recoverAll(c); len(response.RecoveredVms) > 0 || !hasFailure(response, "the object store has its deletion") {
+			t.Fatalf("the recovery returned %v, expected a failure for the deletion", response)
+		}
+		c.RequireNoError(getError(CallAPI(voter, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: subjectVM, AcceptDataLoss: true})))
+		if response := recoverAll(c); len(response.RecoveredVms)+len(response.Failures) > 0 {
+			t.Errorf("the recovery after the deletion of VM %s returned %v, expected no VM and no failure", vm, response)
+		}
+	})
 }
 
 // Without an object store, the remaining files equal those of a cluster that never deleted the VM.
