@@ -144,8 +144,8 @@ func TestConcurrentDisplacementsLeaveOneCopy(t *testing.T) {
 			})
 		}
 		preparations.Wait()
-		if holders := filterHosts([]hostNumber{4, 5}, func(host hostNumber) bool { return slices.Contains(c.hosts[host].store.GetUsage().Replicas, 2) }); len(holders) != 1 {
-			t.Errorf("hosts %v have files of disk 2, expected one", holders)
+		if replicaHosts := filterHosts([]hostNumber{4, 5}, func(host hostNumber) bool { return slices.Contains(c.hosts[host].store.GetUsage().Replicas, 2) }); len(replicaHosts) != 1 {
+			t.Errorf("hosts %v have files of disk 2, expected one", replicaHosts)
 		}
 	})
 }

@@ -116,9 +116,9 @@ func TestLeavingHostsOutlastReplicaHostsAndVoters(t *testing.T) {
 					host.Terminate()
 				}
 				time.Sleep(time.Minute)
-				holders := getVMHosts(c, subjectVM).replicas
-				if len(holders) != 2 || slices.Contains(holders, nil) || slices.ContainsFunc(holders, isReleased) {
-					t.Fatalf("the disk has %d replicas, expected two on running hosts that are not released", len(holders))
+				replicaHosts := getVMHosts(c, subjectVM).replicas
+				if len(replicaHosts) != 2 || slices.Contains(replicaHosts, nil) || slices.ContainsFunc(replicaHosts, isReleased) {
+					t.Fatalf("the disk has %d replicas, expected two on running hosts that are not released", len(replicaHosts))
 				}
 				for range 3 {
 					c.AddHost()
