@@ -31,3 +31,6 @@ repeats it.
 ## Test
 
 `TestDelayedChangeOfAHostOrASettingDoesNotUndoALaterOne` delays each call in both directions, with and without a revision.
+
+**A miss.** An independent tester (a model) recorded concurrent calls, and 15 of 1,161 revisions were accepted twice. The loser of the compare-and-swap counted as executed
+just before the winner, which is right only without a revision. With one it now fails with `unavailable`, since its proposal may have been delivered twice.

@@ -94,11 +94,13 @@ func (s Setting[T]) Update(ctx context.Context, c *Client, change func(current T
 }
 
 // SetValue commits value once. A change that makes it fail may have followed an earlier delivery, and so prevails.
+// That counts as a success, unless the operator's request has excluded other changes by its revision.
 func (s Setting[T]) SetValue(ctx context.Context, c *Client, value T) error {
-	if err := s.UpdateOnce(ctx, c, func(T) (T, error) { return value, nil }); !errors.Is(err, errSettingChanged) {
-		return err
+	err := s.UpdateOnce(ctx, c, func(T) (T, error) { return value, nil })
+	if request := getSettingsRequest(ctx); errors.Is(err, errSettingChanged) && (request == nil || !request.isConditional) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // UpdateOnce is Update, but fails if the setting changes concurrently, because a second proposal could undo that change.

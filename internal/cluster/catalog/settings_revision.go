@@ -30,6 +30,8 @@ type settingsRequestKey struct{}
 // settingsRequest is an operator's request, which changes several settings in turn.
 type settingsRequest struct {
 	baseRevision SettingsRevision
+	// isConditional is true if the operator has named baseRevision.
+	isConditional bool
 	// ownRevisions holds the revision that the request has given each setting.
 	ownRevisions map[string]uint64
 }
@@ -37,8 +39,8 @@ type settingsRequest struct {
 // BeginSettingsRequest returns a context under which an update fails if another request has set its setting after
 // baseRevision, however long the caller has stalled. An update that changes no value then still increases the
 // revision, so that it supersedes earlier requests. The updates must not run concurrently.
-func BeginSettingsRequest(ctx context.Context, baseRevision SettingsRevision) context.Context {
-	return context.WithValue(ctx, settingsRequestKey{}, &settingsRequest{baseRevision, map[string]uint64{}})
+func BeginSettingsRequest(ctx context.Context, baseRevision SettingsRevision, isConditional bool) context.Context {
+	return context.WithValue(ctx, settingsRequestKey{}, &settingsRequest{baseRevision, isConditional, map[string]uint64{}})
 }
 
 // getSettingsRequest returns nil outside an operator's request.

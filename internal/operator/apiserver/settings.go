@@ -81,7 +81,7 @@ func (s *Server) beginSettingsRequest(ctx context.Context, expectedRevision uint
 		return nil, newRefusal(connect.CodeAborted, client.RefusalOutdated,
 			"the settings have changed: their revision is %d, expected %d; the request was not executed", revision, expectedRevision)
 	}
-	return catalog.BeginSettingsRequest(ctx, revision), nil
+	return catalog.BeginSettingsRequest(ctx, revision, expectedRevision != 0), nil
 }
 
 // UpdateSettings implements the API call of the same name. After its first commit, only an outage can fail it.

@@ -6,7 +6,6 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/operator/apiserver"
-	"evac/internal/testing/knownbug"
 )
 
 func TestOnlyOneOfConcurrentSettingsUpdatesWithOneRevisionSucceeds(t *testing.T) {
@@ -25,10 +24,8 @@ func TestOnlyOneOfConcurrentSettingsUpdatesWithOneRevisionSucceeds(t *testing.T)
 				doubleSuccessCount++
 			}
 		}
-		knownbug.ExpectFailure(t, "concurrent-settings-updates", func(t testing.TB) {
-			if doubleSuccessCount > 0 {
-				t.Errorf("both updates succeeded with each of %d revisions, expected at most one per revision", doubleSuccessCount)
-			}
-		})
+		if doubleSuccessCount > 0 {
+			t.Errorf("both updates succeeded with each of %d revisions, expected at most one per revision", doubleSuccessCount)
+		}
 	})
 }
