@@ -60,7 +60,6 @@ func (r *run) collectBucket(ctx context.Context, e *Evidence) BucketEvidence {
 	return bucket
 }
 
-// readHead sets head.Damage also for a head that the store lists, but reports as missing.
 func (r *run) readHead(ctx context.Context, vm ids.VMID) (store *objectstore.Store, head vmhead.Head, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -75,15 +74,7 @@ func (r *run) readHead(ctx context.Context, vm ids.VMID) (store *objectstore.Sto
 	if store, err = r.Objects.RequireStore(ctx); err != nil {
 		return nil, head, err
 	}
-	heads, err := vmhead.LoadHeads(ctx, store, vm)
-	head, exists := heads[vm]
-	if err != nil || exists {
-		return store, head, err
-	}
-	isListed, err := vmhead.IsListed(ctx, store, vm)
-	if isListed {
-		head.Damage = objectstore.ErrNotFound
-	}
+	head, err = vmhead.Load(ctx, store, vm)
 	return store, head, err
 }
 

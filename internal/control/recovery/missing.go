@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -104,23 +103,10 @@ func (r *run) loadAllHeads(ctx context.Context) (heads map[ids.VMID]vmhead.Head,
 	if errors.Is(err, objectstore.ErrNotConfigured) {
 		return nil, false, nil
 	} else if err == nil {
-		heads, err = loadListedHeads(ctx, store)
+		heads, err = vmhead.LoadHeads(ctx, store)
 	}
 	if err != nil {
 		return nil, true, fmt.Errorf("read the stored VMs: %w", err)
 	}
 	return heads, true, nil
-}
-
-// loadListedHeads fails if the store reports a head that it lists as missing.
-func loadListedHeads(ctx context.Context, store *objectstore.Store) (map[ids.VMID]vmhead.Head, error) {
-	listing, err := vmhead.ListHeads(ctx, store)
-	if err != nil || len(listing) == 0 {
-		return nil, err
-	}
-	heads, err := vmhead.LoadHeads(ctx, store, slices.Sorted(maps.Keys(listing))...)
-	if err == nil && len(heads) < len(listing) {
-		err = fmt.Errorf("the store has returned %d of the %d specs that it lists: %w", len(heads), len(listing), objectstore.ErrNotFound)
-	}
-	return heads, err
 }

@@ -140,12 +140,6 @@ func LoadHeads(ctx context.Context, store *objectstore.Store, vms ...ids.VMID) (
 	return heads, err
 }
 
-// IsListed reports whether a listing has an object of the head of vm. A faulty store may still answer a read with ErrNotFound.
-func IsListed(ctx context.Context, store *objectstore.Store, vm ids.VMID) (bool, error) {
-	objects, err := store.List(ctx, formatName(Prefix, vm))
-	return len(objects) > 0, err
-}
-
 // Fingerprint is derived from a listing. It changes when the head does, unless the store's clock and the size do not.
 type Fingerprint string
 
@@ -209,12 +203,9 @@ func attemptUpdate(ctx context.Context, store *objectstore.Store, vm ids.VMID, c
 }
 
 // RecordDeletion stores the committed deletion of vm, together with the idempotent change amend. It precedes the removal
-// of any object of the disk. It does not replace a head that may only be unavailable, because that may retain objects.
+// of any object of the disk. It fails for a head that cannot be read, which may retain objects, unless amend clears Damage.
 func RecordDeletion(ctx context.Context, store *objectstore.Store, vm ids.VMID, amend func(*Head)) (Head, error) {
 	return Update(ctx, store, vm, func(head *Head) error {
-		if objectstore.IsObjectLost(head.Damage) {
-			head.Damage = nil
-		}
 		if amend(head); !head.IsDeleted() {
 			head.DeletionTime = time.Now()
 		}

@@ -110,6 +110,26 @@ func TestLatePutDoesNotUndoADeletion(t *testing.T) {
 	}
 }
 
+func TestUnreadableHeadKeepsItsRetention(t *testing.T) {
+	for _, faults := range []objectstoretest.Faults{{DamageFraction: 1}, {MissingFraction: 1, IgnoresConditions: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			bucket := objectstoretest.NewBucket()
+			store := bucket.OpenStore(nil)
+			_, err := RecordDeletion(t.Context(), store, testVM, func(head *Head) { head.Retention.EndTime = time.Now() })
+			requireNoError(t, err)
+			bucket.SetFaults(faults)
+			if head := loadTestHead(t, store); head.Damage == nil {
+				t.Errorf("faults %+v: the head is %+v, expected Damage", faults, head)
+			}
+			_, err = RecordDeletion(t.Context(), store, testVM, func(*Head) {})
+			bucket.SetFaults(objectstoretest.Faults{})
+			if head := loadTestHead(t, store); !errors.Is(err, objectstore.ErrDamaged) || head.Retention.IsZero() {
+				t.Errorf("faults %+v: RecordDeletion returned %v and left %+v, expected ErrDamaged and the retention", faults, err, head)
+			}
+		})
+	}
+}
+
 func TestUpdateRepairsEitherObject(t *testing.T) {
 	for _, name := range listNames(testVM) {
 		for _, content := range [][]byte{nil, []byte("damaged")} {

@@ -3,8 +3,11 @@ package vmhead
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +32,8 @@ const (
 	version3CopyPrefix       = "copied/"
 	version3MinVersionPrefix = "min-versions/"
 )
+
+var errListedObjectMissing = fmt.Errorf("the store lists an object of the head, but reports it as missing: %w", objectstore.ErrDamaged)
 
 type version3Document struct {
 	Version     int               `cbor:"1,keyasint"`
@@ -100,13 +105,11 @@ func (o version3Objects) convertToHead() (head Head) {
 	return head
 }
 
-func listVersion3Documents(ctx context.Context, store *objectstore.Store, vm ids.VMID) ([]objectstore.ObjectInfo, error) {
-	return store.List(ctx, formatName(Prefix, vm)+"-")
-}
+func formatVersion3DocumentPrefix(vm ids.VMID) string { return formatName(Prefix, vm) + "-" }
 
 // listVersion3Names returns the names that the objects of vm may have. The deletion marker is last.
 func listVersion3Names(ctx context.Context, store *objectstore.Store, vm ids.VMID) (names []string, err error) {
-	documents, err := listVersion3Documents(ctx, store, vm)
+	documents, err := store.List(ctx, formatVersion3DocumentPrefix(vm))
 	for _, document := range documents {
 		names = append(names, document.Name)
 	}
@@ -116,11 +119,17 @@ func listVersion3Names(ctx context.Context, store *objectstore.Store, vm ids.VMI
 	return names, err
 }
 
+// readVersion3 follows a read that has found no object of the head. It returns Damage if the store lists one.
 func readVersion3(ctx context.Context, store *objectstore.Store, vm ids.VMID) (stored storedHead, err error) {
-	documents, err := listVersion3Documents(ctx, store, vm)
+	documents, err := store.List(ctx, formatName(Prefix, vm))
 	if err != nil {
 		return stored, err
+	} else if slices.ContainsFunc(documents, func(object objectstore.ObjectInfo) bool { return slices.Contains(listNames(vm), object.Name) }) {
+		return storedHead{Head: Head{Damage: errListedObjectMissing}, exists: true}, nil
 	}
+	documents = slices.DeleteFunc(documents, func(object objectstore.ObjectInfo) bool {
+		return !strings.HasPrefix(object.Name, formatVersion3DocumentPrefix(vm))
+	})
 	missing := version3Object{err: objectstore.ErrNotFound}
 	objects := version3Objects{document: missing, divergence: missing, copied: missing, minVersion: missing, readTime: time.Now()}
 	targets := map[string]*version3Object{formatName(version3DeletionPrefix, vm): &objects.deletion}
@@ -141,6 +150,9 @@ func readVersion3(ctx context.Context, store *objectstore.Store, vm ids.VMID) (s
 	}
 	if err := reads.Wait(); err != nil {
 		return stored, err
+	}
+	if len(documents) > 0 && !objects.document.exists() {
+		objects.document.err = errListedObjectMissing
 	}
 	for name, target := range targets {
 		if target.exists() {

@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/testing/knownbug"
 )
 
 // The store ignores the conditions of puts, and answers "not found" for each object of the head until that is written.
@@ -33,10 +32,8 @@ func TestInheritedSnapshotOutlastsWrongRepliesForItsHead(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		b.clearHook()
 		t, err := b.t, b.restoreSnapshot("first")
-		knownbug.ExpectFailure(t, "absent-head-without-conditions", func(t testing.TB) {
-			if err != nil {
-				t.Errorf("the restore of the snapshot returned %v, and the bucket has the blocks %v; expected a success", err, listObjectNames(b.Cluster, ".blocks"))
-			}
-		})
+		if err != nil {
+			t.Errorf("the restore of the snapshot returned %v, and the bucket has the blocks %v; expected a success", err, listObjectNames(b.Cluster, ".blocks"))
+		}
 	})
 }

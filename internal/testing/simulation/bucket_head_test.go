@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -199,4 +200,55 @@ func TestSnapshotThatSharesADamagedObjectIsRepairedFromAReplica(t *testing.T) {
 		b.RequireNoError(b.restoreSnapshot("second"))
 		b.requireDisk(1)
 	})
+}
+
+func TestRetainedCheckpointOutlastsFaultyReads(t *testing.T) {
+	for name, faults := range map[string]objectstoretest.Faults{"damage": {DamageFraction: 0.5}, "missing": {MissingFraction: 0.5}, "missing-unconditional": {MissingFraction: 0.5, IgnoresConditions: true}} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HasObjectStore: true, Workload: BusyWorkload}, func(t *testing.T, c *Cluster) {
+				createVMs(c, 1)
+				createSnapshot(c, subjectVM, "first")
+				loseDisk(c)
+				time.Sleep(restartLimit)
+				vm, err := getAPIHost(c).GetVM(subjectVM)
+				c.RequireNoError(err)
+				names := listObjectNames(c, vm.Id+"/")
+				c.RequireNoError(getAPIHost(c).DeleteVM(subjectVM))
+				c.bucket.SetFaults(faults)
+				time.Sleep(30 * time.Minute)
+				c.bucket.SetFaults(objectstoretest.Faults{})
+				if time.Sleep(2 * time.Minute); !slices.Equal(listObjectNames(c, vm.Id+"/"), names) {
+					t.Fatalf("the disk has %d objects, expected %d", len(listObjectNames(c, vm.Id+"/")), len(names))
+				}
+			})
+		})
+	}
+}
+
+func TestInheritedSnapshotOutlastsDamagedReadsDuringACollection(t *testing.T) {
+	for skipCount := range int32(8) {
+		t.Run(fmt.Sprint(skipCount), func(t *testing.T) {
+			t.Parallel()
+			runBackupCluster(t, nil, func(b *backupCluster) {
+				b.createFilledVM(1)
+				createSnapshot(b.Cluster, subjectVM, "first")
+				b.RequireNoError(b.replaceSubjectVM(filledDiskBytes))
+				time.Sleep(7 * time.Second)
+				var readCount atomic.Int32
+				b.setHook(func(operation objectstore.Operation, name string) error {
+					if operation == objectstore.OperationGet && strings.HasSuffix(name, ".head") && readCount.Add(1) == 2*skipCount+1 {
+						b.bucket.SetFaults(objectstoretest.Faults{DamageFraction: 1})
+					}
+					return nil
+				})
+				time.Sleep(time.Minute)
+				b.clearHook()
+				b.bucket.SetFaults(objectstoretest.Faults{})
+				time.Sleep(3 * time.Minute)
+				if err := b.restoreSnapshot("first"); err != nil {
+					t.Fatalf("the restore of the snapshot returned %v, and the store has the blocks %v", err, listObjectNames(b.Cluster, ".blocks"))
+				}
+			})
+		})
+	}
 }
