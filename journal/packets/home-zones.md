@@ -42,3 +42,6 @@ The copy time is multiplied by the zone's leaving hosts per staying host, becaus
 | Worst evacuation | 12.2 s | 10.3 s |
 
 All 66 moves with pools stayed in their zone. With a warm-up of 120 s, 7 of the first revoked host's 13 VMs loaded from another zone, 607 MB in all. None of the 26 VMs of the later hosts did. Of 27 rebalancing moves, 6 did, with 210 MB.
+
+With the present rule and a warm-up of 240 s, **migration between zones fell to 83 MB per revocation**. All 71 moves stayed in their zone, and the worst evacuation took 4.3 s.
+Eight moves after the evacuations loaded from another zone, which accounts for those bytes. The quiet gateway hop was again 1.8 kB per host and second. No run measured that hop with zoned gateways and no pools.
