@@ -126,7 +126,7 @@ func TestHeadProvesTheWritesOfALostManifest(t *testing.T) {
 	runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
 		b.requireBlocked(b.recoverFromOutdatedHost(true, func() { editObjects(b.bucket, ".manifest", nil, flipFirstByte) }), "latest checkpoint")
-		response, err := b.api.RecoverGroups(t.Context(), &evacv1.RecoverGroupsRequest{All: true, Ignored: []string{"object-store"}})
+		response, err := b.api.RecoverGroups(b.t.Context(), &evacv1.RecoverGroupsRequest{All: true, Ignored: []string{"object-store"}})
 		if b.RequireNoError(err); len(response.RecoveredVms) > 0 || !hasFailure(response, "lacks acknowledged") {
 			b.t.Fatalf("the recovery returned %v, expected a failure for the writes that the replica lacks", response)
 		}
