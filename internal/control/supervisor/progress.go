@@ -31,8 +31,10 @@ func (o *outgoingMigration) monitorTarget() {
 			suspected.Notify()
 		}
 	})()
-	// The silence of an outage that has just ended would otherwise count until the next heartbeat.
+	// The silence of an outage that has just ended would otherwise count until the next heartbeat. Any change of
+	// the target's status notifies, so no silence counts until the probe has had one tick for its answer.
 	o.Liveness.ProbeHost(target.Host)
+	verdictTime := time.Now().Add(lifecycle.TickInterval)
 	// A ticker drops the ticks that a frozen process has missed.
 	ticker := time.NewTicker(lifecycle.TickInterval)
 	defer ticker.Stop()
@@ -48,7 +50,8 @@ func (o *outgoingMigration) monitorTarget() {
 			sentBytes = link.SumSentBytes(linksched.ClassMigration)
 			o.dispatchTick(float64(sentBytes-previousBytes) > float64(link.GetRate())*lifecycle.TickInterval.Seconds()/2)
 		}
-		if isSuspected = isSuspected && o.Liveness.GetStatus(target.Host).Suspect; isSuspected && o.Liveness.IsSilent(target.Host) {
+		isSuspected = isSuspected && o.Liveness.GetStatus(target.Host).Suspect
+		if isSuspected && !time.Now().Before(verdictTime) && o.Liveness.IsSilent(target.Host) {
 			o.cancelMigration(fmt.Errorf("host %s has been silent for %v", target.Name, liveness.SuspectTimeout))
 		}
 	}
