@@ -126,10 +126,13 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Damage while the tail holder is away](disks/absent-tail-holder.md)
 - [A disk protocol that applies after the commit and merges by stamp](disks/apply-after-commit.md)
 - [A resync from a backed source](disks/backed-resync.md)
+- [What remains before the new disk protocol becomes the default](disks/before-the-gate.md)
 - [A checkpoint when writes are applied after their commit](disks/checkpoint-after-commit.md)
 - [A leader may close the log of a writer that still runs](disks/closing-a-live-log.md)
+- [Converting the disks of the first protocol](disks/conversion.md)
 - [A copy freed the content that a discard had replaced](disks/copy-over-partial-discard.md)
 - [A removal on the confirmation of a crashed host](disks/crashed-confirmation.md)
+- [Deleting a replica beside a block that every copy has lost](disks/deletion-beside-a-lost-block.md)
 - [A deleted replica that returned as damaged](disks/deletion-on-a-full-volume.md)
 - [A power loss just after a replica's creation](disks/description-sync.md)
 - [A discard that a replica could not undo](disks/discard-beyond-undo-log.md)
@@ -157,6 +160,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A last copy that no host takes](disks/last-copy-without-a-host.md)
 - [The last full replica under a deadline](disks/last-full-replica.md)
 - [Writes that only revoked hosts had](disks/last-lasting-replica.md)
+- [A log of two members is unavailable after one loss and one restart](disks/last-member-after-a-restart.md)
 - [A moment without a complete replica restarted a VM](disks/last-reachable-replica.md)
 - [The status and the repair of a disk with one restarted holder](disks/last-restarted-holder.md)
 - [A late replacement when every holder's volume is full](disks/late-replacement-of-full-holders.md)
@@ -167,11 +171,13 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A lost journal frame of an unknown replica](disks/lost-frame-without-owner.md)
 - [A merge that waited until its source had ended](disks/merge-before-source-deadline.md)
 - [Intact copies that a merge could not use](disks/merge-sources.md)
+- [One checkpoint service for both disk protocols](disks/one-checkpoint-service.md)
 - [One loop fills every hole](disks/one-fill-loop.md)
 - [An import that needed the block that it was to repair](disks/padding-of-an-unreadable-block.md)
 - [Pending entries on the existing engine](disks/pending-entries.md)
 - [A plan that omitted the copy of a disk](disks/plan-with-last-copy.md)
 - [A promotion and an attachment that waited for each other](disks/promotion-during-attachment.md)
+- [One interface in front of both disk protocols](disks/protocol-switch.md)
 - [Replicas on a host that cannot write](disks/read-only-replicas.md)
 - [An update that was "not executed" had grown the disk](disks/refused-growth.md)
 - [Disk faults that remain](disks/remaining-disk-limits.md)
@@ -226,8 +232,11 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Pause protocol, scheduling and verification in the process guest](guests/guest-process.md)
 - [Ingress rules, warnings and names](guests/guest-services.md)
 - [The guest has its own TCP stack](guests/guest-tcp-stack.md)
+- [Reporting a guest that does not come up](guests/guests-that-do-not-come-up.md)
 - [A start was refused for memory that a stop was still freeing](guests/memory-after-stop.md)
 - [A booting guest missed the power button before a deadline](guests/missed-power-button.md)
+- [One DNS server for a guest](guests/one-dns-server.md)
+- [Aborting a streamed post-copy under QEMU 10.2](guests/postcopy-device-state.md)
 - [A start during a shutdown let the probe kill the guest](guests/probe-after-canceled-stop.md)
 - [A probe that stayed off after a withdrawn warning](guests/probe-after-withdrawn-warning.md)
 - [A probe that killed a guest in its shutdown](guests/probe-during-shutdown.md)
@@ -243,6 +252,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A start canceled a restart in progress](guests/start-during-restart.md)
 - [A VM that was started during its shutdown stayed stopped](guests/start-during-shutdown.md)
 - [One VM that no target could start blocked the others](guests/start-failure-of-one-vm.md)
+- [A video device and a UUID for stock images](guests/video-device.md)
 
 ## Hosts
 
@@ -406,6 +416,8 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Address pools and home zones](packets/home-zones.md)
 - [A VM received its peer's old packet after a new one](packets/old-packets-between-vms.md)
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
+- [Failover of an address pool](packets/pool-failover.md)
+- [Published ports and outbound NAT](packets/public-endpoints.md)
 - [A refused adoption left the old instance's permits valid](packets/refused-adoption-permits.md)
 - [A source was released while it forwarded for a slow gateway](packets/release-while-forwarding.md)
 - [A removed gateway rejoined at its next start](packets/removed-gateway.md)
@@ -494,6 +506,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [The fault scenarios, run by run](testing/fault-matrix.md)
 - [Fault tests with real processes](testing/fault-tests.md)
 - [An agent kept asking a frozen gateway for labels](testing/frozen-gateway-labels.md)
+- [The independent check of version 4](testing/independent-check-of-version-4.md)
 - [The independent check on twelve small machines](testing/independent-check-on-small-machines.md)
 - [The independent check](testing/independent-check.md)
 - [A drill that waited for a post-copy in vain](testing/missed-postcopy-failpoint.md)

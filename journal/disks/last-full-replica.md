@@ -21,3 +21,11 @@ In `TestDamagedObjectIsFoundBeforeLastFullReplicaLeaves` the fetch needs over 64
 until 15 s before the deadline stay unchecked, and so does damage that follows the check.
 
 **Tests.** `TestRevokedHostKeepsLastFullReplicaUntilDeadlineIsNear`. `TestHoldersAreReleasedAfterCopyingOnlyTheTail` asserted the early release, and now has a near deadline.
+
+## One failure without a cause
+
+`TestDamagedObjectIsFoundBeforeLastFullReplicaLeaves` failed once, under the race detector: the disk was not readable after the deadline. That run kept no log. It then passed 192 runs without
+the detector and 34 with it, 14 of those on the same commit. In those 34 the repair ended 18.0 to 18.7 s after the notice, and the full replicas may go after 25 s.
+
+Two causes are possible by reading. The loss is reported only after the copy, so nothing keeps the full replicas while one slow verifier uses up the margin. Or a fetch of a range of extents
+fails as a whole, so that the damaged object blocks its intact neighbours. Neither has been shown.
