@@ -107,6 +107,12 @@ func (s *Server) refreshEntry(ctx context.Context, entry catalog.Entry) (_ catal
 // convertAndPublish returns a VM that the caller has changed.
 func (s *Server) convertAndPublish(ctx context.Context, entry catalog.Entry) *evacv1.VM {
 	s.publishRecord(ctx, entry.Record)
+	// The catalog learns of a recovery seconds later.
+	if entry.DiskLost {
+		if disk, isRead := s.readDiskRecord(ctx, entry.Record.ID); isRead {
+			entry.SetDisk(disk)
+		}
+	}
 	return s.convertVM(entry.Summary)
 }
 
