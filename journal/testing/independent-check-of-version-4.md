@@ -41,7 +41,7 @@ The record at b8530d40 had 120 s of faults: 2 revocations, a canceled notice, 6 
 Its longest outage was 11.1 s, for one VM's writes during overlapping partitions. The checker noted one VM with two replicas in one zone.
 No fault was aimed at the change to a migration target's probe (6f2a15d8).
 
-A script found that `evac vm start` fails with `disk_lost` right after `evac vm recover --source checkpoint`, although the VM then starts. The script was not repeated after fca865a4, which confirms a lost disk before a response reports it.
+A script found that `evac vm start` fails with `disk_lost` right after `evac vm recover --source checkpoint`, although the VM then starts. The catalog's summary lagged, so fca865a4 confirms a lost disk before a response reports it. `TestStartRightAfterARecoveryDoesNotReportALostDisk` passes; the script was not repeated.
 
 ## Earlier reproductions
 
