@@ -72,6 +72,8 @@ On paper it gave one address to two VMs if the holder returned between those ste
 - A store that lists an object but answers its read with "missing" or with damaged bytes counted as one without that object, and an outdated replica was served.
   An unreadable head or latest manifest now blocks the VM like a silent store, and the stamp of the head's checkpoint counts as acknowledged.
   The same reads let a collection replace the head of a deleted VM, and so drop its retention. Now only the operator's deletion of the retained objects does that.
+- That rule first blocked a VM for every lost manifest, and seeds 39, 45 and 79 did not converge. If the disk's record names that manifest, it also has its stamp, so the manifest hides no later data.
+  The stamp then counts as acknowledged, and nothing is blocked.
 - All reads for one VM were serial and shared 15 s, which four snapshots exceeded at a latency of 1 s. The checkpoints are now read in parallel, with a timeout of their own.
 - A block gives the VM's group a majority, beside which a deletion in the store was ignored. So a repetition revived a VM that was deleted. It now fails with both remedies.
 

@@ -15,6 +15,7 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
 	"evac/internal/disk/vmhead"
 	"evac/internal/network/linksched"
 )
@@ -55,7 +56,7 @@ func (r *run) collectBucket(ctx context.Context, e *Evidence) BucketEvidence {
 	}
 	isLater := len(bucket.Checkpoints) == 0 || head.Checkpoint.Version > bucket.Checkpoints[0].Checkpoint.Version
 	if isLater && strings.HasPrefix(head.Checkpoint.Manifest, checkpoint.GetDiskPrefix(e.Record.ID)) {
-		bucket.Acknowledged = head.Checkpoint.Stamp
+		bucket.Acknowledged = replicastore.GetLaterStamp(bucket.Acknowledged, head.Checkpoint.Stamp)
 	}
 	return bucket
 }
@@ -93,8 +94,14 @@ func collectCheckpoints(ctx context.Context, store *objectstore.Store, e *Eviden
 		reports, err := readCheckpoints(ctx, store, batch)
 		if err != nil {
 			return err
-		} else if batch[0] == manifestNames[0] && !reports[0].IsCheckpoint() {
-			bucket.Damage = "the latest checkpoint " + batch[0]
+		}
+		// The disk's record knows the stamp of its latest checkpoint, so only another one can hide later data.
+		if recorded := e.Disk.Checkpoints.Latest; batch[0] == manifestNames[0] && !reports[0].IsCheckpoint() {
+			if batch[0] == recorded.Manifest {
+				bucket.Acknowledged = recorded.Stamp
+			} else {
+				bucket.Damage = "the latest checkpoint " + batch[0]
+			}
 		}
 		bucket.Checkpoints = append(bucket.Checkpoints, slices.DeleteFunc(reports, func(report diskcopy.Report) bool { return !report.IsWritten() })...)
 		if len(bucket.Checkpoints) >= maxCheckpointCount {

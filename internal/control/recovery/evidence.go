@@ -67,9 +67,9 @@ type Evidence struct {
 type BucketEvidence struct {
 	// Failure, unless it is empty, says why the store did not answer. The other fields are then zero.
 	Failure string
-	// Damage, unless it is empty, names the head or the latest manifest, which the store lists but does not return intact.
+	// Damage, unless it is empty, names the head, or a latest manifest that the disk's record lacks, which the store lists but does not return intact.
 	Damage string
-	// Acknowledged is the stamp of the head's checkpoint if that is later than all of Checkpoints, and otherwise zero.
+	// Acknowledged is the stamp that the head or the disk's record has of a checkpoint that is later than all of Checkpoints, or zero.
 	Acknowledged diskrecord.Stamp
 	// IsDeleted is true if the store has the VM's deletion.
 	IsDeleted bool
