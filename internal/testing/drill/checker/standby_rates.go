@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"evac/internal/testing/drill/history"
@@ -8,7 +10,9 @@ import (
 
 func (c *checker) measureStandbyRates(firstNotice history.Time) {
 	var linkFraction, crossZoneRate, hostCount float64
-	for _, host := range c.hosts {
+	// The order of the terms changes the last digit of a sum, and an offline check must repeat the report exactly.
+	for _, name := range slices.Sorted(maps.Keys(c.hosts)) {
+		host := c.hosts[name]
 		_, first := host.findStatusesAround(firstNotice - history.Time(time.Minute))
 		last, _ := host.findStatusesAround(firstNotice)
 		if host.Gateway || host.LinkBytesPerSecond == 0 || first == nil || last == nil || last.Time <= first.Time {
