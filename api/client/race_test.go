@@ -1,0 +1,5 @@
+//go:build race
+
+package client
+
+import _ "evac/internal/testing/racetest"

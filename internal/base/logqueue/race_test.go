@@ -1,0 +1,5 @@
+//go:build race
+
+package logqueue
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package slidingwindow
+
+import _ "evac/internal/testing/racetest"

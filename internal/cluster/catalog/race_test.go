@@ -1,0 +1,5 @@
+//go:build race
+
+package catalog
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package backup
+
+import _ "evac/internal/testing/racetest"

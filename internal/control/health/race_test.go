@@ -1,0 +1,5 @@
+//go:build race
+
+package health
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package supervisor
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package conversion
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package diskservice
+
+import _ "evac/internal/testing/racetest"

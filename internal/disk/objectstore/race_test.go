@@ -1,0 +1,5 @@
+//go:build race
+
+package objectstore
+
+import _ "evac/internal/testing/racetest"

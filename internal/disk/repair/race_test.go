@@ -1,0 +1,5 @@
+//go:build race
+
+package repair
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package replicaserver
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package vmhead
+
+import _ "evac/internal/testing/racetest"

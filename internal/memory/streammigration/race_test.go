@@ -1,0 +1,5 @@
+//go:build race
+
+package streammigration
+
+import _ "evac/internal/testing/racetest"

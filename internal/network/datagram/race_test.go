@@ -1,0 +1,5 @@
+//go:build race
+
+package datagram
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package pki
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package directory
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package nat
+
+import _ "evac/internal/testing/racetest"

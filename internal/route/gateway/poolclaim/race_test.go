@@ -1,0 +1,5 @@
+//go:build race
+
+package poolclaim
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package gateway
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package load
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,5 @@
+//go:build race
+
+package drill
+
+import _ "evac/internal/testing/racetest"

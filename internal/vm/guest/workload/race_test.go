@@ -1,0 +1,5 @@
+//go:build race
+
+package workload
+
+import _ "evac/internal/testing/racetest"

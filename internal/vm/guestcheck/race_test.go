@@ -1,0 +1,5 @@
+//go:build race
+
+package guestcheck
+
+import _ "evac/internal/testing/racetest"

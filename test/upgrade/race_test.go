@@ -1,0 +1,5 @@
+//go:build race
+
+package upgrade
+
+import _ "evac/internal/testing/racetest"
