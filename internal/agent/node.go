@@ -97,9 +97,7 @@ type NodeConfig struct {
 	MigrationOptions                  migration.Options
 	StandbyOptions                    standby.Options
 	Failpoints                        *failpoint.Set
-	// UsesDiskLog replicates disks by the protocol of package diskprotocol, which needs no undo log and loses a silent replica in
-	// 200 ms instead of 1.5 s. It is off because it lacks forced recovery, and converts existing disks for good. Only
-	// tests set it, until the gate in journal/disks/before-the-gate.md has passed.
+	// UsesDiskLog replicates disks by the protocol of package diskprotocol; see diskservice.IsLogSelected.
 	UsesDiskLog bool
 	// OpenBucket replaces the S3 client unless it is nil.
 	OpenBucket objectstore.OpenBucketFunc

@@ -14,7 +14,8 @@ provisioner and the backups called over 30 methods of `blockstore.Store`, most o
 | A choice per disk, from its record | Rejected. Both protocols would share one engine and one capacity, and releases do not mix anyway. |
 | Four interfaces in `diskservice`: disks, storage, checkpoints and recovery | Built. Recovery has an implementation that returns `ErrUnsupported`, so the compiler lists what is missing. |
 
-The switch is `agent.NodeConfig.UsesDiskLog`. No flag or setting reaches it. `EVAC_SIMULATION_DISK_LOG=1` runs any simulation test with it, and CI runs the tests named
+The switch is the environment variable `EVAC_DISK_LOG`, 0 or 1, and its default is one constant in `diskservice`. A flag would have to be added to every launcher and script, while
+the agents of development clusters, drills and tests inherit a variable. It applies to the simulation too, and CI runs the tests named
 `TestDiskLog`. The simulation's check of the files before each removal reads the new copies too; it would otherwise have passed for want of any copy.
 
 `diskservice` still takes its configuration and its usage types from `blockstore`. They move when that package goes.

@@ -40,6 +40,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
 	"evac/internal/network/transport/simnet"
@@ -93,7 +94,8 @@ func (o Options) applyDefaults() Options {
 	o.MemoryBytes, o.DiskBytes = cmp.Or(o.MemoryBytes, 8<<20), cmp.Or(o.DiskBytes, 2<<20)
 	o.LinkBytesPerSecond, o.Workload = cmp.Or(o.LinkBytesPerSecond, 8e6), cmp.Or(o.Workload, IdleWorkload)
 	o.GroupSize, o.BlockStride = cmp.Or(o.GroupSize, placement.DefaultGroupSize), cmp.Or(o.BlockStride, 1)
-	o.UsesDiskLog = o.UsesDiskLog || os.Getenv("EVAC_SIMULATION_DISK_LOG") != ""
+	isLogSelected, _ := diskservice.IsLogSelected() // An invalid value selects the first protocol.
+	o.UsesDiskLog = o.UsesDiskLog || isLogSelected || os.Getenv("EVAC_SIMULATION_DISK_LOG") != ""
 	o.LogLevel = cmp.Or[slog.Leveler](o.LogLevel, slog.LevelDebug)
 	return o
 }
