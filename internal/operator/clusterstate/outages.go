@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
@@ -22,7 +23,9 @@ type Outage struct {
 	Reason string
 	// LeaderlessGroups is empty if the VM's start waits for its disk instead.
 	LeaderlessGroups []ids.GroupKind
-	// IsDiskGone is set if no host with a complete copy of the disk answers, neither to this agent nor to a witness.
+	// IsDiskUnreachable is set if no host with a complete copy of the disk answers, neither to this agent nor to a witness.
+	IsDiskUnreachable bool
+	// IsDiskGone is set if those hosts are also down. A host that is only slow misses the timeout of a call too.
 	IsDiskGone bool
 }
 
@@ -68,7 +71,10 @@ func (c *Collector) describeOutage(vm *catalog.Summary, survey *leaderSurvey, wi
 	}
 	holders := vm.ListCompleteHosts()
 	if len(holders) > 0 && len(survey.selectSilent(holders)) == len(holders) {
-		outage.IsDiskGone = witnesses.confirmsSilence(holders)
+		outage.IsDiskUnreachable = witnesses.confirmsSilence(holders)
+		outage.IsDiskGone = outage.IsDiskUnreachable && !slices.ContainsFunc(holders, func(host ids.HostID) bool {
+			return hoststate.GetGossipedState(c.Members, host).IsRunningAgent()
+		})
 		outage.Reason = "no host with a current disk copy answers (" + FormatHostNames(c.Members, holders) + ")"
 	} else {
 		outage.Reason = fmt.Sprintf("its %s group has no leader: %s", outage.LeaderlessGroups[0], DescribeMissingLeader(c.Members, vm.Voters, survey.selectSilent(vm.Voters)))

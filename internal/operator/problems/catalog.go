@@ -58,6 +58,9 @@ func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCo
 	case state == evacv1.VMState_VM_STATE_DISK_LOST:
 		f.addRecoverableProblem(KindDiskLost, SubjectVM, name, cmp.Or(outage.Reason, "it has no current disk copy"))
 		return
+	case outage.IsDiskUnreachable:
+		f.addProblem(KindDiskUnreachable, SubjectVM, name, "%s", outage.Reason)
+		return
 	case len(outage.LeaderlessGroups) > 0:
 		f.addRecoverableProblem(KindVMUnavailable, SubjectVM, name, outage.Reason)
 	case outage.Reason != "" && len(f.SelectSilent(vm.ListCompleteHosts())) > 0:

@@ -9,6 +9,7 @@ type Kind string
 const (
 	KindMinorityView         Kind = "minority_view"
 	KindDiskLost             Kind = "disk_lost"
+	KindDiskUnreachable      Kind = "disk_unreachable"
 	KindRecoveryBlocked      Kind = "recovery_blocked"
 	KindVMMissing            Kind = "vm_missing"
 	KindDiskForked           Kind = "disk_forked"
@@ -91,6 +92,7 @@ func convertKind(kind health.Kind) Kind { return Kind(kind.String()) }
 var Definitions = []Definition{
 	{KindMinorityView, SeverityCritical, "ask an agent in another zone before acting on the other problems, which may be those of a partition"},
 	{KindDiskLost, SeverityCritical, "bring back a host that held a copy, or its disks volume, and do not delete the VM"},
+	{KindDiskUnreachable, SeverityCritical, "check the CPU time and the links of the hosts with the copies, and do not restart or replace them"},
 	{KindRecoveryBlocked, SeverityCritical, "evac vm recover VM --dry-run compares the copies; the VM stays down, and nothing of it is deleted"},
 	{KindVMMissing, SeverityCritical, "start its hosts, restore or create it again, or run evac vm dismiss VM"},
 	{KindVMUnavailable, SeverityCritical, "bring the missing hosts back or end the partition"},

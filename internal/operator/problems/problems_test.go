@@ -105,9 +105,9 @@ func (c *testCluster) waitUntilProblem(kind problems.Kind, subject string) (prob
 	return problem
 }
 
-// waitUntilDiskLost starts a status call each second, and requires a response with the problem within detectionLimit.
+// waitUntilDiskUnreachable starts a status call each second, and requires a response with the problem within detectionLimit.
 // After several crashes one call takes up to 6.5 s, so two in sequence can exceed that. Calls may outlast the return.
-func (c *testCluster) waitUntilDiskLost() *evacv1.Problem {
+func (c *testCluster) waitUntilDiskUnreachable() *evacv1.Problem {
 	c.t.Helper()
 	found, timeout := make(chan *evacv1.Problem, detectionLimit/time.Second+1), time.After(detectionLimit)
 	for observer := c.ListRunningHosts()[0]; ; {
@@ -117,7 +117,7 @@ func (c *testCluster) waitUntilDiskLost() *evacv1.Problem {
 				c.t.Errorf("GetStatus: %v", err)
 			}
 			for _, problem := range status.GetProblems() {
-				if problem.Kind == string(problems.KindDiskLost) && problem.Subject == vmName {
+				if problem.Kind == string(problems.KindDiskUnreachable) && problem.Subject == vmName {
 					found <- problem
 				}
 			}
@@ -126,7 +126,7 @@ func (c *testCluster) waitUntilDiskLost() *evacv1.Problem {
 		case problem := <-found:
 			return problem
 		case <-timeout:
-			c.t.Fatalf("no response within %v names %s of %q", detectionLimit, problems.KindDiskLost, vmName)
+			c.t.Fatalf("no response within %v names %s of %q", detectionLimit, problems.KindDiskUnreachable, vmName)
 		case <-time.After(time.Second):
 		}
 	}
@@ -171,7 +171,7 @@ func TestLossOfAllHoldersIsReported(t *testing.T) {
 				for _, host := range c.holders {
 					host.Crash()
 				}
-				if problem := c.waitUntilDiskLost(); !strings.Contains(problem.Cause, c.holders[0].Name) || strings.Contains(problem.Remedy, "evac recover") {
+				if problem := c.waitUntilDiskUnreachable(); !strings.Contains(problem.Cause, c.holders[0].Name) || strings.Contains(problem.Remedy, "evac recover") {
 					c.t.Errorf("%v must name the holders, and advise no recovery while gossip lists them", problem)
 				}
 				time.Sleep(20 * time.Second)
@@ -215,7 +215,7 @@ func TestCutLinksAreNoReasonForARecovery(t *testing.T) {
 		c.waitUntilProblem(problems.KindHostUnreachable, hosts[1].Name)
 		for range 10 {
 			for _, problem := range c.listProblems() {
-				if kind := problems.Kind(problem.Kind); kind == problems.KindCatalogUnavailable || kind == problems.KindVMUnavailable || kind == problems.KindDiskLost || strings.Contains(problem.Remedy, "recover") {
+				if kind := problems.Kind(problem.Kind); kind == problems.KindCatalogUnavailable || kind == problems.KindVMUnavailable || kind == problems.KindDiskLost || kind == problems.KindDiskUnreachable || strings.Contains(problem.Remedy, "recover") {
 					c.t.Fatalf("every group has a majority, but the problems include %v", problem)
 				}
 			}

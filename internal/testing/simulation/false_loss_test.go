@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/network/transport/simnet"
 )
 
 // A create that times out deletes its replicas, and may then fail to destroy the disk's group.
@@ -21,5 +23,29 @@ func TestDiskOfFailedCreateIsNotReportedLost(t *testing.T) {
 		if record, err := diskrecord.Type.Read(t.Context(), groups, vm); err != nil || record.Lost {
 			t.Errorf("Lost is %t and the error %v, expected false and nil", record.Lost, err)
 		}
+	})
+}
+
+func TestDiskIsNotReportedLostBesideSlowReplicaHosts(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 9, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		c.AllowRestart(subjectVM)
+		replicaHosts := getVMHosts(c, subjectVM).replicas
+		for _, host := range replicaHosts {
+			host.SetSlowdown(simnet.Slowdown{StallPeriod: 4 * time.Second})
+		}
+		wasReportedLost := false
+		for range 20 {
+			time.Sleep(time.Second)
+			vm, _ := listOtherHosts(c, replicaHosts...)[0].GetVM(subjectVM) // A failed call reports no loss.
+			wasReportedLost = wasReportedLost || vm.GetState() == evacv1.VMState_VM_STATE_DISK_LOST
+		}
+		if wasReportedLost {
+			t.Error("the disk was reported lost, although all of its replica hosts run")
+		}
+		for _, host := range replicaHosts {
+			host.SetSlowdown(simnet.Slowdown{})
+		}
+		restoreCluster(c)
 	})
 }

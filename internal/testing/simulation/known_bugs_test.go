@@ -11,7 +11,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
-	"evac/internal/network/transport/simnet"
 	"evac/internal/testing/knownbug"
 )
 
@@ -50,32 +49,6 @@ func isOnlyConnectingVoter(c *Cluster, host *Host, groups map[ids.GroupID][]ids.
 		}
 	}
 	return false
-}
-
-func TestDiskIsNotReportedLostBesideSlowReplicaHosts(t *testing.T) {
-	runParallelCluster(t, Options{HostCount: 9, GroupSize: 3}, func(t *testing.T, c *Cluster) {
-		createVMs(c, 1)
-		c.AllowRestart(subjectVM)
-		replicaHosts := getVMHosts(c, subjectVM).replicas
-		for _, host := range replicaHosts {
-			host.SetSlowdown(simnet.Slowdown{StallPeriod: 4 * time.Second})
-		}
-		wasReportedLost := false
-		for range 20 {
-			time.Sleep(time.Second)
-			vm, _ := listOtherHosts(c, replicaHosts...)[0].GetVM(subjectVM) // A failed call reports no loss.
-			wasReportedLost = wasReportedLost || vm.GetState() == evacv1.VMState_VM_STATE_DISK_LOST
-		}
-		knownbug.ExpectFailure(t, "disk-lost-beside-slow-hosts", func(t testing.TB) {
-			if wasReportedLost {
-				t.Error("the disk was reported lost, although all of its replica hosts run")
-			}
-		})
-		for _, host := range replicaHosts {
-			host.SetSlowdown(simnet.Slowdown{})
-		}
-		restoreCluster(c)
-	})
 }
 
 func TestVMThatMovesToALeavingHostKeepsTheCapacityForItsOnwardMove(t *testing.T) {
