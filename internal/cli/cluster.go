@@ -37,6 +37,7 @@ func newClusterSetCommand() *cobra.Command {
 	groupSize := command.Flags().Int32("group-size", 0, "voters of each VM, disk and address group: 3 or 5")
 	acceptsDiskRisk := command.Flags().Bool("accept-disk-risk", false, acceptDiskRiskUsage+"; undo it with =false")
 	pausesRebalancing := command.Flags().Bool("pause-rebalancing", false, "start no move that only balances the fleet; undo it with =false")
+	requiresPreconditions := command.Flags().Bool("require-preconditions", false, "refuse API calls that change something without naming its ID and revision; undo it with =false")
 	privateNetworks := command.Flags().StringSlice("private-networks", nil, "all IPv4 `prefixes` that have a route to the VM network; only other networks use public addresses")
 	var store objectStoreFlags
 	store.registerFlags(command, newKeyUsage)
@@ -64,6 +65,9 @@ func newClusterSetCommand() *cobra.Command {
 		if command.Flags().Changed("pause-rebalancing") {
 			request.PauseRebalancing = pausesRebalancing
 		}
+		if command.Flags().Changed("require-preconditions") {
+			request.RequirePreconditions = requiresPreconditions
+		}
 		if proto.Size(request) == 0 {
 			return newExitError(exitUsage, "no setting was given; see evac cluster set --help")
 		}
@@ -79,6 +83,7 @@ func printSettings(table io.Writer, settings *evacv1.Settings) {
 	printRow(table, "Group size:", settings.GetGroupSize())
 	printRow(table, "Accept disk risk:", settings.GetAcceptDiskRisk())
 	printRow(table, "Pause rebalancing:", settings.GetPauseRebalancing())
+	printRow(table, "Require preconditions:", settings.GetRequirePreconditions())
 	printRow(table, "Private networks:", strings.Join(settings.GetPrivateNetworks(), ", "))
 	printRow(table, "Object store:", cmp.Or(settings.GetObjectStoreUrl(), "none"))
 	if settings.GetObjectStoreUrl() != "" {

@@ -42,7 +42,10 @@ With SIGSTOP on one of five real agents, the new VM survived all three cases, an
 Not covered without IDs: a proxy that terminates TLS, and a delay in the network on a used connection, unless it meets a
 reused VM name or would erase a disk. The second exception came later: a script that deletes a name before it creates it lost its
 new VM, because no earlier VM had the name. A pool now pays one refusal for deleting a VM younger than an idle connection.
-`CreateVM` has no ID to name, and got [its own rule](delayed-creation.md) later. Hosts have an ID but no revision.
+`CreateVM` has no ID to name, and got [its own rule](delayed-creation.md) later. Hosts and settings have revisions too.
+
+The option "Require the ID" returned as the setting `require_preconditions`, for the cases that no rule can see. It is off because it breaks plain `curl` calls. One check by field name in the interceptor covers
+every call, also later ones. It reads the cached setting, because a notice must not wait for the catalog.
 
 ## Revisions
 

@@ -6598,6 +6598,8 @@ type Settings struct {
 	AcceptDiskRisk bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3" json:"accept_disk_risk,omitempty"`
 	// Keeps hosts from moving VMs in order to balance the fleet.
 	PauseRebalancing bool `protobuf:"varint,3,opt,name=pause_rebalancing,json=pauseRebalancing,proto3" json:"pause_rebalancing,omitempty"`
+	// Refuses a change that leaves a precondition, such as vm_id or revision, empty.
+	RequirePreconditions bool `protobuf:"varint,4,opt,name=require_preconditions,json=requirePreconditions,proto3" json:"require_preconditions,omitempty"`
 	// Empty if the cluster has no object store.
 	ObjectStoreUrl string `protobuf:"bytes,180,opt,name=object_store_url,json=objectStoreUrl,proto3" json:"object_store_url,omitempty"`
 	// Bytes per second for the background downloads of all hosts together.
@@ -6657,6 +6659,13 @@ func (x *Settings) GetAcceptDiskRisk() bool {
 func (x *Settings) GetPauseRebalancing() bool {
 	if x != nil {
 		return x.PauseRebalancing
+	}
+	return false
+}
+
+func (x *Settings) GetRequirePreconditions() bool {
+	if x != nil {
+		return x.RequirePreconditions
 	}
 	return false
 }
@@ -6856,7 +6865,8 @@ type UpdateSettingsRequest struct {
 	// Disks that are in use are not affected.
 	AcceptDiskRisk *bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3,oneof" json:"accept_disk_risk,omitempty"`
 	// Moves that have been announced continue.
-	PauseRebalancing *bool `protobuf:"varint,3,opt,name=pause_rebalancing,json=pauseRebalancing,proto3,oneof" json:"pause_rebalancing,omitempty"`
+	PauseRebalancing     *bool `protobuf:"varint,3,opt,name=pause_rebalancing,json=pauseRebalancing,proto3,oneof" json:"pause_rebalancing,omitempty"`
+	RequirePreconditions *bool `protobuf:"varint,4,opt,name=require_preconditions,json=requirePreconditions,proto3,oneof" json:"require_preconditions,omitempty"`
 	// Adds an object store, or changes its credentials. Its URL and data key cannot change.
 	ObjectStore          *ObjectStoreAccess `protobuf:"bytes,180,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
 	ObjectStoreFetchRate *int64             `protobuf:"varint,181,opt,name=object_store_fetch_rate,json=objectStoreFetchRate,proto3,oneof" json:"object_store_fetch_rate,omitempty"`
@@ -6914,6 +6924,13 @@ func (x *UpdateSettingsRequest) GetAcceptDiskRisk() bool {
 func (x *UpdateSettingsRequest) GetPauseRebalancing() bool {
 	if x != nil && x.PauseRebalancing != nil {
 		return *x.PauseRebalancing
+	}
+	return false
+}
+
+func (x *UpdateSettingsRequest) GetRequirePreconditions() bool {
+	if x != nil && x.RequirePreconditions != nil {
+		return *x.RequirePreconditions
 	}
 	return false
 }
@@ -9870,12 +9887,13 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\xac\x02\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\xe1\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05R\tgroupSize\x12(\n" +
 	"\x10accept_disk_risk\x18\x02 \x01(\bR\x0eacceptDiskRisk\x12+\n" +
-	"\x11pause_rebalancing\x18\x03 \x01(\bR\x10pauseRebalancing\x12)\n" +
+	"\x11pause_rebalancing\x18\x03 \x01(\bR\x10pauseRebalancing\x123\n" +
+	"\x15require_preconditions\x18\x04 \x01(\bR\x14requirePreconditions\x12)\n" +
 	"\x10object_store_url\x18\xb4\x01 \x01(\tR\x0eobjectStoreUrl\x126\n" +
 	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03R\x14objectStoreFetchRate\x12*\n" +
 	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworks\x12\x1b\n" +
@@ -9888,19 +9906,21 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11use_instance_role\x18\x05 \x01(\bR\x0fuseInstanceRole\"\x14\n" +
 	"\x12GetSettingsRequest\"D\n" +
 	"\x13GetSettingsResponse\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\xb8\x03\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x8c\x04\n" +
 	"\x15UpdateSettingsRequest\x12\"\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01\x12-\n" +
 	"\x10accept_disk_risk\x18\x02 \x01(\bH\x01R\x0eacceptDiskRisk\x88\x01\x01\x120\n" +
-	"\x11pause_rebalancing\x18\x03 \x01(\bH\x02R\x10pauseRebalancing\x88\x01\x01\x12>\n" +
+	"\x11pause_rebalancing\x18\x03 \x01(\bH\x02R\x10pauseRebalancing\x88\x01\x01\x128\n" +
+	"\x15require_preconditions\x18\x04 \x01(\bH\x03R\x14requirePreconditions\x88\x01\x01\x12>\n" +
 	"\fobject_store\x18\xb4\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\vobjectStore\x12;\n" +
-	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03H\x03R\x14objectStoreFetchRate\x88\x01\x01\x12*\n" +
+	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03H\x04R\x14objectStoreFetchRate\x88\x01\x01\x12*\n" +
 	"\x10private_networks\x18\xa4\x03 \x03(\tR\x0fprivateNetworks\x12\x1b\n" +
 	"\brevision\x18\x9a\x03 \x01(\x04R\brevisionB\r\n" +
 	"\v_group_sizeB\x13\n" +
 	"\x11_accept_disk_riskB\x14\n" +
-	"\x12_pause_rebalancingB\x1a\n" +
+	"\x12_pause_rebalancingB\x18\n" +
+	"\x16_require_preconditionsB\x1a\n" +
 	"\x18_object_store_fetch_rate\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +

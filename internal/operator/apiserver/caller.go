@@ -80,9 +80,10 @@ func (s *Server) runUntilRevoked(ctx context.Context, handle func(context.Contex
 	return err
 }
 
-// subjectStream remembers the first request of a stream.
+// subjectStream remembers and validates the first request of a stream.
 type subjectStream struct {
 	connect.StreamingHandlerConn
+	server       *Server
 	firstRequest any
 }
 
@@ -90,6 +91,7 @@ func (s *subjectStream) Receive(request any) error {
 	err := s.StreamingHandlerConn.Receive(request)
 	if s.firstRequest == nil && err == nil {
 		s.firstRequest = request
+		return s.server.validateRequiredPreconditions(s.Spec(), request)
 	}
 	return err
 }

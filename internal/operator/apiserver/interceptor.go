@@ -39,6 +39,9 @@ func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 			defer cancel()
 		}
 		err = s.serveCall(ctx, request.Header(), request.Spec(), request.Any, func(ctx context.Context) error {
+			if err := s.validateRequiredPreconditions(request.Spec(), request.Any()); err != nil {
+				return err
+			}
 			if response, err = next(ctx, request); err == nil && getCaller(ctx).Role != pki.RoleAdmin {
 				redactResponse(response.Any())
 			}
@@ -51,7 +54,7 @@ func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 // WrapStreamingHandler serves the disk transfers, which have no timeout.
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		observed := &subjectStream{StreamingHandlerConn: stream}
+		observed := &subjectStream{StreamingHandlerConn: stream, server: i.server}
 		return i.server.serveCall(ctx, stream.RequestHeader(), stream.Spec(), func() any { return observed.firstRequest }, func(ctx context.Context) error {
 			err := i.server.runUntilRevoked(ctx, func(ctx context.Context) error { return next(ctx, observed) })
 			if errors.Is(err, blockstore.ErrStaleEpoch) {

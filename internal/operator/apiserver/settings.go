@@ -36,10 +36,14 @@ func (s *Server) readSettings(ctx context.Context) (*evacv1.Settings, error) {
 	if err != nil {
 		return nil, err
 	}
+	requiresPreconditions, err := preconditionRequirement.Read(ctx, s.Catalog)
+	if err != nil {
+		return nil, err
+	}
 	isRebalancingPaused, err := s.Provisioner.ReadRebalancingPause(ctx)
 	return &evacv1.Settings{
 		Revision: uint64(revision), ObjectStoreUrl: store.URL, ObjectStoreFetchRate: store.FetchRate, PrivateNetworks: privateNetworks,
-		GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk, PauseRebalancing: isRebalancingPaused,
+		GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk, PauseRebalancing: isRebalancingPaused, RequirePreconditions: requiresPreconditions,
 	}, err
 }
 
@@ -109,6 +113,11 @@ func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSetti
 	}
 	if request.PauseRebalancing != nil {
 		if err := s.Provisioner.SetRebalancingPause(ctx, request.GetPauseRebalancing()); err != nil {
+			return nil, err
+		}
+	}
+	if request.RequirePreconditions != nil {
+		if err := preconditionRequirement.SetValue(ctx, s.Catalog, request.GetRequirePreconditions()); err != nil {
 			return nil, err
 		}
 	}
