@@ -37,11 +37,14 @@ func (d *Device) runWriter(handoff diskrecord.Handoff) {
 }
 
 func (d *Device) serveAttachments(handoff diskrecord.Handoff) error {
-	var interrupted []*round
-	for isRepeated, isReady := false, false; ; isRepeated = true {
+	var p *pipeline
+	for isRepeated := false; ; isRepeated = true {
 		d.setWaiting(true)
 		writer, err := d.commitAttachment(handoff, isRepeated)
 		if err != nil {
+			if p != nil && errors.Is(err, diskrecord.ErrStaleEpoch) {
+				p.attemptStaleWrite(err)
+			}
 			return err
 		}
 		record, err := d.openLog(writer)
@@ -51,16 +54,15 @@ func (d *Device) serveAttachments(handoff diskrecord.Handoff) error {
 			return err
 		}
 		d.setProgress(writer, record.Log.Start)
-		d.resolveRounds(interrupted, record.Log.Start)
-		if !isReady {
-			isReady = true
+		if p == nil {
 			close(d.ready)
+		} else {
+			d.resolveRounds(p.rounds, record.Log.Start)
 		}
-		p := newPipeline(d, record)
+		p = newPipeline(d, record)
 		if err := p.serveRequests(); !errors.Is(err, errFenced) {
 			return err
 		}
-		interrupted = p.rounds
 	}
 }
 
@@ -165,7 +167,8 @@ func (d *Device) planOpening(record diskrecord.Record, shortageCount *int) (disk
 		return diskrecord.Command{}, describeLoss(record)
 	}
 	if !errors.Is(err, takeover.ErrTooFewReplicas) {
-		return diskrecord.OpenLog(record.GetVersion(), result.End, result.Members), err
+		isLimited := len(record.Replicas) > len(result.Members) && needsCommitLimit(len(result.Members), 0)
+		return diskrecord.OpenLog(record.GetVersion(), result.End, result.Members).WithCommitLimit(isLimited), err
 	}
 	if *shortageCount++; *shortageCount <= spareReadCount {
 		return diskrecord.Command{}, err

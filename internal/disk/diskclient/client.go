@@ -17,6 +17,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskpeers"
@@ -33,6 +36,7 @@ const stallTimeout = 6 * time.Second
 // Client holds the devices of one host. It is safe for concurrent use.
 type Client struct {
 	node        diskpeers.Node
+	failpoints  *failpoint.Set
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	unsubscribe func()
@@ -40,6 +44,8 @@ type Client struct {
 	// waits has the recent waits of all devices for the first and for the second acknowledgement of an entry.
 	waits     [diskrecord.MinCopyCount]replicalag.Timeouts
 	slowHosts replicalag.Detector
+	// limitRaises paces the commit limits of all devices.
+	limitRaises *rate.Limiter
 
 	// mu guards devices, and orders the start of goroutines before the wait in Close.
 	mu      sync.Mutex
@@ -53,9 +59,9 @@ type Stall struct {
 	Hosts []ids.HostID `cbor:"2,keyasint,omitempty"`
 }
 
-// New returns a client without devices. The caller must call Close.
-func New(node diskpeers.Node) *Client {
-	c := &Client{node: node, devices: make(map[*Device]struct{})}
+// New returns a client without devices. failpoints may be nil. The caller must call Close.
+func New(node diskpeers.Node, failpoints *failpoint.Set) *Client {
+	c := &Client{node: node, failpoints: failpoints, limitRaises: rate.NewLimiter(maxLimitRaiseRate, maxLimitRaiseRate/10), devices: make(map[*Device]struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.unsubscribe = node.Hosts.Liveness.Subscribe(c.handleHostChange)
 	diskprotocol.WriterMethod.Handle(node.Transport, c.handleWriterQuery)

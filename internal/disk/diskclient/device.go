@@ -30,6 +30,9 @@ type Device struct {
 	// ctx ends with the cause that Err returns.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// readContext ends with ctx, or earlier if a failpoint keeps a superseded device running.
+	readContext context.Context
+	cancelReads context.CancelCauseFunc
 	// stopped is closed when the commit point is final.
 	ready, failed, stopped chan struct{}
 	// isHandedOff means that the next attachment closes the log.
@@ -59,11 +62,14 @@ func newDevice(c *Client, disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Devi
 		queue: requestQueue{submitted: workqueue.NewSignal()}, changed: workqueue.NewSignal(),
 	}
 	d.ctx, d.cancel = context.WithCancelCause(c.ctx)
+	d.readContext, d.cancelReads = context.WithCancelCause(d.ctx)
 	return d
 }
 
 // WaitUntilReady returns nil once the device has opened its log.
-func (d *Device) WaitUntilReady(ctx context.Context) error { return d.waitUntilClosed(ctx, d.ready) }
+func (d *Device) WaitUntilReady(ctx context.Context) error {
+	return waitUntilClosed(ctx, d.ctx, d.ready)
+}
 
 // Failed is closed when the device has lost the disk. Close does not close it.
 func (d *Device) Failed() <-chan struct{} { return d.failed }
@@ -115,7 +121,7 @@ func (d *Device) submitWrites(ctx context.Context, writes ...queuedWrite) error 
 	}
 	d.queue.appendWrites(ctx, writes)
 	for _, write := range writes {
-		if err := d.waitUntilClosed(ctx, write.done); err != nil {
+		if err := waitUntilClosed(ctx, d.ctx, write.done); err != nil {
 			d.queue.waitForEncoder()
 			return err
 		}
@@ -140,14 +146,15 @@ func (d *Device) validateRange(offset, length int64) error {
 	return nil
 }
 
-func (d *Device) waitUntilClosed(ctx context.Context, done <-chan struct{}) error {
+// waitUntilClosed takes the context of a request, and one of its device.
+func waitUntilClosed(ctx, deviceContext context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-d.ctx.Done():
-		return d.Err()
+	case <-deviceContext.Done():
+		return context.Cause(deviceContext)
 	}
 }
 

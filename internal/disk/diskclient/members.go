@@ -29,6 +29,10 @@ type memberManager struct {
 	record diskrecord.Record
 	// required has the members of record and, while isProposing, the proposed ones.
 	required []diskrecord.Member
+	// isLimited means that record or, while isProposing, the proposal has a commit limit.
+	isLimited bool
+	// fullStrengthTime is when the log last had a third member, or was opened with a commit limit. It is zero if neither was the case.
+	fullStrengthTime time.Time
 	// isProposing means that a command which expects the version of record may still be applied.
 	isProposing bool
 	replicas    map[ids.HostID]*replicaState
@@ -91,7 +95,10 @@ func (m *memberManager) applyLatestRecord() error {
 			state.returnDelay = state.returnDelay.Extend(minReturnDelay, time.Now())
 		}
 	}
-	m.record, m.required, m.isProposing = record, record.Log.Members, false
+	if record.Log.HasCommitLimit && !m.record.Log.HasCommitLimit {
+		m.fullStrengthTime = time.Now()
+	}
+	m.record, m.required, m.isLimited, m.isProposing = record, record.Log.Members, record.Log.HasCommitLimit, false
 	return nil
 }
 
@@ -107,7 +114,7 @@ func (m *memberManager) hasMemberHostChanged() (hasChanged bool) {
 
 // isSettled reports whether every replica that stays is a working member, and is known as such.
 func (m *memberManager) isSettled() bool {
-	return !m.record.Lost && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
+	return !m.record.Lost && !m.isLimited && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
 		return m.replicas[replica.Host].isAbsent || replica.IsLagging
 	})
 }
@@ -125,11 +132,12 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 	}
 	isShort := workingCount < m.record.GetMinMemberCount()
 	isBlocked := oldest != nil && oldest.tick >= int(refreshInterval/tickInterval)
+	awaitsStayingHosts := isBlocked && oldest.isAcknowledgedBy(m.required) && !m.observeNotices().mayCommit()
 	for index, replica := range replicas {
 		state := m.replicas[replica.host]
 		if state.isAbsent = !replica.isWorkingMember() && (isShort || !m.record.Replicas[index].IsLeaving); !state.isAbsent {
 			state.absenceReadCount, state.offer = 0, diskprotocol.Status{}
-		} else if isShort || isBlocked && oldest.isAcknowledgedBy(m.required) || !state.returnDelay.IsActive(time.Now()) {
+		} else if isShort || awaitsStayingHosts || !state.returnDelay.IsActive(time.Now()) {
 			m.startPoll(replica.host, state, isShort)
 		}
 	}
@@ -142,11 +150,17 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 		return
 	}
 	version, minCount := m.record.GetVersion(), m.record.GetMinMemberCount()
-	if members := planMembers(replicas, minCount); len(members) >= minCount && !hasSameMembers(members, m.record.Log.Members) {
-		m.node.Logger.Info("changing the members of a disk's log", "disk", m.device.disk, "from", listHosts(m.record.Log.Members), "to", listHosts(members))
-		m.startProposal(diskrecord.SetLog(version, committed, members), members)
+	if len(m.record.Log.Members) > diskrecord.MinCopyCount {
+		m.fullStrengthTime = time.Now()
+	}
+	members := planMembers(replicas, minCount)
+	isLimited := needsCommitLimit(len(members), time.Since(m.fullStrengthTime))
+	if len(members) >= minCount && (!hasSameMembers(members, m.record.Log.Members) || isLimited != m.isLimited) {
+		m.node.Logger.Info("changing the members of a disk's log", "disk", m.device.disk, "from", listHosts(m.record.Log.Members), "to", listHosts(members),
+			"has_commit_limit", isLimited)
+		m.startProposal(diskrecord.SetLog(version, committed, members).WithCommitLimit(isLimited))
 	} else if lagging := m.listLaggingHosts(isShort); !slices.Equal(lagging, listReportedHosts(m.record)) {
-		m.startProposal(diskrecord.ReportLagging(version, lagging), nil)
+		m.startProposal(diskrecord.ReportLagging(version, lagging))
 	} else {
 		for _, state := range m.replicas {
 			state.offer = diskprotocol.Status{}
@@ -167,10 +181,10 @@ func (m *memberManager) listLaggingHosts(isShort bool) (hosts []ids.HostID) {
 	return hosts
 }
 
-// startProposal repeats command until its outcome is known. Until then a commit also needs proposed.
-func (m *memberManager) startProposal(command diskrecord.Command, proposed []diskrecord.Member) {
-	m.isProposing = true
-	for _, member := range proposed {
+// startProposal repeats command until its outcome is known. Until then a commit also needs its members and its commit limit.
+func (m *memberManager) startProposal(command diskrecord.Command) {
+	m.isProposing, m.isLimited = true, m.isLimited || command.Log.HasCommitLimit
+	for _, member := range command.Log.Members {
 		if !slices.Contains(m.required, member) {
 			m.required = append(slices.Clip(m.required), member)
 		}

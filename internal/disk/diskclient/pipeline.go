@@ -1,6 +1,7 @@
 package diskclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -30,6 +31,7 @@ type pipeline struct {
 	ctx     context.Context
 	events  eventQueue
 	members *memberManager
+	limit   commitLimit
 	rounds  []*round
 	window  window
 	writer  diskrecord.Writer
@@ -80,6 +82,7 @@ func (p *pipeline) serveRequests() error {
 	ctx, cancel := context.WithCancel(d.ctx)
 	defer cancel()
 	p.ctx, p.members = ctx, newMemberManager(ctx, d, &p.events, p.writer)
+	p.limit = commitLimit{device: d, events: &p.events}
 	d.setWaiting(false)
 	ticker, interval := time.NewTicker(tickInterval), tickInterval
 	defer ticker.Stop()
@@ -129,6 +132,9 @@ func (p *pipeline) advanceRounds() error {
 	for len(p.rounds) > 0 && p.canCommit(p.rounds[0]) {
 		p.commitOldestRound()
 	}
+	if p.members.isLimited {
+		p.limit.raiseLimit(p.ctx, p.findLastStoredEntry())
+	}
 	for len(p.rounds) < diskprotocol.MaxInFlightEntryCount && p.startRound() {
 		p.sendRequests(p.rounds[len(p.rounds)-1]) // It travels while the next one is encoded.
 	}
@@ -147,7 +153,20 @@ func (p *pipeline) getOldestRound() *round {
 }
 
 func (p *pipeline) canCommit(r *round) bool {
-	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || p.members.observeNotices().mayCommit())
+	isWithinLimit := !p.members.isLimited || !p.limit.accepted.IsBefore(r.stamp)
+	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isWithinLimit && p.members.observeNotices().mayCommit())
+}
+
+// findLastStoredEntry returns the stamp up to which all members have the entries in flight, or zero. A higher commit
+// limit would be safe too, but after a power loss no member might have reached it.
+func (p *pipeline) findLastStoredEntry() (stamp diskrecord.Stamp) {
+	for _, r := range p.rounds {
+		if !r.isAcknowledgedBy(p.members.required) {
+			break
+		}
+		stamp = cmp.Or(r.stamp, stamp)
+	}
+	return stamp
 }
 
 func (p *pipeline) commitOldestRound() {

@@ -122,3 +122,15 @@ func TestLastWriteOfABlockPrevailsInAnEntry(t *testing.T) {
 		t.Errorf("%d writes give the indexes and values %v and the discards %v, expected %v", len(writes), values, entry.Discards, expected)
 	}
 }
+
+func TestOnlyARecentlyShrunkLogNeedsACommitLimit(t *testing.T) {
+	for _, test := range []struct {
+		memberCount int
+		shortage    time.Duration
+		expected    bool
+	}{{1, 0, false}, {2, 0, true}, {2, replacementReadCount * refreshInterval, true}, {2, commitLimitDuration, false}, {3, 0, false}} {
+		if isNeeded := needsCommitLimit(test.memberCount, test.shortage); isNeeded != test.expected {
+			t.Errorf("%+v: the result is %t", test, isNeeded)
+		}
+	}
+}

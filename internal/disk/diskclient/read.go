@@ -50,7 +50,7 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 		}
 		offset += int64(len(chunk))
 	}
-	return d.waitUntilClosed(ctx, confirmed)
+	return waitUntilClosed(ctx, d.readContext, confirmed)
 }
 
 // readChunk combines the proven blocks of as many replicas as necessary. From the second pass on, each fills them first.
@@ -95,7 +95,7 @@ func (d *Device) readChunk(ctx context.Context, data []byte, first int64) error 
 }
 
 func (d *Device) waitForReadRetry(ctx context.Context) error {
-	if err := d.waitUntilClosed(ctx, d.queue.requestRound()); err != nil {
+	if err := waitUntilClosed(ctx, d.readContext, d.queue.requestRound()); err != nil {
 		return err
 	}
 	return workqueue.Sleep(ctx, retryInterval)
@@ -155,7 +155,7 @@ func (d *Device) ListAllocatedRanges(ctx context.Context, offset, length int64) 
 		extent = response.EndExtent
 	}
 	// A later writer's discards would be in the answers, so this round must follow them.
-	return ranges, d.waitUntilClosed(ctx, d.queue.requestRound())
+	return ranges, waitUntilClosed(ctx, d.readContext, d.queue.requestRound())
 }
 
 func (d *Device) fetchAllocation(ctx context.Context, request diskprotocol.AllocationRequest) (diskprotocol.AllocationResponse, error) {

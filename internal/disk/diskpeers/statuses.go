@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicastore"
 )
 
 // minStragglerWait is the least time for which CollectResults waits for the remaining hosts once the results suffice.
@@ -74,8 +75,8 @@ func FindError(errs map[ids.HostID]error, target error) error {
 }
 
 // CanDenyEntry reports whether an entry of the open log is uncommitted if none of s has it. That takes one member in its
-// recorded incarnation, or two restarted ones, of which at most one can have been rolled back. A log of one member has
-// no second opinion.
+// recorded incarnation, one that has reached the commit limit, or two restarted ones, of which at most one can have been
+// rolled back. A log of one member has no second opinion.
 func (s Statuses) CanDenyEntry(log diskrecord.Log) bool {
 	answerCount := 0
 	for _, member := range log.Members {
@@ -83,12 +84,21 @@ func (s Statuses) CanDenyEntry(log diskrecord.Log) bool {
 		if !hasAnswered || status.MayLackEntries {
 			continue
 		}
-		if status.Incarnation == member.Incarnation {
+		if status.Incarnation == member.Incarnation || hasReachedCommitLimit(status, log) {
 			return true
 		}
 		answerCount++
 	}
 	return answerCount >= min(len(log.Members), diskrecord.MinCopyCount)
+}
+
+// hasReachedCommitLimit reports whether the record proves that no committed entry follows the consecutive ones of status.
+func hasReachedCommitLimit(status diskprotocol.Status, log diskrecord.Log) bool {
+	head := replicastore.GetLaterStamp(log.Start, status.Applied)
+	for slices.Contains(status.Pending, log.Writer.GetStampAfter(head)) {
+		head = log.Writer.GetStampAfter(head)
+	}
+	return log.HasCommitLimit && !head.IsBefore(log.CommitLimit)
 }
 
 // IsHistoryMissing reports whether some committed writes can only be on replicas of record that have not answered.

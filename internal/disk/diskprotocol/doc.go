@@ -44,12 +44,17 @@
 // The writer commits diskrecord.SetLog. Until it knows the outcome, a commit needs the old and the new members. A new
 // member needs only the entries in flight. The rest of the history is a hole, which it fills in the background.
 //
+// # Commit limit
+//
+// A log that has lost its third member has a commit limit for a while: the writer commits an entry only after all members
+// have it and the record has then accepted its stamp. One member can so prove after a restart that it was not rolled back.
+//
 // # Takeover
 //
 //  1. Commit diskrecord.AttachWriter, which freezes the members.
 //  2. Seal the members. A seal may be in memory only, because a new incarnation rejects the old writer too.
-//  3. Wait for one member in its recorded incarnation, or any two. The head is the last consecutive entry that an answer
-//     has. If an entry up to it is unreadable, wait for another answer.
+//  3. Wait for one member in its recorded incarnation, one with every entry up to the commit limit, or any two. The head
+//     is the last consecutive entry that an answer has. If an entry up to it is unreadable, wait for another answer.
 //  4. Store the entries up to the head on all new members. Only then commit diskrecord.OpenLog.
 //
 // A leader closes the log of a dead writer by the same steps, between diskrecord.SuspendWriter and diskrecord.CloseLog.

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
@@ -72,6 +73,8 @@ type testHost struct {
 	// syncDelay is added to each sync of a replica, which also waits while isStalled.
 	syncDelay         atomic.Int64
 	isStalled, isFull atomic.Bool
+
+	failpoints failpoint.Set
 
 	service *logService
 	config  blockstore.Config
@@ -153,6 +156,7 @@ func (c *testCluster) startHost(host *testHost) {
 	host.config = blockstore.Config{
 		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks", CapacityBytes: 4 * testSizeBytes,
 		JournalSegmentBytes: 64 * blockSize, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
+		Failpoints: &host.failpoints,
 		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
 			return rankHosts(directory, hoststate.State.CanHoldReplica, request)
 		},

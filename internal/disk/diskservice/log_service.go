@@ -46,7 +46,7 @@ func openLogService(config blockstore.Config) (*logService, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &logService{Client: diskclient.New(node), Server: server, checkpointClient: checkpointer.NewClient(node, config.GetObjectStore), node: node}
+	s := &logService{Client: diskclient.New(node, config.Failpoints), Server: server, checkpointClient: checkpointer.NewClient(node, config.GetObjectStore), node: node}
 	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
 	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)
 	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts})

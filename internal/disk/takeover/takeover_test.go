@@ -74,6 +74,27 @@ func TestEndOfTheLog(t *testing.T) {
 	}
 }
 
+func TestRestartedMemberIsTrustedOnlyAtTheCommitLimit(t *testing.T) {
+	log := diskrecord.Log{
+		Writer: makeStamp(1).GetWriter(), Start: makeStamp(2), Members: []diskrecord.Member{{Host: 1, Incarnation: 1}, {Host: 2, Incarnation: 1}},
+		HasCommitLimit: true, CommitLimit: makeStamp(4),
+	}
+	for name, test := range map[string]struct {
+		status    diskprotocol.Status
+		isTrusted bool
+	}{
+		"applied":          {makeStatus(2, 4), true},
+		"pending":          {makeStatus(2, 0, 3, 4), true},
+		"after the limit":  {makeStatus(2, 3, 4, 5), true},
+		"before the limit": {makeStatus(2, 2, 3), false},
+		"after a gap":      {makeStatus(2, 2, 4), false},
+	} {
+		if isTrusted := (diskpeers.Statuses{1: test.status}).CanDenyEntry(log); isTrusted != test.isTrusted {
+			t.Errorf("%s: CanDenyEntry is %t", name, isTrusted)
+		}
+	}
+}
+
 func TestLeavingAndFragmentedReplicasOnlyCompleteTheMinimum(t *testing.T) {
 	record := diskrecord.NewLogRecord(1<<20, []ids.HostID{1, 2, 3, 4, 5})
 	record.Replicas[0].IsLeaving = true

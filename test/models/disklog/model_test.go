@@ -18,6 +18,8 @@ var shortSearches = []model{
 	{name: "revocations", hostCount: 4, budget: budget{writes: 1, changes: 2, revocations: 2, losses: 1, copies: 2}},
 	{name: "damage-delayed-copies", hostCount: 3, hasDelayedCopies: true, budget: budget{writes: 1, attachments: 1, damages: 1, copies: 2}},
 	{name: "checkpoints", hostCount: 3, budget: budget{writes: 2, changes: 1, copies: 1, checkpoints: 2}},
+	{name: "limit-power-loss", hostCount: 3, requiresTakeover: true, budget: budget{writes: 2, changes: 1, limits: 1, restarts: 2, losses: 1}},
+	{name: "limit-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 }
 
 var longSearches = []model{
@@ -32,6 +34,7 @@ var longSearches = []model{
 	{name: "damage-delayed-copies", hostCount: 3, hasDelayedCopies: true, budget: budget{writes: 2, attachments: 1, damages: 1, copies: 2}},
 	{name: "rollback-and-loss", hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1, rollbacks: 1, losses: 1}},
 	{name: "checkpoints-takeover", hostCount: 3, budget: budget{writes: 2, attachments: 1, losses: 1, copies: 1, checkpoints: 2}},
+	{name: "limit-rollback", hostCount: 3, budget: budget{writes: 2, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 	{name: "quorum", hostCount: 4, lagCount: 1, budget: budget{writes: 1, attachments: 1, changes: 1, rollbacks: 1}},
 }
 
@@ -58,6 +61,9 @@ var mutations = []model{
 	{mutation: uploadWithHole, hostCount: 4, budget: budget{writes: 2, changes: 1, checkpoints: 1}},
 	{mutation: uploadWithLaterBlock, hostCount: 3, budget: budget{writes: 2, copies: 1, checkpoints: 1}},
 	{mutation: fetchOverwritesLaterStamp, hostCount: 4, budget: budget{writes: 2, changes: 1, checkpoints: 1}},
+	{mutation: ignoreProposedLimit, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
+	{mutation: raiseLimitAfterAttachment, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
+	{mutation: trustMemberBeforeLimit, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 }
 
 // limits have no mutation, and must each reach a violation: a fault beyond the design, and the cost of a quorum.
@@ -67,9 +73,9 @@ var limits = []model{
 }
 
 var randomWalks = []model{
-	{name: "random-one-loss", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, losses: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3}},
-	{name: "random-one-rollback", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3}},
-	{name: "random-all-faults", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, losses: 2, damages: 2, revocations: 2, copies: 12, trims: 2, checkpoints: 3}},
+	{name: "random-one-loss", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, losses: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4}},
+	{name: "random-one-rollback", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4}},
+	{name: "random-all-faults", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, losses: 2, damages: 2, revocations: 2, copies: 12, trims: 2, checkpoints: 3, limits: 4}},
 }
 
 func checkResult(t *testing.T, outcome result, expectsViolation bool) {

@@ -40,6 +40,10 @@ type Log struct {
 	IsSuspended bool `cbor:"5,keyasint,omitempty"`
 	// IsImporting means that the disk may have only a part of an image, so that only an import may use it.
 	IsImporting bool `cbor:"6,keyasint,omitempty"`
+	// HasCommitLimit means that Writer has committed no entry after both Start and CommitLimit. The record then stands in
+	// for a third member as a witness of the end of the log. CommitLimit rises without a change of the version.
+	HasCommitLimit bool  `cbor:"15,keyasint,omitempty"`
+	CommitLimit    Stamp `cbor:"16,keyasint,omitzero"`
 	// Conversion is nil unless the disk was one of package blockstore.
 	Conversion *Conversion `cbor:"20,keyasint,omitempty"`
 }

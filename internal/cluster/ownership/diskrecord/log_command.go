@@ -19,6 +19,7 @@ const (
 	operationReportReplicas
 	operationReportLagging
 	operationSetImporting
+	operationRaiseCommitLimit
 )
 
 // Handoff is the last state of a writer that has stopped for good.
@@ -46,6 +47,8 @@ type LogArguments struct {
 	Copies       []CopyReport `cbor:"4,keyasint,omitempty"`
 	LeavingHosts []ids.HostID `cbor:"5,keyasint,omitempty"`
 	IsImporting  bool         `cbor:"6,keyasint,omitempty"`
+	// HasCommitLimit is the value of Log.HasCommitLimit after OpenLog and SetLog.
+	HasCommitLimit bool `cbor:"15,keyasint,omitempty"`
 }
 
 // AttachWriter registers the device attachID as the only writer, and so freezes the members until it opens the log. It
@@ -73,6 +76,19 @@ func OpenLog(expected Version, end Stamp, members []Member) Command {
 // seen a later version of the record, the writer commits only what both the old and the new members have.
 func SetLog(expected Version, committed Stamp, members []Member) Command {
 	return Command{Operation: operationSetLog, Expected: expected, Log: LogArguments{Members: members, Committed: committed}}
+}
+
+// WithCommitLimit makes a result of OpenLog or SetLog set Log.HasCommitLimit, which they otherwise clear. The writer keeps
+// the limit from the proposal on.
+func (c Command) WithCommitLimit(hasCommitLimit bool) Command {
+	c.Log.HasCommitLimit = hasCommitLimit
+	return c
+}
+
+// RaiseCommitLimit raises Log.CommitLimit to the stamp of an entry that all members have. It is rejected with ErrStaleEpoch
+// unless the writer of that entry is the latest attachment and its log is open.
+func RaiseCommitLimit(limit Stamp) Command {
+	return Command{Operation: operationRaiseCommitLimit, Log: LogArguments{Committed: limit}}
 }
 
 // CloseLog ends the open log at end, which is the commit point of a stopped writer or the result of a takeover.
@@ -107,8 +123,8 @@ func SetImporting(expected Version, isImporting bool) Command {
 	return Command{Operation: operationSetImporting, Expected: expected, Log: LogArguments{IsImporting: isImporting}}
 }
 
-// applyLogCommand is applyCommand for a record with Log.IsEnabled. Every change but those of Checkpoints increments
-// the version, so a compare-and-swap that has been rejected once is rejected for good.
+// applyLogCommand is applyCommand for a record with Log.IsEnabled. Every change but those of Checkpoints and of Log.CommitLimit
+// increments the version, so a compare-and-swap that has been rejected once is rejected for good.
 func (r *Record) applyLogCommand(command Command) error {
 	switch {
 	case command.Operation == operationMarkDeleted:
@@ -120,6 +136,8 @@ func (r *Record) applyLogCommand(command Command) error {
 		return r.applyCheckpointCommand(command)
 	case command.Operation == operationAttachWriter:
 		return r.attachWriter(command)
+	case command.Operation == operationRaiseCommitLimit:
+		return r.raiseCommitLimit(command.Log.Committed)
 	case command.Expected != r.GetVersion():
 		return fmt.Errorf("expected version %s, record has %s: %w", command.Expected, r.GetVersion(), ErrVersionMismatch)
 	}
@@ -129,9 +147,9 @@ func (r *Record) applyLogCommand(command Command) error {
 		r.Log.IsSuspended = true
 		return r.advanceAttachCount()
 	case operationOpenLog:
-		return r.openLog(arguments.Committed, arguments.Members)
+		return r.openLog(arguments)
 	case operationSetLog:
-		return r.setLog(arguments.Committed, arguments.Members)
+		return r.setLog(arguments)
 	case operationCloseLog:
 		r.setLaggingHosts(nil)
 		return r.closeLog(arguments.Committed)
@@ -167,7 +185,7 @@ func (r *Record) setLaggingHosts(hosts []ids.HostID) {
 }
 
 func (r *Record) attachWriter(command Command) error {
-	handoff, members := command.Log.Handoff, r.Log.Members
+	handoff, previous := command.Log.Handoff, r.Log
 	isHandoffCurrent := r.IsLogWritable() && r.Log.Writer == handoff.Writer
 	if err := r.setOwner(command.Owner, command.Epoch); err != nil {
 		return err
@@ -188,7 +206,17 @@ func (r *Record) attachWriter(command Command) error {
 	if err := r.closeLog(handoff.Final); err != nil {
 		return err
 	}
-	r.Log.Writer, r.Log.Members = r.GetWriter(), members
+	r.Log.Writer, r.Log.Members, r.Log.HasCommitLimit = r.GetWriter(), previous.Members, previous.HasCommitLimit
+	return nil
+}
+
+func (r *Record) raiseCommitLimit(limit Stamp) error {
+	if !r.IsLogWritable() || limit.GetWriter() != r.Log.Writer {
+		return fmt.Errorf("entry %s is not in an open log of the latest attachment %s: %w", limit, r.GetWriter(), ErrStaleEpoch)
+	}
+	if r.Log.CommitLimit.IsBefore(limit) {
+		r.Log.CommitLimit = limit
+	}
 	return nil
 }
 
@@ -200,25 +228,25 @@ func (r *Record) advanceAttachCount() error {
 	return nil
 }
 
-func (r *Record) openLog(end Stamp, members []Member) error {
+func (r *Record) openLog(arguments LogArguments) error {
 	if r.Log.IsSuspended || r.Log.Writer.Compare(r.GetWriter()) >= 0 {
 		return fmt.Errorf("attachment %s is suspended or has opened the log before: %w", r.GetWriter(), ErrInvalidCommand)
 	}
-	if err := r.closeLog(end); err != nil {
+	if err := r.closeLog(arguments.Committed); err != nil {
 		return err
 	}
 	r.Log.Writer = r.GetWriter()
-	return r.setMembers(members)
+	return r.setMembers(arguments.Members, arguments.HasCommitLimit)
 }
 
-func (r *Record) setLog(committed Stamp, members []Member) error {
+func (r *Record) setLog(arguments LogArguments) error {
 	if !r.IsLogWritable() {
 		return fmt.Errorf("attachment %s has no open log: %w", r.GetWriter(), ErrInvalidCommand)
 	}
-	if err := r.advanceStart(committed); err != nil {
+	if err := r.advanceStart(arguments.Committed); err != nil {
 		return err
 	}
-	return r.setMembers(members)
+	return r.setMembers(arguments.Members, arguments.HasCommitLimit)
 }
 
 func (r *Record) closeLog(end Stamp) error {
@@ -229,7 +257,7 @@ func (r *Record) closeLog(end Stamp) error {
 	if r.Log.IsOpen() && end.GetWriter() == r.Log.Writer {
 		r.Ends = append(slices.Clip(r.Ends), end)
 	}
-	r.Log.Members = nil
+	r.Log.Members, r.Log.HasCommitLimit, r.Log.CommitLimit = nil, false, Stamp{}
 	return nil
 }
 
@@ -243,11 +271,11 @@ func (r *Record) advanceStart(committed Stamp) error {
 	return nil
 }
 
-func (r *Record) setMembers(members []Member) error {
+func (r *Record) setMembers(members []Member, hasCommitLimit bool) error {
 	if minCount := max(r.GetMinMemberCount(), 1); len(members) < minCount {
 		return fmt.Errorf("member count %d is less than %d: %w", len(members), minCount, ErrTooFewCopies)
 	}
-	r.Log.Members = nil
+	r.Log.Members, r.Log.HasCommitLimit = nil, hasCommitLimit
 	for _, member := range members {
 		if !r.HasReplica(member.Host) || r.Log.HasMember(member.Host) || member.Incarnation == 0 {
 			return fmt.Errorf("member %s has no replica, is listed twice or has incarnation 0: %w", member.Host, ErrInvalidCommand)

@@ -90,6 +90,9 @@ func TestLogCommandsAreRejected(t *testing.T) {
 		"an unlisted copy counts":    {nil, deleteHost(4, makeCopies(later, 1, 5)), ErrTooFewCopies},
 		"copies before the start":    {nil, deleteHost(4, makeCopies(before, 1, 2, 3)), ErrTooFewCopies},
 		"removal without evidence":   {nil, func(v Version) Command { return RemoveReplicas(v, start, 4) }, ErrInvalidCommand},
+		"limit during a takeover":    {attachSecondWriter, func(Version) Command { return RaiseCommitLimit(later) }, ErrStaleEpoch},
+		"limit of a closed log":      {closeLog, func(Version) Command { return RaiseCommitLimit(later) }, ErrStaleEpoch},
+		"limit of another writer":    {nil, func(Version) Command { return RaiseCommitLimit(makeStamp(secondWriter, 1)) }, ErrStaleEpoch},
 		"deleted disk":               {func(Version) Command { return MarkDeleted() }, attachSecondWriter, ErrDeleted},
 	} {
 		record := makeOpenRecord(t)
@@ -155,6 +158,22 @@ func TestHandoffOpensTheLogOnlyIfNobodyHasAttached(t *testing.T) {
 		if record := applySteps(t, makeOpenRecord(t), earlier, handOver); record.Log.Writer != firstWriter || record.Owner != 3 {
 			t.Errorf("the log is %+v with owner %s, expected only an attachment", record.Log, record.Owner)
 		}
+	}
+}
+
+func TestCommitLimitOnlyRisesAndKeepsTheVersion(t *testing.T) {
+	limit := makeStamp(firstWriter, 9)
+	limited := applySteps(t, makeOpenRecord(t), func(v Version) Command {
+		return SetLog(v, makeStamp(firstWriter, 5), makeMembers(1, 2)).WithCommitLimit(true)
+	})
+	record := applySteps(t, limited,
+		func(Version) Command { return RaiseCommitLimit(limit) }, func(Version) Command { return RaiseCommitLimit(makeStamp(firstWriter, 8)) })
+	if !record.Log.HasCommitLimit || record.Log.CommitLimit != limit || record.GetVersion() != limited.GetVersion() {
+		t.Errorf("the record is %+v, expected the limit %s and the version %s", record, limit, limited.GetVersion())
+	}
+	record = applySteps(t, record, func(Version) Command { return AttachWriter(3, 3, 33, 0, Handoff{Writer: firstWriter, Final: limit}) })
+	if !record.Log.HasCommitLimit || !record.Log.CommitLimit.IsZero() {
+		t.Errorf("the log is %+v after a handoff, expected a limit at its start", record.Log)
 	}
 }
 

@@ -1,0 +1,54 @@
+package diskclient
+
+import (
+	"context"
+	"time"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+// journal/disks/last-member-after-a-restart.md has the reasons for these values.
+const (
+	// commitLimitDuration is how long a log that has lost its third member has a commit limit. It exceeds the time until a
+	// replica outside the log is replaced.
+	commitLimitDuration = (replacementReadCount + 10) * refreshInterval
+	// maxLimitRaiseRate bounds the proposals per second by which the devices of one host raise their commit limits.
+	maxLimitRaiseRate = 500
+)
+
+// needsCommitLimit takes the size of a log, and the time for which a third member has been missing.
+func needsCommitLimit(memberCount int, shortage time.Duration) bool {
+	return memberCount == diskrecord.MinCopyCount && shortage < commitLimitDuration
+}
+
+// commitLimit is the writer's side of diskrecord.Log.CommitLimit. Only the device's goroutine uses it.
+type commitLimit struct {
+	device *Device
+	events *eventQueue
+	// accepted is the highest limit that the record is known to have.
+	accepted  diskrecord.Stamp
+	isRaising bool
+}
+
+// raiseLimit proposes stamp, unless the limit has reached it or a proposal is in flight.
+func (l *commitLimit) raiseLimit(ctx context.Context, stamp diskrecord.Stamp) {
+	if l.isRaising || !l.accepted.IsBefore(stamp) {
+		return
+	}
+	l.isRaising = true
+	go func() {
+		d := l.device
+		for d.client.limitRaises.Wait(ctx) == nil {
+			record, err := d.client.node.ProposeCommand(ctx, d.disk, diskrecord.RaiseCommitLimit(stamp))
+			if d.observeRecord(record); err == nil {
+				l.events.postEvent(func() error {
+					l.accepted, l.isRaising = stamp, false
+					return nil
+				})
+				return
+			}
+			workqueue.SleepWhileActive(ctx, retryInterval) // The record of a rejection ends the pipeline, and so ctx.
+		}
+	}()
+}

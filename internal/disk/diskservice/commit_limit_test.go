@@ -1,0 +1,74 @@
+package diskservice
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskclient"
+	"evac/internal/disk/diskprotocol"
+)
+
+// attachWithTwoMembers returns a device on host 0 that has removed host 2 from the log, and has then written 7 to block 0.
+func (c *testCluster) attachWithTwoMembers() *diskclient.Device {
+	c.Helper()
+	device := c.attachDisk(c.hosts[0], 1)
+	c.network.Isolate(c.hosts[2].id)
+	c.writeBlock(device, 0, 7)
+	if log := c.readRecord().Log; len(log.Members) != 2 || !log.HasCommitLimit {
+		c.Fatalf("the log is %+v, expected two members and a commit limit", log)
+	}
+	return device
+}
+
+func TestLastMemberIsTrustedAfterAPowerLossUnlessItIsRolledBack(t *testing.T) {
+	for name, isRolledBack := range map[string]bool{"current": false, "rolled back": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+				device := c.attachWithTwoMembers()
+				snapshot := c.hosts[1].diskFS.CrashClone(vfs.CrashCloneCfg{})
+				c.writeBlock(device, 0, 8)
+				for _, host := range c.hosts {
+					c.crashHost(host)
+				}
+				if c.network.Heal(); isRolledBack {
+					c.hosts[1].diskFS = snapshot
+				}
+				for _, host := range c.hosts[1:] {
+					c.startHost(host)
+				}
+				if isRolledBack {
+					c.requireErrorClass(c.hosts[3].service.Client.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext()), diskprotocol.ErrDiskLost)
+					c.startHost(c.hosts[0])
+					c.waitUntilRecord("the disk is no longer lost", func(record diskrecord.Record) bool { return !record.Lost })
+				}
+				c.requireBlock(c.attachDisk(c.hosts[3], 3), 0, 8)
+			})
+		})
+	}
+}
+
+func TestCommitLimitHoldsFromItsProposalOn(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+		device := c.attachDisk(c.hosts[3], 1)
+		c.partitionHost(c.hosts[3], c.controlHosts...)
+		c.hosts[0].isStalled.Store(true)
+		time.AfterFunc(3*time.Second, c.hosts[0].repairStorage) // The writer has proposed its removal by then.
+		ctx, cancel := context.WithTimeout(c.Context(), 5*time.Second)
+		defer cancel()
+		c.requireErrorClass(device.WriteAt(ctx, makeBlock(8), 0), context.DeadlineExceeded)
+	})
+}
+
+func TestCommitLimitEndsIfNoThirdMemberJoins(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3}, func(c *testCluster) {
+		device := c.attachWithTwoMembers()
+		c.waitUntilRecord("the commit limit has ended", func(record diskrecord.Record) bool { return !record.Log.HasCommitLimit })
+		time.Sleep(time.Second) // The writer learns the outcome.
+		c.partitionHost(c.hosts[0], c.controlHosts...)
+		c.writeBlock(device, 0, 8)
+	})
+}
