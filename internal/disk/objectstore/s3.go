@@ -15,7 +15,6 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/network/linksched"
@@ -68,14 +67,20 @@ func OpenS3Bucket(location Location, source Credentials, scheduler *linksched.Sc
 		DialContext: (&net.Dialer{Timeout: stallTimeout, Control: limitBuffers}).DialContext, TLSHandshakeTimeout: stallTimeout,
 		MaxIdleConnsPerHost: 64, IdleConnTimeout: 15 * time.Second, DisableCompression: true,
 	}
-	client, err := minio.NewCore(location.Endpoint, &minio.Options{Creds: provider, Secure: location.UsesTLS, Region: location.Region, Transport: replyValidator{transport}, MaxRetries: 1})
+	return openBucketOver(transport, location, source, provider)
+}
+
+func openBucketOver(transport http.RoundTripper, location Location, source Credentials, provider *credentials.Credentials) (Bucket, error) {
+	var next http.RoundTripper = replyValidator{transport}
+	if isGoogleEndpoint(location.Endpoint) {
+		next = generationTranslator{next, source}
+	}
+	client, err := minio.NewCore(location.Endpoint, &minio.Options{Creds: provider, Secure: location.UsesTLS, Region: location.Region, Transport: next, MaxRetries: 1})
 	if err != nil {
 		return nil, fmt.Errorf("open the object store at %s: %w", location.Endpoint, err)
 	}
 	client.SetS3EnableDualstack(false) // Traffic is free through a gateway endpoint, which is IPv4 by default.
-	bucket := s3Bucket{client, location, new(atomic.Bool)}
-	bucket.lacksConditions.Store(s3utils.IsGoogleEndpoint(*client.EndpointURL())) // GCS defines the two headers only for reads.
-	return bucket, nil
+	return s3Bucket{client, location, new(atomic.Bool)}, nil
 }
 
 func classifyError(err error) error {
