@@ -52,6 +52,8 @@ the failure of its own write, and destroyed the only record of that snapshot.
 
 A replacement that inherits snapshots now checks that the head has them all before the disk's record goes, and otherwise stores them. It waits while it can do neither. That delays the new VM, but only for an outage that
 begins within the replacement, which is refused during one. Letting each snapshot add itself to the head would avoid the wait, but needs a mark in the head that a failed replacement would leave behind.
-If the disk's group does not answer until 8 s after the request, it counts as lost, and only the snapshots of the first write are inherited.
 
-**Test.** `TestSnapshotDuringAReplacementIsInheritedDespiteAnOutageOfTheStore`.
+That still lost the snapshot if the disk's group was silent for 8 s after the deletion. A longer wait would only move the limit, and an endless one leaves the name without a VM. So the snapshots are now known before the commit:
+each one changes the revision of the VM's record before it is acknowledged, the deletion is conditional on that revision, and it carries the snapshots that the head lacks. A silent group then refuses the replacement, or no longer matters.
+
+**Tests.** `TestSnapshotDuringAReplacementIsInheritedDespiteAnOutageOfTheStore`, `TestSnapshotDuringAReplacementIsInheritedFromASilentDiskGroup`.

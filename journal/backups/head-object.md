@@ -17,8 +17,11 @@ directory and a forced recovery both reuse revisions.
 | SeaweedFS 4.18 | Enforced: exactly one of 8 concurrent writers succeeded in each of 3 rounds. | `CheckConformance` |
 | gofakes3 1.4.0 | It parses the headers and leaves the check to the backend. Ours ignored them, and sent no entity tag. It now does both. | Its source, and `CheckConformance` |
 
-The generation header of GCS was not used. The S3 client does not return a generation, and nothing here can test whether GCS accepts that header in a request with an AWS signature. A wrong guess would stop every
-publication, whereas an unconditional put is what GCS got before. So the design had to be safe enough without conditions too. The second copy is written only after the first has succeeded, and a reader takes the higher
+GCS first got unconditional puts. Its header cannot be added to a request of the S3 client: several projects report that GCS refuses a request with both `x-amz-` and `x-goog-` headers, and that it silently
+ignores `x-amz-if-generation-match`. Refusing GCS would have broken the clusters that use it. So a transport below the client returns the generation as the entity tag, and signs a conditional put again with
+`GOOG4-HMAC-SHA256`. The signature equals that of another implementation's test, and the conditions were run only against a local imitation. A wrong guess would fail each publication, which `evac status` reports.
+
+Other stores lack conditions, so the design has to be safe enough without them too. The second copy is written only after the first has succeeded, and a reader takes the higher
 sequence number. One delayed put then replaces only one of them.
 
 **A wrong guess.** The first reader preferred the first copy among equal sequence numbers. `TestLatePutDoesNotUndoADeletion` failed at once for a store that ignores conditions: a put that has timed out and the update after it
@@ -45,3 +48,16 @@ The objects of a deleted disk now go only with the next collection, up to 30 s l
 An older reproduction of a restored deletion waited for the number of objects under `vms/` to fall, which now takes 30 days. With that wait removed, and the cluster killed 1 s after the deletion, it passes.
 
 **Tests.** Package `vmhead`, `TestClusterRestoreFindsACloneAfterTheLossOfAnyObjectOfItsSpec`, `TestLaterCheckpointOfOneHistoryDoesNotHideTheOther`, `TestReportOfADivergenceEnds`, and the restores of recorded buckets in `test/upgrade`.
+
+## A head that cannot be read
+
+Three writers replaced a head whose two objects had both read as damaged or missing. After a transient fault, the retention of a lost disk left a head without the spec, and the leader's repair left one without the retention.
+
+| Option | Verdict |
+|---|---|
+| Replace it after several failed reads | A longer fault passes any count. |
+| Never replace it | A VM whose head is really lost could not be restored again. |
+| **One rule in `Update`** | Chosen. Only a writer that has the spec from the VM's committed record, or an operator's consent, replaces it. The former cannot know the retention, and so sets the longest. |
+
+The price is that a VM which has no leader, and whose head is really lost, can be deleted only after the operator has removed the two objects. The error says so.
+`TestRetentionDoesNotOverwriteAHeadThatReadsAsDamaged` and `TestRepairOfAHeadThatReadsAsDamagedKeepsItsRetention` failed before.

@@ -27,6 +27,10 @@ If a live agent or the store is silent, or two copies each have a write that the
 | End a block only by a named source | After an outage of the store, each of thousands of VMs would need a command. A block also ends when every silent source has answered, and `--ignore` gives up one source for all VMs. |
 | Block a VM whose disk is merely lost | It would stay down after its hosts return, where it now restarts by itself. `disk_lost` already uploads and deletes nothing, so it stays the state for a proven loss. |
 
+That argument missed a disk whose group has a majority, or regains it: such a disk went on uploading and collecting. The leader of the blocked VM therefore copies the block into the disk's record, which then rejects
+checkpoints, and whose replicas neither upload nor collect. A group whose hosts return can still upload until that leader's next attempt. Reading the VM's record before each upload would close that gap, but delay every urgent
+upload while the VM's group has no leader. `TestBlockedVMWithAnIntactDiskGroupUploadsAndDeletesNothing` failed before.
+
 A blocked record keeps its `ChangeCount`, and refuses every change but its deletion. A recovery normally adds 2^20 to that count, which would have made the
 survivor's old spec look later than the bucket's in the second run.
 
@@ -71,7 +75,7 @@ On paper it gave one address to two VMs if the holder returned between those ste
 - The plan first took the import flag only from a source. If only the VM's group is lost, the disk has no source, and the flag matters most.
 - A store that lists an object but answers its read with "missing" or with damaged bytes counted as one without that object, and an outdated replica was served.
   An unreadable head or latest manifest now blocks the VM like a silent store, and the stamp of the head's checkpoint counts as acknowledged.
-  The same reads let a collection replace the head of a deleted VM, and so drop its retention. Now only the operator's deletion of the retained objects does that.
+  The same reads let a collection replace the head of a deleted VM, and so drop its retention. A collection no longer does that. Deletions, replacements and the leader of a VM still did, until [one rule](../backups/head-object.md#a-head-that-cannot-be-read) covered every writer.
 - That rule first blocked a VM for every lost manifest, and seeds 39, 45 and 79 did not converge. If the disk's record names that manifest, it also has its stamp, so the manifest hides no later data.
   The stamp then counts as acknowledged, and nothing is blocked.
 - All reads for one VM were serial and shared 15 s, which four snapshots exceeded at a latency of 1 s. The checkpoints are now read in parallel, with a timeout of their own.

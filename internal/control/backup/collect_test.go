@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/control/provision"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/vmhead"
@@ -19,10 +18,10 @@ func TestDeletedVMIsCollectedAsItsRetentionAndItsTombstoneExpire(t *testing.T) {
 		const vm ids.VMID = 1
 		ctx, bucket := t.Context(), objectstoretest.NewBucket()
 		store := bucket.OpenStore(nil)
-		snapshot := diskrecord.Pin{ID: "reader", Checkpoint: diskrecord.Checkpoint{Version: 1, Manifest: putCheckpoint(t, store, 1, false)}, ExpiryTime: time.Now().Add(2 * provision.RetentionPeriod)}
+		snapshot := diskrecord.Pin{ID: "reader", Checkpoint: diskrecord.Checkpoint{Version: 1, Manifest: putCheckpoint(t, store, 1, false)}, ExpiryTime: time.Now().Add(2 * vmhead.RetentionPeriod)}
 		putCheckpoint(t, store, 2, false)
 		if _, err := vmhead.RecordDeletion(ctx, store, vm, func(head *vmhead.Head) {
-			head.Document.ID, head.Retention = vm, vmhead.Retention{EndTime: time.Now().Add(provision.RetentionPeriod), Pins: []diskrecord.Pin{snapshot}}
+			head.Document.ID, head.Retention = vm, vmhead.Retention{EndTime: time.Now().Add(vmhead.RetentionPeriod), Pins: []diskrecord.Pin{snapshot}}
 		}); err != nil {
 			t.Fatal(err)
 		}
@@ -31,9 +30,9 @@ func TestDeletedVMIsCollectedAsItsRetentionAndItsTombstoneExpire(t *testing.T) {
 			expectedObjectCount           int
 			expectsSpec, expectsTombstone bool
 		}{
-			{provision.RetentionPeriod - time.Second, 6, true, true},
+			{vmhead.RetentionPeriod - time.Second, 6, true, true},
 			{time.Second, 3, true, true},
-			{provision.RetentionPeriod + time.Second, 0, false, true},
+			{vmhead.RetentionPeriod + time.Second, 0, false, true},
 			{tombstoneLifetime, 0, false, false},
 		} {
 			time.Sleep(step.delay)

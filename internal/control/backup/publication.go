@@ -70,7 +70,7 @@ func replaceDocument(head *vmhead.Head, document vmhead.Document) {
 	if document.IsImporting && document.ImportID == head.Document.ImportID {
 		document.ImportTime = head.Document.ImportTime
 	}
-	head.Document, head.Checkpoint, head.Damage = document, diskrecord.Checkpoint{}, nil
+	head.Document, head.Checkpoint = document, diskrecord.Checkpoint{}
 	head.DeletionTime, head.IsCopied, head.CopiedVersion = time.Time{}, false, 0
 }
 

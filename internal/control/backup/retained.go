@@ -173,7 +173,7 @@ func (s *Service) DeleteRetainedObjects(ctx context.Context, vm ids.VMID) error 
 		}
 	}
 	_, err = vmhead.RecordDeletion(ctx, store, vm, func(head *vmhead.Head) {
-		if head.Damage, head.Retention.EndTime = nil, (time.Time{}); !use.isInherited[vm] {
+		if head.IsAbandoned, head.Retention.EndTime = true, (time.Time{}); !use.isInherited[vm] {
 			head.Retention.Pins = nil
 		}
 	})

@@ -90,9 +90,9 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, sn
 }
 
 // confirmSnapshot takes a snapshot that was pinned after the read of record. It fails if the VM has been deleted since,
-// because a replacement may then have inherited only the earlier snapshots.
+// because a replacement may then have inherited only the earlier snapshots. A later one sees the new revision.
 func (s *Service) confirmSnapshot(ctx context.Context, record vmrecord.Record, snapshot Snapshot) error {
-	current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
+	current, err := vmrecord.Type.Propose(ctx, s.Provisioner.Groups, record.ID, vmrecord.NoteSnapshot())
 	if err == nil && current.Intent == vmrecord.IntentDeleted {
 		return fmt.Errorf("the VM has meanwhile been deleted or replaced: %w", ErrNotFound)
 	} else if snapshot.Stamp.Epoch <= record.LastEpoch {

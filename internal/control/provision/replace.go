@@ -36,8 +36,8 @@ var refusalClasses = []error{
 // The deletion stores the request, so that ResumeReplacement can repeat a creation that fails after it.
 func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, request Request, precondition Precondition) (catalog.Entry, error) {
 	name, vm := request.Spec.Name, ids.New[ids.VMID]()
-	var err error
-	if request.predecessors, err = p.prepareInheritance(ctx, replaced, request.IsRetained); err != nil {
+	stored, err := p.prepareInheritance(ctx, replaced, request.IsRetained)
+	if request.predecessors = stored.predecessors; err != nil {
 		return catalog.Entry{}, fmt.Errorf("VM %s is unchanged, because its snapshots could not be kept for its replacement: %w", name, err)
 	}
 	if request, err = p.keepEndpoints(ctx, request, replaced); err != nil {
@@ -54,7 +54,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replacementTimeout)
 	defer cancel()
 	stopRenewals := p.startRenewals(ctx, c.owner.Host, c.getDemand())
-	err = p.deleteReplacedVM(ctx, c, precondition)
+	err = p.deleteReplacedVM(ctx, c, stored, precondition)
 	stopRenewals()
 	if err != nil {
 		p.cancelCreation(ctx, c, false)
@@ -82,11 +82,19 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 
 // deleteReplacedVM fails if another request has deleted the VM. Unlike a deletion, a replacement is not idempotent:
 // it would bring back a VM whose deletion was acknowledged.
-func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precondition Precondition) error {
+func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, stored inheritance, precondition Precondition) error {
 	var wasProposed bool
 	c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, KeptAddress: c.keptAddress, CreateTime: time.Now(), Predecessors: c.predecessors}
 	change := intentChange{intent: vmrecord.IntentDeleted, successor: c.vm, replacement: c.replaced.Replacement}
-	record, err := p.proposeIntent(ctx, c.replaced, change, precondition.recordVerdict(&wasProposed))
+	prepareDeletion := Precondition(func(current vmrecord.Record) (err error) {
+		if err := precondition(current); err != nil {
+			return err
+		} else if change.replacement.LateSnapshots, err = p.findLateSnapshots(ctx, current, stored); err != nil {
+			return fmt.Errorf("VM %s is unchanged, because its snapshots cannot be read: %w", c.Spec.Name, err)
+		}
+		return nil
+	})
+	record, err := p.proposeIntent(ctx, c.replaced, change, prepareDeletion.recordVerdict(&wasProposed))
 	isDeleted := err == nil || errors.Is(err, multiraft.ErrGroupNotFound)
 	if isDeleted && !wasProposed || err == nil && record.Successor != c.vm {
 		return fmt.Errorf("another request has deleted or replaced VM %s: %w", c.Spec.Name, catalog.ErrNotFound)

@@ -19,9 +19,6 @@ import (
 // This file tells the bucket what outlasts the deletion of a VM. Package backup deletes every other object of a deleted
 // VM, also if it learns of the deletion only from a tombstone. So a retention is stored before the deletion is proposed.
 
-// RetentionPeriod is how long the objects of a VM that was deleted after the loss of its disk are kept.
-const RetentionPeriod = 7 * 24 * time.Hour
-
 // findStore returns nil if the cluster has no object store.
 func (p *Provisioner) findStore(ctx context.Context) (*objectstore.Store, error) {
 	store, err := p.Images.Objects.RequireStore(ctx)
@@ -31,12 +28,9 @@ func (p *Provisioner) findStore(ctx context.Context) (*objectstore.Store, error)
 	return store, err
 }
 
-// updateRetention replaces a head that is lost, because the retention keeps the objects that it had described.
 func updateRetention(ctx context.Context, store *objectstore.Store, vm ids.VMID, change func(*vmhead.Retention)) error {
 	_, err := vmhead.Update(ctx, store, vm, func(head *vmhead.Head) error {
-		if change(&head.Retention); objectstore.IsObjectLost(head.Damage) && !head.Retention.IsZero() {
-			head.Damage = nil
-		}
+		change(&head.Retention)
 		return nil
 	})
 	return err
@@ -48,7 +42,7 @@ func (p *Provisioner) RetainObjects(ctx context.Context, vm ids.VMID) (endTime t
 	if store == nil {
 		return endTime, err
 	}
-	endTime = time.Now().Add(RetentionPeriod)
+	endTime = time.Now().Add(vmhead.RetentionPeriod)
 	return endTime, updateRetention(ctx, store, vm, func(retention *vmhead.Retention) { retention.EndTime = endTime })
 }
 
@@ -69,23 +63,33 @@ func (p *Provisioner) readInheritablePins(ctx context.Context, vm ids.VMID) ([]d
 	return selectInheritablePins(disk.Checkpoints.Pins), err
 }
 
-// prepareInheritance stores the snapshots of replaced in its head, and returns the vmrecord.Record.Predecessors of its
-// replacement. If isRetained, RetainObjects has been called, and the snapshots may be unknown.
-func (p *Provisioner) prepareInheritance(ctx context.Context, replaced vmrecord.Record, isRetained bool) ([]ids.VMID, error) {
+// inheritance is what the head of a VM keeps for its replacement.
+type inheritance struct {
+	// predecessors is the vmrecord.Record.Predecessors of the replacement.
+	predecessors []ids.VMID
+	// If hasPins, pins has every snapshot that was acknowledged up to this revision of the VM's record.
+	hasPins  bool
+	pins     []diskrecord.Pin
+	revision uint64
+}
+
+// prepareInheritance stores the snapshots of replaced in its head. If isRetained, RetainObjects has been called, and the
+// snapshots may be unknown.
+func (p *Provisioner) prepareInheritance(ctx context.Context, replaced vmrecord.Record, isRetained bool) (stored inheritance, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
 	defer cancel()
 	store, err := p.findStore(ctx)
 	if store == nil {
-		return nil, err
+		return stored, err
 	}
-	pins, err := p.readInheritablePins(ctx, replaced.ID)
-	if err == nil && len(pins) > 0 {
-		err = updateRetention(ctx, store, replaced.ID, func(retention *vmhead.Retention) { retention.Pins = pins })
+	stored.pins, err = p.readInheritablePins(ctx, replaced.ID)
+	if stored.hasPins, stored.revision = err == nil, replaced.Revision; len(stored.pins) > 0 && stored.hasPins {
+		err = updateRetention(ctx, store, replaced.ID, func(retention *vmhead.Retention) { retention.Pins = stored.pins })
 	} else if isRetained {
 		err = nil
 	}
 	if err != nil {
-		return nil, err
+		return stored, err
 	}
 	ctx, cancel = context.WithTimeout(ctx, destroyTimeout)
 	defer cancel()
@@ -98,33 +102,52 @@ func (p *Provisioner) prepareInheritance(ctx context.Context, replaced vmrecord.
 		})
 		return err == nil && len(head.Retention.Pins) == 0
 	})
-	return append(predecessors, replaced.ID), nil
+	stored.predecessors = append(predecessors, replaced.ID)
+	return stored, nil
+}
+
+// findLateSnapshots returns the snapshots of the committed record that are missing from stored. Each acknowledged snapshot
+// has changed the record's revision, so a deletion that is conditional on that revision misses none.
+func (p *Provisioner) findLateSnapshots(ctx context.Context, record vmrecord.Record, stored inheritance) ([]diskrecord.Pin, error) {
+	if !stored.hasPins || record.Revision == stored.revision {
+		return nil, nil
+	}
+	pins, err := p.readInheritablePins(ctx, record.ID)
+	return selectMissingPins(pins, stored.pins), err
+}
+
+// selectMissingPins returns those of pins that kept lacks.
+func selectMissingPins(pins, kept []diskrecord.Pin) []diskrecord.Pin {
+	return slices.DeleteFunc(slices.Clone(pins), func(pin diskrecord.Pin) bool {
+		return slices.ContainsFunc(kept, func(other diskrecord.Pin) bool {
+			return other.ID == pin.ID && other.Checkpoint.Version == pin.Checkpoint.Version
+		})
+	})
 }
 
 // prepareFinalRetention returns the change of the head that accompanies the committed deletion of record. It precedes the
-// deletion of the disk, whose record has the snapshots that were taken since prepareInheritance. So if the head
-// may lack one, it stores that change itself, and fails while the store does.
+// deletion of the disk. If the head may lack a snapshot, it stores that change itself, and fails while the store does.
 func (p *Provisioner) prepareFinalRetention(ctx context.Context, record vmrecord.Record) (func(*vmhead.Head), error) {
 	var pins []diskrecord.Pin
+	isComplete := true
 	if replacement := record.Replacement; replacement != nil && len(replacement.Predecessors) > 0 {
 		readCtx, cancel := context.WithTimeout(ctx, destroyTimeout)
 		defer cancel()
+		// The disk's record only tells which snapshots have been deleted since.
 		var err error
 		if pins, err = p.readInheritablePins(readCtx, record.ID); err != nil {
-			// A group that stays silent is lost, or has been destroyed by an earlier attempt.
-			if ignoreMissingGroup(err) != nil && time.Since(replacement.CreateTime) < CreateTimeout {
-				return nil, err
-			}
-			return func(*vmhead.Head) {}, nil
+			pins, isComplete = replacement.LateSnapshots, false
 		}
 	}
 	setPins := func(head *vmhead.Head) {
-		if !head.IsDeleted() {
+		switch {
+		case head.IsDeleted():
+		case isComplete:
 			head.Retention.Pins = pins
-		}
-		// As in updateRetention.
-		if len(pins) > 0 && objectstore.IsObjectLost(head.Damage) {
-			head.Damage = nil
+		default:
+			head.Retention.Pins = slices.Concat(slices.DeleteFunc(slices.Clone(head.Retention.Pins), func(earlier diskrecord.Pin) bool {
+				return slices.ContainsFunc(pins, func(late diskrecord.Pin) bool { return late.ID == earlier.ID })
+			}), pins)
 		}
 	}
 	if len(pins) == 0 || p.areRetained(ctx, record.ID, pins) {
@@ -141,11 +164,7 @@ func (p *Provisioner) areRetained(ctx context.Context, vm ids.VMID, pins []diskr
 		return false
 	}
 	head, err := vmhead.Load(ctx, store, vm)
-	return err == nil && !slices.ContainsFunc(pins, func(pin diskrecord.Pin) bool {
-		return !slices.ContainsFunc(head.Retention.Pins, func(kept diskrecord.Pin) bool {
-			return kept.ID == pin.ID && kept.Checkpoint.Version == pin.Checkpoint.Version
-		})
-	})
+	return err == nil && len(selectMissingPins(pins, head.Retention.Pins)) == 0
 }
 
 func (p *Provisioner) recordDeletion(ctx context.Context, vm ids.VMID, amend func(*vmhead.Head)) (vmhead.Head, error) {

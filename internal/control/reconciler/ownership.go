@@ -60,7 +60,21 @@ func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error 
 	if record.Intent == vmrecord.IntentRunning && record.RecoveryBlock == nil {
 		err = r.placeVM(ctx, record, fenceTimes)
 	}
-	return errors.Join(err, <-released)
+	return errors.Join(err, r.reportRecoveryBlock(ctx, record), <-released)
+}
+
+// reportRecoveryBlock tells the disk's group of a VM without an owner when a block begins and ends. It fails while that
+// group has no majority, so the queue repeats it until the group's hosts return.
+func (r *Reconciler) reportRecoveryBlock(ctx context.Context, record vmrecord.Record) error {
+	isBlocked := record.RecoveryBlock != nil
+	if !isBlocked && !slices.ContainsFunc(record.Events, func(event vmrecord.Event) bool { return event.Type == vmrecord.EventRecoveryBlocked }) {
+		return nil
+	}
+	disk, err := diskrecord.Type.Read(ctx, r.Groups, record.ID)
+	if err == nil && disk.AreCheckpointsBlocked() != isBlocked {
+		_, err = diskrecord.Type.Propose(ctx, r.Groups, record.ID, diskrecord.ReportRecoveryBlock(record.Epoch, isBlocked))
+	}
+	return ignoreRejection(err)
 }
 
 // ignoreRejection drops the error of a command whose record has changed. The change itself

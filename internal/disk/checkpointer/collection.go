@@ -48,7 +48,7 @@ func (d *Disk) sweepObjects(ctx context.Context, record diskrecord.Record) error
 
 // collectGarbage requires the uploader's lock. It leaves a deleted disk to package backup, because its VM may retain objects.
 func (d *Disk) collectGarbage(ctx context.Context, record diskrecord.Record, candidates []string) error {
-	if record.Deleted {
+	if record.Deleted || record.AreCheckpointsBlocked() {
 		return nil
 	}
 	record.Checkpoints.Pins = slices.Concat(record.Checkpoints.Pins, d.uploader.foreignPins)

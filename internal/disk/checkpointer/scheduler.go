@@ -147,7 +147,7 @@ func (s *Scheduler) isCheckpointDue(state ReplicaState) bool {
 func (s *Scheduler) isUploadDue(state ReplicaState) bool {
 	u, checkpoints := &state.Disk.uploader, state.Record.Checkpoints
 	preceding := s.client.listPrecedingUploaders(state.Disk.id, state.Record)
-	if state.MayBeRolledBack || state.Record.Lost || !s.isCheckpointDue(state) {
+	if state.MayBeRolledBack || state.Record.Lost || state.Record.AreCheckpointsBlocked() || !s.isCheckpointDue(state) {
 		if u.dueTime = (time.Time{}); len(preceding) == 0 && !state.MayBeRolledBack && u.isSweepDue(checkpoints) {
 			return true
 		}

@@ -139,7 +139,9 @@ func (d *Disk) prepareUpload(ctx context.Context) (a *upload, err error) {
 	if a.record, err = d.client.node.ReadAnyRecord(ctx, d.id); err != nil {
 		return nil, err
 	}
-	d.replica.ObserveRecord(a.record)
+	if d.replica.ObserveRecord(a.record); a.record.AreCheckpointsBlocked() {
+		return nil, diskrecord.ErrCheckpointsBlocked
+	}
 	if a.source, a.content, err = d.replica.OpenSource(ctx, a.record); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,8 @@
 // takes the one with the higher Sequence. So the loss of either object loses nothing, and a put that the store executes
 // late changes nothing. On a store that ignores conditions such a put replaces one object, and the other still prevails.
 //
+// A failed read is no evidence of what a head had. resolveDamage has the one rule by which such a head is replaced.
+//
 // A head outlives its VM, so that neither a restore nor a recovery brings a deleted VM back.
 //
 // Buckets of cluster versions 1 to 3 have a document and four kinds of marker instead; see version3.go. They are read
@@ -15,6 +17,7 @@
 package vmhead
 
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -44,6 +47,25 @@ type Head struct {
 
 	// Damage is the reason why the store has objects of the head, but none can be read. The other fields are then zero.
 	Damage error `cbor:"-"`
+	// IsAbandoned is an operator's consent that the update discards what a head with Damage may have had.
+	IsAbandoned bool `cbor:"-"`
+}
+
+// RetentionPeriod is how long the objects of a deleted VM are kept if they may be the only copy of its disk.
+const RetentionPeriod = 7 * 24 * time.Hour
+
+// resolveDamage returns the head that replaces one which could not be read, given the result of a change to it. Unless
+// that is abandoned, it must have the spec again, and it retains every object, because the stored one may have.
+func resolveDamage(changed Head, now time.Time) (Head, error) {
+	switch {
+	case changed.IsAbandoned:
+	case changed.HasDocument():
+		changed.Retention.EndTime = now.Add(RetentionPeriod)
+	default:
+		return changed, fmt.Errorf("the head cannot be read, so it is unchanged; if its two objects under %s are lost for good, delete them: %w", Prefix, changed.Damage)
+	}
+	changed.Damage = nil
+	return changed, nil
 }
 
 // Document is what a new cluster needs to know of a VM beside its checkpoints. It lags by a few seconds.

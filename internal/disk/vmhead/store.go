@@ -2,7 +2,6 @@ package vmhead
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,7 +162,7 @@ func ListHeads(ctx context.Context, store *objectstore.Store) (map[ids.VMID]Fing
 // Update applies change to the head of vm, and returns the result once both objects have it. It calls change again if
 // another update has intervened, or if a put has taken effect without a reply, so change must be idempotent.
 // Whatever change reads is therefore at least as recent as the head that it replaces. If change leaves the head as it
-// is, only lost objects are written. It must clear Damage to replace a head that cannot be read.
+// is, only lost objects are written. A head that cannot be read is replaced as resolveDamage permits.
 func Update(ctx context.Context, store *objectstore.Store, vm ids.VMID, change func(*Head) error) (head Head, err error) {
 	for range maxUpdateAttemptCount {
 		if head, err = attemptUpdate(ctx, store, vm, change); !errors.Is(err, objectstore.ErrConflict) {
@@ -179,8 +178,12 @@ func attemptUpdate(ctx context.Context, store *objectstore.Store, vm ids.VMID, c
 		return Head{}, err
 	}
 	head, before := stored.Head, wire.Encode(stored.Head)
-	if err := change(&head); err != nil || head.Damage != nil {
-		return head, cmp.Or(err, head.Damage)
+	if err = change(&head); err == nil && stored.Damage != nil {
+		head.Damage = stored.Damage
+		head, err = resolveDamage(head, time.Now())
+	}
+	if err != nil {
+		return head, err
 	}
 	if !bytes.Equal(wire.Encode(head), before) || len(stored.version3Names) > 0 {
 		head.Sequence++
@@ -203,7 +206,7 @@ func attemptUpdate(ctx context.Context, store *objectstore.Store, vm ids.VMID, c
 }
 
 // RecordDeletion stores the committed deletion of vm, together with the idempotent change amend. It precedes the removal
-// of any object of the disk. It fails for a head that cannot be read, which may retain objects, unless amend clears Damage.
+// of any object of the disk.
 func RecordDeletion(ctx context.Context, store *objectstore.Store, vm ids.VMID, amend func(*Head)) (Head, error) {
 	return Update(ctx, store, vm, func(head *Head) error {
 		if amend(head); !head.IsDeleted() {

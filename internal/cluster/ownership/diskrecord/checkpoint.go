@@ -79,6 +79,9 @@ type Checkpoints struct {
 	FirstVersion uint64 `cbor:"4,keyasint,omitempty"`
 	// NeedsRewrite reports that an object of Latest may be missing or damaged.
 	NeedsRewrite bool `cbor:"5,keyasint,omitempty"`
+	// BlockEpoch and UnblockEpoch are the highest epochs of the VM with and without a blocked recovery that were reported.
+	BlockEpoch   ids.Epoch `cbor:"440,keyasint,omitempty"`
+	UnblockEpoch ids.Epoch `cbor:"441,keyasint,omitempty"`
 }
 
 // GetNextVersion returns the only version that CommitCheckpoint accepts.
@@ -194,7 +197,7 @@ func (r *Record) adoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) {
 
 func (o Operation) isAboutCheckpoints() bool {
 	return o >= operationCommitCheckpoint && o <= operationSuspendCheckpoints ||
-		slices.Contains([]Operation{operationHoldCheckpoint, operationReservePin, operationMovePin}, o)
+		slices.Contains([]Operation{operationHoldCheckpoint, operationReservePin, operationMovePin, operationBlockCheckpoints, operationUnblockCheckpoints}, o)
 }
 
 func (r *Record) applyCheckpointCommand(command Command) error {
@@ -213,6 +216,10 @@ func (r *Record) applyCheckpointCommand(command Command) error {
 		return c.reservePin(command.PinID, checkpoint.Version, command.Epoch)
 	case operationMovePin:
 		return c.movePinToLatest(command.PinID, checkpoint.Version)
+	case operationBlockCheckpoints:
+		c.BlockEpoch = max(c.BlockEpoch, command.Epoch)
+	case operationUnblockCheckpoints:
+		c.UnblockEpoch = max(c.UnblockEpoch, command.Epoch)
 	case operationRequestRewrite:
 		if checkpoint.Version != c.Latest.Version {
 			return fmt.Errorf("version %d is not the latest, %d: %w", checkpoint.Version, c.Latest.Version, ErrStaleCheckpoint)
@@ -233,6 +240,8 @@ func (r *Record) commitCheckpoint(command Command) error {
 	switch uploader, isListed := r.GetReplica(command.Hosts[0]); {
 	case checkpoint.Manifest == c.Latest.Manifest:
 		return nil
+	case r.AreCheckpointsBlocked():
+		return ErrCheckpointsBlocked
 	case checkpoint.Version != c.GetNextVersion() || checkpoint.Stamp.IsBefore(c.Latest.Stamp) || c.IsSuspended() && !command.IsRewritten:
 		return fmt.Errorf("version %d at %s, expected version %d at %s or later: %w",
 			checkpoint.Version, checkpoint.Stamp, c.GetNextVersion(), c.Latest.Stamp, ErrStaleCheckpoint)

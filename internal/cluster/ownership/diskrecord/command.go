@@ -57,6 +57,8 @@ const (
 	operationReservePin
 	operationAdoptCheckpoint
 	operationMovePin
+	operationBlockCheckpoints
+	operationUnblockCheckpoints
 )
 
 // The values are part of the disk and wire formats.
@@ -73,8 +75,12 @@ var operationVersions = map[Operation]version.Number{
 
 	operationAdoptCheckpoint: version.V3,
 	operationMovePin:         version.V4,
-	operationApplyRecovery:   version.V4,
-	operationSetForked:       version.V4,
+
+	operationBlockCheckpoints:   version.V4,
+	operationUnblockCheckpoints: version.V4,
+
+	operationApplyRecovery: version.V4,
+	operationSetForked:     version.V4,
 
 	operationAttach:           version.V1,
 	operationAddReplicas:      version.V1,

@@ -57,6 +57,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.updateSpec(command)
 	case operationClaimRevision:
 		return r.requireRevision(command)
+	case operationNoteSnapshot:
+		return nil
 	case operationRestart:
 		return r.beginRestart(command)
 	case operationExpectShutdown:

@@ -45,6 +45,7 @@ const (
 	operationExpectShutdown   operation = 201
 	operationDeferResources   operation = 202
 	operationClaimRevision    operation = 210
+	operationNoteSnapshot     operation = 220
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -75,6 +76,7 @@ var operationVersions = map[operation]version.Number{
 	operationFinishImport:     version.V2,
 	operationDeferResources:   version.V3,
 	operationClaimRevision:    version.V3,
+	operationNoteSnapshot:     version.V4,
 }
 
 // GetVersion implements wire.Enum.
@@ -222,3 +224,6 @@ func SetStandbyHolder(epoch ids.Epoch, holder ids.HostID) Command {
 func ClaimDisk(epoch ids.Epoch) Command {
 	return Command{Operation: operationClaimDisk, Time: time.Now(), Epoch: epoch}
 }
+
+// NoteSnapshot changes only Revision, so that a replacement which has read the disk's snapshots reads them again.
+func NoteSnapshot() Command { return Command{Operation: operationNoteSnapshot, Time: time.Now()} }

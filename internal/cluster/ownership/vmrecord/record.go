@@ -23,6 +23,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // Intent is the state that the operator asked for.
@@ -60,6 +61,8 @@ type Replacement struct {
 	KeptAddress string `cbor:"420,keyasint,omitempty"`
 	// Predecessors is that of the new VM's record.
 	Predecessors []ids.VMID `cbor:"5,keyasint,omitempty"`
+	// LateSnapshots are those of the deleted VM that its head in the bucket lacked when the deletion was proposed.
+	LateSnapshots []diskrecord.Pin `cbor:"6,keyasint,omitempty"`
 }
 
 // UpdateID tells the repetition of an update from another update to the same spec. It is random.
