@@ -449,6 +449,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 
 - [An adopted replica that counted as full](recovery/adopted-backed-replica.md)
 - [The last resort adopted a copy that was known to be outdated](recovery/adoption-of-outdated-copy.md)
+- [Forced recovery of a disk with a log](recovery/branches-of-a-log.md)
 - [Rebuilding the catalog from the VM groups](recovery/catalog-rebuild.md)
 - [A backed replica fetched outdated blocks from another recovery's checkpoint](recovery/checkpoint-of-another-recovery.md)
 - [Recovery as collect, plan, apply](recovery/collect-plan-apply.md)

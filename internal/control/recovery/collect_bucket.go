@@ -103,7 +103,13 @@ func collectCheckpoints(ctx context.Context, store *objectstore.Store, e *Eviden
 				bucket.Damage = "the latest checkpoint " + batch[0]
 			}
 		}
-		bucket.Checkpoints = append(bucket.Checkpoints, slices.DeleteFunc(reports, func(report diskcopy.Report) bool { return !report.IsWritten() })...)
+		for _, report := range reports {
+			if report.IsWritten() {
+				bucket.Checkpoints = append(bucket.Checkpoints, report)
+			} else if report.Last == diskrecord.OriginStamp {
+				bucket.Origins = append(bucket.Origins, report)
+			}
+		}
 		if len(bucket.Checkpoints) >= maxCheckpointCount {
 			bucket.Checkpoints = bucket.Checkpoints[:maxCheckpointCount]
 			break
@@ -162,12 +168,8 @@ func readCheckpoints(ctx context.Context, store *objectstore.Store, manifestName
 }
 
 func describeCheckpoint(name string, manifest checkpoint.Manifest) diskcopy.Report {
-	// Every stored manifest has an acknowledged state of the disk, even if it was never committed.
-	report := diskcopy.Report{
-		Checkpoint: manifest.Describe(name), Lineage: manifest.Lineage, Last: manifest.Stamp, Acknowledged: manifest.Stamp,
-		SizeBytes: manifest.SizeBytes, IsImporting: manifest.IsImporting,
-	}
-	report.Checkpoint.Time = manifest.Time
+	report := diskcopy.DescribeCheckpoint(manifest.Describe(name), manifest.Lineage)
+	report.SizeBytes, report.IsImporting, report.Checkpoint.Time = manifest.SizeBytes, manifest.IsImporting, manifest.Time
 	if manifest.HasCorruptBlocks() {
 		report.Defect = "has corrupt blocks"
 	} else if !manifest.IsSelfDescribing() {

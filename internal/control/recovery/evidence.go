@@ -77,6 +77,8 @@ type BucketEvidence struct {
 	Settings vmrecord.Settings
 	// Checkpoints has the latest ones that a guest or an import has written, latest first.
 	Checkpoints []diskcopy.Report
+	// Origins has those with only the content from which the disk was cloned, unless Checkpoints is full.
+	Origins []diskcopy.Report
 	// LastVersion is the highest version of any checkpoint object.
 	LastVersion uint64
 	// MissingPins has the IDs of those pins of the disk's record whose manifests the store lacks.

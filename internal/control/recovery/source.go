@@ -21,8 +21,9 @@ const maxInitialVoterCount = 3
 type sourceChoice struct {
 	// keepsDisk is true if the disk needs no recovery. The other fields are then zero.
 	keepsDisk bool
-	// source, base and isNamed are those of diskcopy.Selection.
+	// source, base, merge and isNamed are those of diskcopy.Selection.
 	source, base *diskcopy.Report
+	merge        *diskcopy.Merge
 	isNamed      bool
 	acknowledged diskrecord.Stamp
 	// conflict is empty, or has two copies of different histories.
@@ -38,14 +39,14 @@ func chooseSource(e *Evidence, request Request) (sourceChoice, error) {
 		return sourceChoice{keepsDisk: true}, nil
 	}
 	choice := sourceChoice{acknowledged: findAcknowledged(e), conflict: findConflict(e)}
-	current := slices.DeleteFunc(listCandidates(e), func(c sourceChoice) bool { return c.getEnd().IsBefore(choice.acknowledged) })
+	current := slices.DeleteFunc(listCandidates(e), func(c sourceChoice) bool { return c.isPartial() || c.getEnd().IsBefore(choice.acknowledged) })
 	index := slices.IndexFunc(current, func(c sourceChoice) bool { return findDoubt(e, *c.source) == "" })
 	if index < 0 && request.AllowsStaleCopy {
 		index = slices.IndexFunc(current, func(c sourceChoice) bool { return c.source.IsStale && !c.source.IsForked })
 		choice.isNamed = index >= 0
 	}
 	if index >= 0 {
-		choice.source, choice.base = current[index].source, current[index].base
+		choice.source, choice.base, choice.merge = current[index].source, current[index].base, current[index].merge
 		return choice, nil
 	}
 	if isDiskUnused(e) && e.Disk.HasRecord || len(e.Disk.SalvageHosts) > 0 {
@@ -136,7 +137,30 @@ func lacksProvenCheckpoint(e *Evidence, replica diskcopy.Report) bool {
 }
 
 func (c sourceChoice) getEnd() diskrecord.Stamp {
-	return diskcopy.Selection{Source: c.source, Base: c.base}.GetEnd()
+	return diskcopy.Selection{Source: c.source, Base: c.base, Merge: c.merge}.GetEnd()
+}
+
+// isPartial reports whether the choice yields a state that the disk may never have had.
+func (c sourceChoice) isPartial() bool { return c.merge != nil && !c.merge.IsExact() }
+
+// listDonors returns the copies that may complete another one. The record's checkpoint stands in for a store that is silent.
+func listDonors(e *Evidence) []diskcopy.Report {
+	if e.Bucket.Failure != "" {
+		return slices.Concat(e.Disk.Replicas, e.Disk.RecordedCheckpoint)
+	}
+	return slices.Concat(e.listCopies(), e.Bucket.Origins)
+}
+
+// mergeSource is completeSource for any number of donors.
+func mergeSource(report diskcopy.Report, donors []diskcopy.Report) (_ sourceChoice, isUsable bool) {
+	merge := diskcopy.ComputeMerge(report, donors)
+	if !merge.IsExact() {
+		report.Defect = fmt.Sprintf("lacks writes after %s that no copy has, and yields the newest surviving value of each block, "+
+			"which is no crash-consistent image", merge.Lost.GetBounds().After)
+	}
+	// A replica that has not received any of the disk's writes adds nothing to the others.
+	hasContent := diskrecord.OriginStamp.IsBefore(merge.End) || merge.End == report.Last
+	return sourceChoice{source: &report, merge: &merge}, hasContent && !report.IsUnreadable && (merge.IsExact() || !report.IsUnconverted)
 }
 
 // isImporting reports whether the disk will have only a part of an import. One that is kept continues from its latest replica.
@@ -152,6 +176,9 @@ func (c sourceChoice) isImporting(e *Evidence) bool {
 
 // completeSource returns the latest state of the disk that report yields, together with another replica.
 func completeSource(e *Evidence, report diskcopy.Report) (_ sourceChoice, isUsable bool) {
+	if e.Disk.MergesCopies {
+		return mergeSource(report, listDonors(e))
+	}
 	choice := sourceChoice{source: &report}
 	for _, other := range e.Disk.Replicas {
 		isBetter := choice.base == nil || choice.base.GetImageStamp().IsBefore(other.GetImageStamp())
@@ -163,7 +190,7 @@ func completeSource(e *Evidence, report diskcopy.Report) (_ sourceChoice, isUsab
 	return choice, hasImage && !report.IsUnreadable
 }
 
-// listCandidates returns the usable copies, latest first. Among equals, those come first that need no other copy.
+// listCandidates returns the usable copies, exact states first, and then the latest. Among equals, those come first that need no other copy.
 func listCandidates(e *Evidence) (candidates []sourceChoice) {
 	for _, report := range e.listCopies() {
 		if candidate, isUsable := completeSource(e, report); isUsable {
@@ -171,10 +198,11 @@ func listCandidates(e *Evidence) (candidates []sourceChoice) {
 		}
 	}
 	getCost := func(c sourceChoice) int {
-		return slices.Index([]bool{c.source.IsCheckpoint(), len(c.source.Holes) > 0, c.source.NeedsCheckpoint, true}, true)
+		return slices.Index([]bool{c.source.IsCheckpoint(), len(c.source.Holes)+len(c.source.Coverage.Holes) > 0, c.source.NeedsCheckpoint, true}, true)
 	}
 	slices.SortStableFunc(candidates, func(a, b sourceChoice) int { return cmp.Or(b.getEnd().Compare(a.getEnd()), getCost(b)-getCost(a)) })
-	return candidates
+	exact := slices.DeleteFunc(slices.Clone(candidates), sourceChoice.isPartial)
+	return append(exact, slices.DeleteFunc(candidates, func(c sourceChoice) bool { return !c.isPartial() })...)
 }
 
 func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
@@ -194,12 +222,17 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 	}
 	named := slices.Concat(replicas, checkpoints)
 	choice, isUsable := completeSource(e, named[0])
+	if e.Disk.MergesCopies && len(named) == 2 {
+		base := named[1]
+		base.Defect = "" // The operator vouches for its history.
+		choice, isUsable = mergeSource(named[0], append(slices.Clone(e.Disk.Replicas), base))
+	}
 	choice.isNamed = true
 	switch {
 	case !isUsable:
 		return sourceChoice{}, fmt.Errorf("%w: %s has no whole image of the disk", ErrInvalidSource, e.getCopyName(named[0]))
 	case len(named) == 2:
-		if choice.base = &named[1]; !named[0].NeedsCheckpoint || len(named[0].Holes) > 0 || named[0].Last.IsBefore(named[1].Last) || named[1].IsUnreadable {
+		if choice.base = &named[1]; !choice.usesBase() {
 			return sourceChoice{}, fmt.Errorf("%w: %s does not read its older blocks from %s; name only one of them", ErrInvalidSource, e.getCopyName(named[0]), e.getCopyName(named[1]))
 		}
 	case isDiskIntact(e) && !named[0].IsStale && !named[0].IsCheckpoint():
@@ -208,6 +241,14 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 		return sourceChoice{}, fmt.Errorf("%w: the disk has a current replica, and %s is none; a recovery never replaces current data", ErrInvalidSource, e.getCopyName(named[0]))
 	}
 	return choice, nil
+}
+
+// usesBase reports whether the source can read its older blocks from the base, which is a checkpoint.
+func (c sourceChoice) usesBase() bool {
+	if c.merge != nil {
+		return len(c.source.Coverage.Holes) > 0 && c.merge.GetCheckpoint().Manifest != ""
+	}
+	return c.source.NeedsCheckpoint && len(c.source.Holes) == 0 && !c.source.Last.IsBefore(c.base.Last) && !c.base.IsUnreadable
 }
 
 func findCopy(e *Evidence, name string) (diskcopy.Report, error) {

@@ -68,7 +68,7 @@ func PlanReplica(conversion diskrecord.Conversion, state replicastore.State, isL
 	h := history(conversion)
 	isConvertible = isListed || !h.mayBeForked(state)
 	h = h.addChain(state)
-	plan.CommitPoints, plan.Applied = h.CommitPoints, h.findChainEnd(state)
+	plan.CommitPoints, plan.Applied, plan.BranchID = h.CommitPoints, h.findChainEnd(state), h.BranchID
 	if plan.PrefixEnd = plan.Applied; !state.First.IsZero() {
 		plan.PrefixEnd = h.findCommittedStamp(state.GapStart.Stamp)
 		plan.Applied = replicastore.GetLaterStamp(plan.Applied, plan.PrefixEnd)

@@ -163,7 +163,7 @@ func (d *Device) openLog(writer diskrecord.Writer) (diskrecord.Record, error) {
 // that found too few replicas although the group answered.
 func (d *Device) planOpening(record diskrecord.Record, shortageCount *int) (diskrecord.Command, error) {
 	result, err := takeover.RecoverLog(d.ctx, d.client.node, d.disk, record)
-	if record.Lost && (errors.Is(err, takeover.ErrEndUnknown) || result.Statuses.IsHistoryMissing(record)) {
+	if record.Lost && (record.Log.History.IsUndecided || errors.Is(err, takeover.ErrEndUnknown) || result.Statuses.IsHistoryMissing(record)) {
 		return diskrecord.Command{}, describeLoss(record)
 	}
 	if !errors.Is(err, takeover.ErrTooFewReplicas) {

@@ -205,7 +205,7 @@ func (p *pipeline) startRound() bool {
 	r := &round{writes: writes, readers: readers, startTime: time.Now(), deliveries: make(map[diskrecord.Member]*delivery)}
 	r.ctx, r.cancel = context.WithCancel(p.ctx)
 	record := p.members.record
-	request := diskprotocol.Append{Disk: d.disk, Version: record.GetVersion(), Committed: p.committed, SizeBytes: record.SizeBytes}
+	request := diskprotocol.NewAppend(d.disk, record, p.committed)
 	if len(writes) > 0 {
 		r.stamp = p.writer.GetStampAfter(p.issued)
 		request.Entry, p.issued = buildEntry(writes, r.stamp, p.issued), r.stamp

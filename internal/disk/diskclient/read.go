@@ -56,7 +56,7 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 // readChunk combines the proven blocks of as many replicas as necessary. From the second pass on, each fills them first.
 func (d *Device) readChunk(ctx context.Context, data []byte, first int64) error {
 	isServed := make([]bool, len(data)/blockSize)
-	request := diskprotocol.ReadRequest{Disk: d.disk, First: first, Count: int64(len(isServed))}
+	request := diskprotocol.ReadRequest{Disk: d.disk, First: first, Count: int64(len(isServed)), BranchID: d.getRecord().GetBranchID()}
 	for timeout, denialTime := minReadTimeout, time.Now(); ; timeout = min(2*timeout, maxReadTimeout) {
 		hosts, answerCount, isCorrupt := d.listReadHosts(), 0, make([]bool, len(isServed))
 		for _, host := range hosts {
@@ -140,7 +140,7 @@ func (d *Device) ListAllocatedRanges(ctx context.Context, offset, length int64) 
 	const extentBytes = replicastore.ExtentBytes
 	limit := offset + length
 	for extent, endExtent := offset/extentBytes, (limit+extentBytes-1)/extentBytes; extent < endExtent && length > 0; {
-		response, err := d.fetchAllocation(ctx, diskprotocol.AllocationRequest{Disk: d.disk, FirstExtent: extent, EndExtent: endExtent})
+		response, err := d.fetchAllocation(ctx, diskprotocol.AllocationRequest{Disk: d.disk, FirstExtent: extent, EndExtent: endExtent, BranchID: d.getRecord().GetBranchID()})
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/replicastore"
 )
 
@@ -44,6 +45,14 @@ type Report struct {
 	// FenceEpoch is the latest epoch under which a writer has contacted the replica.
 	FenceEpoch ids.Epoch
 	SizeBytes  int64
+
+	// With Survey.MergesCopies, Coverage and Pending replace Holes. Pending has the entries that may be uncommitted.
+	Coverage coverage.Coverage
+	Pending  []coverage.Interval
+	// LastValue is not before the stamp of any block. The copy can belong to any state from that stamp on.
+	LastValue diskrecord.Stamp
+	// IsUnconverted is true for a replica of an earlier release.
+	IsUnconverted bool
 
 	// IsImporting is true if the copy has only a part of an imported image.
 	IsImporting bool
@@ -111,6 +120,10 @@ func (r Report) CanFillHoles(other Report) bool {
 
 // Survey is what some agents know of one disk.
 type Survey struct {
+	// MergesCopies is true if the protocol merges any number of copies; see ComputeMerge.
+	MergesCopies bool
+	// RecordedCheckpoint is empty, or has the latest checkpoint of the record's history, which may no longer be stored.
+	RecordedCheckpoint []Report
 	// Replicas is in ascending order of host.
 	Replicas []Report
 	// SalvageHosts have files of the disk that only a salvage can read.
@@ -151,6 +164,8 @@ type Selection struct {
 	Source *Report
 	// Base, unless it is nil, supplies the older blocks that Source lacks. Without it, Source loses the writes after its first hole.
 	Base *Report
+	// Merge replaces Base under Survey.MergesCopies.
+	Merge *Merge
 	// IsNamed is true if an operator has chosen Source. The disk then continues from it whatever other copies have.
 	// Otherwise the protocol may use any copy that has Acknowledged, and refuses if it knows of a later write.
 	IsNamed bool
@@ -158,7 +173,9 @@ type Selection struct {
 
 // GetEnd returns the stamp of the last write that the disk keeps. Source must not be nil.
 func (s Selection) GetEnd() diskrecord.Stamp {
-	if s.Base != nil {
+	if s.Merge != nil {
+		return s.Merge.End
+	} else if s.Base != nil {
 		return s.Source.Last
 	}
 	return s.Source.GetImageStamp()

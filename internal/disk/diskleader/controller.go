@@ -189,7 +189,7 @@ func (c *controller) closeLog(ctx context.Context, record diskrecord.Record) boo
 // isLost counts the silence of a host only while the leader was in contact with its group. A disk that was never attached
 // is not lost: a failed creation deletes the replicas before the group.
 func (c *controller) isLost(o observation, writer writerState, voters []ids.HostID) bool {
-	isUnavailable := o.record.AttachCount > 0 && o.isUnavailable(writer == writerRunning && o.record.IsLogWritable())
+	isUnavailable := o.record.Log.History.IsUndecided || o.record.HasHadData() && o.isUnavailable(writer == writerRunning && o.record.IsLogWritable())
 	if !hasLasted(&c.unavailableTime, isUnavailable, lossTimeout) || o.record.Lost {
 		return isUnavailable && o.record.Lost
 	}

@@ -65,7 +65,7 @@ func (p *replicaPlacer) restoreMissingReplicas(ctx context.Context, o observatio
 			restored[r.Host] = o.buildDiskRequest(o.listKeptHosts())
 		}
 	}
-	return o.record.AttachCount > 0 && !o.record.Lost && len(p.prepareHosts(ctx, o.record, voters, restored)) > 0
+	return o.record.HasHadData() && !o.record.Lost && len(p.prepareHosts(ctx, o.record, voters, restored)) > 0
 }
 
 // selectHost returns the best host for request. While writes wait for that replica, it ignores the part of a backoff

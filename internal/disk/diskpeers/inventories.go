@@ -24,7 +24,7 @@ func (n Node) PollInventories(ctx context.Context, disk ids.VMID, record diskrec
 		return nil
 	}
 	inventories, _ := CollectResults(ctx, hosts, func(ctx context.Context, host ids.HostID) (diskprotocol.Inventory, error) {
-		inventory, err := CallHost(ctx, n, diskprotocol.InventoryMethod, host, diskprotocol.StatusRequest{Disk: disk, Version: record.GetVersion()})
+		inventory, err := CallHost(ctx, n, diskprotocol.InventoryMethod, host, diskprotocol.StatusRequest{Disk: disk, Version: record.GetVersion(), BranchID: record.GetBranchID()})
 		return inventory, errors.Join(err, inventory.Coverage.Validate())
 	}, func(map[ids.HostID]diskprotocol.Inventory) bool { return false })
 	return inventories

@@ -48,6 +48,18 @@ type Append struct {
 	SizeBytes int64 `cbor:"4,keyasint,omitempty"`
 	// Entry is answered once it is durable, or at once if the replica knows it to be committed.
 	Entry Entry `cbor:"5,keyasint,omitzero"`
+	// BranchID is as in StatusRequest.
+	BranchID uint64 `cbor:"30,keyasint,omitempty"`
+	// IsImporting is Log.IsImporting of the sender's record.
+	IsImporting bool `cbor:"31,keyasint,omitempty"`
+}
+
+// NewAppend returns a probe from a sender that has record and the commit point committed.
+func NewAppend(disk ids.VMID, record diskrecord.Record, committed diskrecord.Stamp) Append {
+	return Append{
+		Disk: disk, Version: record.GetVersion(), Committed: committed, SizeBytes: record.SizeBytes,
+		BranchID: record.GetBranchID(), IsImporting: record.Log.IsImporting,
+	}
 }
 
 // IsProbe reports whether a only checks the fence and delivers the commit point. A probe waits for no sync.

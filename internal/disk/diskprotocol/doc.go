@@ -66,6 +66,11 @@
 // Applied, and only while it has no hole after the previous checkpoint and no block after Applied. A checkpoint does not count
 // as a copy for invariant 7.
 //
+// # Forced recoveries
+//
+// The invariants hold within one branch of the history, and each forced recovery begins another; see package diskrecovery.
+// Every request names its branch. A copy enters that branch first, unless it has a value from outside it.
+//
 // # Deletion of files
 //
 // A host deletes a replica on a record that does not list it, unless an earlier request has named a later version of

@@ -23,6 +23,8 @@ type ReadRequest struct {
 	Count     int64            `cbor:"4,keyasint,omitempty"`
 	// MustFill makes the replica merge the extents of these blocks with the other copies first.
 	MustFill bool `cbor:"5,keyasint,omitempty"`
+	// BranchID is as in StatusRequest.
+	BranchID uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // ReadResponse precedes the blocks.
@@ -34,6 +36,8 @@ type AllocationRequest struct {
 	Committed   diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
 	FirstExtent int64            `cbor:"3,keyasint,omitempty"`
 	EndExtent   int64            `cbor:"4,keyasint,omitempty"`
+	// BranchID is as in StatusRequest.
+	BranchID uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // AllocationResponse covers the requested extents up to EndExtent, which is after FirstExtent.

@@ -23,6 +23,8 @@ type StatusRequest struct {
 	// MustSeal first raises the fence to the writer of Version. The status then reflects every entry of an earlier writer
 	// that the replica has acknowledged or will ever acknowledge in this incarnation.
 	MustSeal bool `cbor:"3,keyasint,omitempty"`
+	// BranchID is that of the sender's record. A copy that cannot enter it returns replicastore.ErrOtherBranch.
+	BranchID uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // EntryRequest reads one pending entry.

@@ -22,12 +22,6 @@ func (s *logService) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int
 	return s.CreateDiskFromRecord(ctx, disk, diskrecord.NewClonedLogRecord(sizeBytes, hosts, first), voters)
 }
 
-// ValidateRecoveryFinished only requires that the disk exists, because no replica of this protocol waits for an operator's trust.
-func (s *logService) ValidateRecoveryFinished(ctx context.Context, disk ids.VMID) error {
-	_, err := s.node.ReadAnyRecord(ctx, disk)
-	return err
-}
-
 func (s *logService) IsBlank(ctx context.Context, disk ids.VMID, record diskrecord.Record) bool {
 	statuses, _ := s.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk}, nil)
 	for host, status := range statuses {

@@ -17,6 +17,7 @@ import (
 	"evac/internal/disk/diskleader"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/diskrecovery"
 	"evac/internal/disk/replicaserver"
 	"evac/internal/format/wire"
 )
@@ -26,7 +27,7 @@ type logService struct {
 	*diskclient.Client
 	*replicaserver.Server
 	*checkpointClient
-	noRecovery
+	*diskrecovery.Recoverer
 	node        diskpeers.Node
 	leader      *diskleader.Leader
 	converter   *conversion.Converter
@@ -41,21 +42,18 @@ func openLogService(config blockstore.Config) (*logService, error) {
 	server, err := replicaserver.Open(replicaserver.Config{
 		Node: node, FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes, ReserveFraction: config.ReserveFraction,
 		Removals: config.Removals, JournalSegmentBytes: config.JournalSegmentBytes, ScrubInterval: config.ScrubInterval, ReportDamage: config.ReportDamage,
-		GetObjectStore: config.GetObjectStore, CheckpointInterval: config.CheckpointInterval, Failpoints: config.Failpoints,
+		GetObjectStore: config.GetObjectStore, CheckpointInterval: config.CheckpointInterval, Failpoints: config.Failpoints, HighWaterMarkPath: config.WitnessPath,
 	})
 	if err != nil {
 		return nil, err
 	}
 	s := &logService{Client: diskclient.New(node, config.Failpoints), Server: server, checkpointClient: checkpointer.NewClient(node, config.GetObjectStore), node: node}
+	s.Recoverer = diskrecovery.New(node, s.checkpointClient)
 	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
 	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)
 	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts})
-	highWaterMarks, err := blockstore.ReadHighWaterMarks(config)
-	if err != nil { // The conversion still compares the replicas with each other.
-		config.Logger.Warn("the recorded progress of the disk replicas is unreadable", "path", config.WitnessPath, "error", err)
-	}
 	s.converter = conversion.Start(conversion.Config{
-		Node: node, Engine: server.GetEngine(), Removals: config.Removals, HighWaterMarks: highWaterMarks, TrackReplica: server.TrackReplica,
+		Node: node, Engine: server.GetEngine(), Removals: config.Removals, HighWaterMarks: server.GetInitialHighWaterMarks(), TrackReplica: server.TrackReplica,
 	})
 	return s, nil
 }

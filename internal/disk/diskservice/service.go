@@ -76,8 +76,6 @@ type Checkpoints interface {
 
 // Recovery is the disks' part of a forced recovery; see recovery.Disks.
 type Recovery interface {
-	// ValidateRecoverySupported returns ErrUnsupported if the other methods do.
-	ValidateRecoverySupported() error
 	SurveyCopies(ctx context.Context, disk ids.VMID, agents []ids.HostID) diskcopy.Survey
 	RebuildGroup(ctx context.Context, disk ids.VMID, agents, voters []ids.HostID, selection diskcopy.Selection) error
 	CommitSelection(ctx context.Context, disk ids.VMID, selection diskcopy.Selection) error
@@ -98,8 +96,6 @@ func Open(config blockstore.Config, usesLog bool) (Service, error) {
 
 // StoreService adapts package blockstore.
 type StoreService struct{ *blockstore.Store }
-
-func (StoreService) ValidateRecoverySupported() error { return nil }
 
 func (s StoreService) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
 	return s.Store.Attach(disk, sizeBytes, epoch)

@@ -182,11 +182,16 @@ func (r *replicaSet) prepareCopy(ctx context.Context, request diskprotocol.Prepa
 		if _, err := t.validateUnused(existing); err != nil {
 			return err
 		}
+	} else if err == nil {
+		if err := t.validateAddition(ctx, existing, request.Version); err != nil {
+			return err
+		}
 	}
 	isNew := errors.Is(err, replicastore.ErrNotFound)
 	local, err := r.engine.CreateCopy(ctx, request.Disk, request.SizeBytes)
 	if err == nil && isNew {
 		t.verification.markVerified(local.GetIncarnation())
+		r.marks.exposeRollback(local)
 	}
 	t.recordWake.Notify()
 	return err

@@ -108,9 +108,15 @@ func (r checkpointReplica) HasWorkingUploader(ctx context.Context, hosts []ids.H
 	return false
 }
 
-// OpenCheckpointAfterRecovery has no lineage by which it could tell the history of a stored checkpoint.
-func (r checkpointReplica) OpenCheckpointAfterRecovery(context.Context, diskrecord.Checkpoints, objectstore.Priority) (*checkpoint.Reader, error) {
-	return nil, fmt.Errorf("the checkpoints of disk %s are suspended: %w", r.tracker.disk, diskrecord.ErrNoCheckpoint)
+// OpenCheckpointAfterRecovery opens only the checkpoint that the recovery has found to be in the history.
+func (r checkpointReplica) OpenCheckpointAfterRecovery(ctx context.Context, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (*checkpoint.Reader, error) {
+	t := r.tracker
+	if _, _, record, isListed := t.getListedCopy(); checkpoints.GetUsableStamp().IsZero() || !isListed && t.getRecord().GetPartialMerge(t.host) == nil {
+		return nil, fmt.Errorf("the checkpoints of disk %s are suspended in version %s: %w", t.disk, record.GetVersion(), diskrecord.ErrNoCheckpoint)
+	}
+	return t.checkpoints.OpenReader(checkpoints.Latest.Manifest, priority, func(store *objectstore.Store) (*checkpoint.Reader, error) {
+		return checkpoint.Open(ctx, store, checkpoints.Latest.Manifest, priority)
+	})
 }
 
 func (r checkpointReplica) OpenSource(ctx context.Context, record diskrecord.Record) (checkpointer.Source, checkpointer.Content, error) {

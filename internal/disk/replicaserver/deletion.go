@@ -16,7 +16,7 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
-// Every deletion of a replica's files is in this file, and passes its evidence to Config.Removals.
+// Every deletion of a replica's files goes through this file, and passes its evidence to Config.Removals.
 
 // orphanInterval is the period at which files that no manifest names look for evidence.
 const orphanInterval = 10 * time.Second
@@ -57,6 +57,7 @@ func (t *tracker) deleteCopy(ctx context.Context, local *replicastore.Copy, evid
 		t.namedVersion, t.prepareTime = diskrecord.Version{}, time.Time{}
 		t.isQuarantined.Store(false)
 		t.announcements.RemoveDisk(t.disk)
+		t.marks.resetMark(t.disk)
 		t.recordWake.Notify()
 	}
 	return err

@@ -37,6 +37,8 @@ func (h *requestHandler) registerHandlers() {
 	diskprotocol.AllocationMethod.Handle(t, h.handleAllocation)
 	canUploadMethod.Handle(t, h.replicas.handleCanUpload)
 	diskprotocol.DeleteMethod.Handle(t, h.replicas.handleDelete)
+	diskprotocol.SurveyMethod.Handle(t, h.replicas.handleSurvey)
+	diskprotocol.DeleteForkMethod.Handle(t, h.replicas.handleDeleteFork)
 }
 
 func (h *requestHandler) handleAppend(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
@@ -63,14 +65,16 @@ func (h *requestHandler) handleAppend(ctx context.Context, from ids.HostID, payl
 }
 
 func (h *requestHandler) appendPart(ctx context.Context, from ids.HostID, part diskprotocol.Append) (ids.Incarnation, error) {
-	_, local, err := h.replicas.findCopy(part.Disk, part.Version)
+	_, local, err := h.replicas.findCopyInBranch(ctx, part.Disk, part.Version, part.BranchID)
 	if err != nil {
 		return 0, err
 	}
 	if local.Grow(part.SizeBytes); part.IsProbe() {
 		return local.GetIncarnation(), local.Probe(part.Version.GetWriter(), part.Committed)
 	}
-	err = local.Append(ctx, part.Version.GetWriter(), part.Committed, part.Entry)
+	if err = local.MarkImporting(ctx, part.Version, part.IsImporting, part.Committed); err == nil {
+		err = local.Append(ctx, part.Version.GetWriter(), part.Committed, part.Entry)
+	}
 	if errors.Is(err, diskrecord.ErrStaleEpoch) {
 		h.staleWriteCount.Add(int64(len(part.Entry.Blocks) + len(part.Entry.Discards)))
 	}
@@ -90,7 +94,7 @@ func (h *requestHandler) waitForLink(ctx context.Context, direction linksched.Di
 }
 
 func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request diskprotocol.StatusRequest) (diskprotocol.Status, error) {
-	t, local, err := h.replicas.findCopy(request.Disk, request.Version)
+	t, local, err := h.replicas.findCopyInBranch(ctx, request.Disk, request.Version, request.BranchID)
 	if err != nil {
 		return diskprotocol.Status{}, err
 	}
@@ -122,8 +126,8 @@ func describeCopy(local replicastore.CopyStatus, isVerified, isFillBlocked bool)
 	return status
 }
 
-func (h *requestHandler) handleInventory(_ context.Context, _ ids.HostID, request diskprotocol.StatusRequest) (diskprotocol.Inventory, error) {
-	t, local, err := h.replicas.findCopy(request.Disk, request.Version)
+func (h *requestHandler) handleInventory(ctx context.Context, _ ids.HostID, request diskprotocol.StatusRequest) (diskprotocol.Inventory, error) {
+	t, local, err := h.replicas.findCopyInBranch(ctx, request.Disk, request.Version, request.BranchID)
 	if err != nil {
 		return diskprotocol.Inventory{}, err
 	}
@@ -157,7 +161,7 @@ func (h *requestHandler) handleRead(ctx context.Context, from ids.HostID, payloa
 	if err != nil {
 		return nil, err
 	}
-	t, local, err := h.replicas.findCopy(request.Disk, diskrecord.Version{})
+	t, local, err := h.replicas.findCopyInBranch(ctx, request.Disk, diskrecord.Version{}, request.BranchID)
 	if err != nil {
 		return nil, err
 	}
@@ -179,8 +183,8 @@ func areIntact(blocks []replicastore.Block) bool {
 	return !slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return !block.IsIntact() })
 }
 
-func (h *requestHandler) handleAllocation(_ context.Context, _ ids.HostID, request diskprotocol.AllocationRequest) (response diskprotocol.AllocationResponse, err error) {
-	local, err := h.replicas.engine.GetCopy(request.Disk)
+func (h *requestHandler) handleAllocation(ctx context.Context, _ ids.HostID, request diskprotocol.AllocationRequest) (response diskprotocol.AllocationResponse, err error) {
+	_, local, err := h.replicas.findCopyInBranch(ctx, request.Disk, diskrecord.Version{}, request.BranchID)
 	if err == nil {
 		response.Extents, response.EndExtent, err = local.ListAllocatedExtents(request.Committed, request.FirstExtent, request.EndExtent, maxAllocationExtentCount)
 	}

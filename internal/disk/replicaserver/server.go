@@ -27,6 +27,8 @@ type Config struct {
 	Node      diskpeers.Node
 	FS        vfs.FS
 	Directory string
+	// HighWaterMarkPath, unless it is empty, names a file outside Directory that exposes a rollback of the latter.
+	HighWaterMarkPath string
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
 	// ReserveFraction is the part of CapacityBytes that only replicas of existing disks may use.
@@ -72,10 +74,11 @@ type Usage struct {
 // Server serves the replicas of one host. It is safe for concurrent use.
 type Server struct {
 	*capacity
-	engine   *replicastore.Engine
-	replicas *replicaSet
-	requests *requestHandler
-	stop     func()
+	engine       *replicastore.Engine
+	replicas     *replicaSet
+	requests     *requestHandler
+	stop         func()
+	initialMarks markTable
 }
 
 // replicaSet has the trackers of a host, and what they share.
@@ -84,6 +87,7 @@ type replicaSet struct {
 	host          ids.HostID
 	engine        *replicastore.Engine
 	receiver      *repair.Receiver
+	marks         *highWaterMarks
 	ctx           context.Context
 	announcements placement.DiskAnnouncements
 
@@ -111,13 +115,14 @@ func Open(config Config) (*Server, error) {
 		config: config, host: config.Node.Transport.GetHost(), engine: engine, receiver: repair.NewReceiver(config.Node),
 		ctx: ctx, trackers: make(map[ids.VMID]*tracker), checkpointClient: checkpointer.NewClient(config.Node, config.GetObjectStore),
 	}
-	replicas.scheduler = replicas.newCheckpointScheduler()
+	replicas.scheduler, replicas.marks = replicas.newCheckpointScheduler(), loadHighWaterMarks(config, engine)
+	initialMarks := maps.Clone(replicas.marks.table)
 	replicas.mu.Lock()
 	for _, loaded := range engine.ListCopies() {
 		replicas.startTrackerLocked(loaded.GetDisk())
 	}
 	replicas.mu.Unlock()
-	s := &Server{capacity: newCapacity(replicas), engine: engine, replicas: replicas, requests: &requestHandler{replicas: replicas}}
+	s := &Server{capacity: newCapacity(replicas), engine: engine, replicas: replicas, requests: &requestHandler{replicas: replicas}, initialMarks: initialMarks}
 	s.stop = func() {
 		replicas.mu.Lock()
 		cancel()
@@ -125,6 +130,7 @@ func Open(config Config) (*Server, error) {
 		replicas.goroutines.Wait()
 	}
 	replicas.goroutines.Go(func() { replicas.wakeFillers(lacking) })
+	replicas.goroutines.Go(func() { replicas.marks.saveMarks(ctx, initialMarks) })
 	replicas.goroutines.Go(replicas.runScrub)
 	replicas.goroutines.Go(replicas.runOrphanCollection)
 	replicas.goroutines.Go(replicas.runCheckpoints)

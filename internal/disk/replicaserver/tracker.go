@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -47,6 +49,8 @@ type tracker struct {
 	// isUndeletable is set while only the failure of the storage keeps the copy from being deleted.
 	isUndeletable atomic.Bool
 	isFillBlocked atomic.Bool
+	// branchLock is held while the copy enters a branch.
+	branchLock *semaphore.Weighted
 	// readTime is when the record was last read. Only followRecord uses it.
 	readTime time.Time
 
@@ -67,7 +71,7 @@ func (r *replicaSet) startTrackerLocked(disk ids.VMID) *tracker {
 	t := r.trackers[disk]
 	if t == nil {
 		t = &tracker{
-			replicaSet: r, disk: disk, startTime: time.Now(), namedTime: time.Now(),
+			replicaSet: r, disk: disk, startTime: time.Now(), namedTime: time.Now(), branchLock: semaphore.NewWeighted(1),
 			recordWake: workqueue.NewSignal(), fillWake: workqueue.NewSignal(), verifyWake: workqueue.NewSignal(),
 		}
 		t.checkpoints = r.scheduler.NewDisk(disk, checkpointReplica{t})
@@ -150,10 +154,10 @@ func (t *tracker) getRecord() diskrecord.Record {
 	return t.record
 }
 
-// getListedCopy returns the copy and the latest known record, if that lists it.
+// getListedCopy returns the copy and the latest known record, if that lists it and has its branch.
 func (t *tracker) getListedCopy() (local *replicastore.Copy, status replicastore.CopyStatus, record diskrecord.Record, isListed bool) {
 	local, err := t.engine.GetCopy(t.disk)
-	if record = t.getRecord(); err != nil || record.Deleted || !record.HasReplica(t.host) {
+	if record = t.getRecord(); err != nil || record.Deleted || !record.HasReplica(t.host) || local.GetBranchID() != record.GetBranchID() {
 		return nil, status, record, false
 	}
 	status, err = local.GetStatus()
@@ -208,15 +212,17 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 		applyErr = local.ApplyRecord(ctx, record)
 		t.fillWake.Notify() // A replay may have replaced the copy.
 	}
-	if readDelay := t.computeReadDelay(hasGroup); readDelay > 0 {
+	if readDelay := t.computeReadDelay(hasGroup); readDelay > 0 && !errors.Is(applyErr, replicastore.ErrOtherBranch) {
 		return min(readDelay, workqueue.AlignDelay(auditInterval)), applyErr
 	}
-	record, err := t.config.Node.ReadRecord(ctx, t.disk)
+	record, err := t.readRecord(ctx)
 	if err != nil {
 		return retryInterval, t.collectWithoutRecord(ctx, local, err)
 	}
 	t.readTime = time.Now()
-	if t.observeRecord(record); !record.HasReplica(t.host) {
+	if err := t.followBranch(ctx, local, record); err != nil {
+		return 0, err
+	} else if !record.HasReplica(t.host) {
 		return max(additionTimeout-t.getTimeSincePrepare(), retryInterval), t.collectUnlistedCopy(ctx, local, record)
 	}
 	t.isQuarantined.Store(false)

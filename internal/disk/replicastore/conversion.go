@@ -27,6 +27,8 @@ type conversionChange struct {
 	// Holes is added to those of the earlier records.
 	Holes  coverage.Set `cbor:"2,keyasint,omitempty"`
 	IsLast bool         `cbor:"3,keyasint,omitempty"`
+	// BranchID is the branch of the resulting Copy.
+	BranchID uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // validateChange accepts a nil receiver.
@@ -195,7 +197,7 @@ func (c *replicaConversion) findCommittedValue(index int64, stored entry, revisi
 
 func (c *replicaConversion) commitRecord(ctx context.Context, isLast bool) error {
 	r, held := c.replica, c.plan.GetCoverage(c.state)
-	c.staged.Conversion = &conversionChange{Applied: held.Applied, Holes: held.Holes.Union(c.holes), IsLast: isLast}
+	c.staged.Conversion = &conversionChange{Applied: held.Applied, Holes: held.Holes.Union(c.holes), IsLast: isLast, BranchID: c.plan.BranchID}
 	next := newChange(c.staged)
 	c.staged, c.holes, c.extentCount, next.timeout = record{}, nil, 0, bulkTimeout
 	next.record.encryptData(r.files)
@@ -232,6 +234,9 @@ func (r *Replica) applyConversionLocked(content *record) error {
 	r.tail, r.table.latestStamp = tailMeter{}, diskrecord.Stamp{}
 	for _, value := range r.table.iterateRows(0, r.GetExtentCount()) {
 		r.table.latestStamp = GetLaterStamp(r.table.latestStamp, value.Stamp)
+	}
+	if branchID := content.Conversion.BranchID; r.state.Lineage.BranchID != branchID {
+		r.state.Lineage = Lineage{BranchID: branchID}
 	}
 	c.updateStateLocked()
 	r.needsSalvage.Store(false)

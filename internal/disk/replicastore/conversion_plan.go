@@ -15,6 +15,8 @@ type ConversionPlan struct {
 	Applied diskrecord.Stamp
 	// CommitPoints prove further batches, whose blocks a resync may have copied.
 	CommitPoints []diskrecord.Stamp
+	// BranchID is that of the history.
+	BranchID uint64
 }
 
 // GetCoverage returns the coverage of the converted replica, apart from the holes of single blocks.

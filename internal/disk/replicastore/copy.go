@@ -26,17 +26,23 @@ type Copy struct {
 	incarnation ids.Incarnation
 	// isConverting is set while the blocks may have values that are not committed; see conversion.go.
 	isConverting atomic.Bool
+	// branchID repeats that of the lineage in the replica's State.
+	branchID atomic.Uint64
 
 	// The replica's submitMu guards these fields, which last only as long as the incarnation.
 	fence diskrecord.Writer
 	// submittedCommitPoint is the latest one in a record that may not be durable yet.
 	submittedCommitPoint diskrecord.Stamp
+	// isLeavingBranch rejects offers and records during EnterBranch.
+	isLeavingBranch bool
 
 	// The replica's mu guards the remaining fields. The slices are replaced, but never modified.
 	coverage coverage.Coverage
 	// pending is in ascending order of stamp.
 	pending        []*pendingEntry
 	mayLackEntries bool
+	// importVersion is the version of the disk's record from which Lineage.IsImporting comes.
+	importVersion diskrecord.Version
 }
 
 // CreateCopy returns the copy of disk, which it creates empty if there is none, and grows to at least sizeBytes.
@@ -114,6 +120,7 @@ func (c *Copy) GetStatus() (CopyStatus, error) {
 	status := CopyStatus{
 		Incarnation: c.incarnation, Coverage: c.coverage, SizeBytes: r.GetSizeBytes(), StoredBytes: r.table.dataBlockCount * BlockSize,
 		DamagedExtentCount: r.GetDamagedExtentCount(), IsReadOnly: r.journal.isReadOnly, MayLackEntries: c.mayLackEntries,
+		Lineage: r.state.Lineage, LastValue: r.table.latestStamp,
 	}
 	for _, pending := range c.pending {
 		status.Pending = append(status.Pending, pending.Interval)

@@ -20,6 +20,10 @@ type copyChange struct {
 	CommitPoints []diskrecord.Stamp `cbor:"4,keyasint,omitempty"`
 	// HasJoinedLog clears CopyStatus.MayLackEntries.
 	HasJoinedLog bool `cbor:"5,keyasint,omitempty"`
+	// IsRolledBack sets it.
+	IsRolledBack bool          `cbor:"30,keyasint,omitempty"`
+	Branch       *branchChange `cbor:"31,keyasint,omitempty"`
+	Import       *importMark   `cbor:"32,keyasint,omitempty"`
 }
 
 // validateChange accepts a nil receiver.
@@ -52,14 +56,21 @@ func (c *Copy) applyRecordLocked(content *record) error {
 	if notify := r.engine.config.OnHole; notify != nil && !hadHoles && len(c.coverage.Holes) > 0 {
 		notify()
 	}
-	c.mayLackEntries = c.mayLackEntries && !change.HasJoinedLog
+	c.mayLackEntries = c.mayLackEntries && !change.HasJoinedLog || change.IsRolledBack
+	if change.Branch != nil {
+		c.applyBranchLocked(*change.Branch)
+	}
+	if mark := change.Import; mark != nil && mark.Version.Compare(c.importVersion) > 0 {
+		c.importVersion, r.state.Lineage.IsImporting = mark.Version, mark.IsImporting
+	}
 	c.updateStateLocked()
 	return nil
 }
 
-// updateStateLocked sets State.Progress, which is the bound of the blocks of a lost table chunk.
+// updateStateLocked sets State.Progress, which is the bound of the blocks of a lost table chunk, and keeps State.Lineage.
 func (c *Copy) updateStateLocked() {
-	c.replica.state = State{Progress: GetLaterStamp(c.coverage.Applied, c.replica.table.latestStamp)}
+	c.replica.state = State{Progress: GetLaterStamp(c.coverage.Applied, c.replica.table.latestStamp), Lineage: c.replica.state.Lineage}
+	c.branchID.Store(c.replica.state.Lineage.BranchID)
 }
 
 // addPendingLocked replaces an earlier delivery of the entry, whose slots may be damaged.

@@ -12,13 +12,13 @@ import (
 
 // RequestFill returns the request for the blocks of needed, which is a part of the holes or of a result of ListLostBlocks.
 func (c *Copy) RequestFill(needed coverage.Set, maxBytes int64) FillRequest {
-	current := c.GetCoverage(diskrecord.Stamp{})
+	branchID, current := c.GetBranchID(), c.GetCoverage(diskrecord.Stamp{})
 	// A source has only the last value of a block, so the request includes every later stamp that the copy lacks.
 	var later coverage.Set
 	for _, region := range needed {
 		later = later.AppendRegion(region.First, region.End, coverage.Intervals{{After: region.Stamps[0].After, Through: coverage.MaxStamp}})
 	}
-	return FillRequest{Missing: later.Intersect(current.GetMissing(coverage.MaxStamp)).Union(needed), CommitPoint: current.Applied, MaxBytes: maxBytes}
+	return FillRequest{Missing: later.Intersect(current.GetMissing(coverage.MaxStamp)).Union(needed), CommitPoint: current.Applied, MaxBytes: maxBytes, BranchID: branchID}
 }
 
 // MergeOffer durably merges a source's answer to request, and closes the holes that it covers. Offers may be merged concurrently
@@ -52,7 +52,7 @@ func (c *Copy) MergeOffer(ctx context.Context, request FillRequest, offer Offer)
 	if err := cmp.Or(r.syncSlots(fill.record.Rows), r.cachePages(&fill.record)); err != nil {
 		return err
 	}
-	if err := r.commitChange(ctx, fill, func(*Status) (bool, error) { return true, nil }); err != nil {
+	if err := c.commitInBranch(ctx, fill, request.BranchID); err != nil {
 		return err
 	}
 	for _, extent := range damagedExtents {

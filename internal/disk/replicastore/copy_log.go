@@ -140,14 +140,15 @@ func validateDiscards(discards []BlockRange, first, end int64) error {
 }
 
 // ApplyRecord durably applies the pending entries that a committed record of the disk has committed, drops those that
-// it has discarded, and advances to its Log.Start. The record may be outdated. It writes nothing if nothing changes.
+// it has discarded, and advances to its Log.Start. The record may be outdated. It writes nothing if nothing changes,
+// and returns ErrOtherBranch for a record of another branch.
 func (c *Copy) ApplyRecord(ctx context.Context, diskRecord diskrecord.Record) error {
-	c.Grow(diskRecord.SizeBytes)
 	status, err := c.GetStatus()
-	if err != nil {
+	if err := cmp.Or(err, c.ValidateBranch(diskRecord.GetBranchID())); err != nil {
 		return err
 	}
-	var decided copyChange
+	c.Grow(diskRecord.SizeBytes)
+	decided := copyChange{Import: c.selectImportMark(diskRecord.GetVersion(), diskRecord.Log.IsImporting)}
 	for _, pending := range status.Pending {
 		switch diskRecord.GetEntryOutcome(pending.Through) {
 		case diskrecord.EntryCommitted:
@@ -162,10 +163,10 @@ func (c *Copy) ApplyRecord(ctx context.Context, diskRecord diskrecord.Record) er
 	}
 	decided.HasJoinedLog = status.MayLackEntries &&
 		slices.ContainsFunc(diskRecord.Log.Members, func(member diskrecord.Member) bool { return member.Incarnation == c.incarnation })
-	if len(decided.CommitPoints)+len(decided.Dropped) == 0 && !decided.HasJoinedLog {
+	if len(decided.CommitPoints)+len(decided.Dropped) == 0 && !decided.HasJoinedLog && decided.Import == nil {
 		return nil
 	}
-	return c.storeChange(ctx, decided)
+	return c.commitInBranch(ctx, newChange(record{Copy: &decided}), diskRecord.GetBranchID())
 }
 
 // Commit durably applies the pending entries that the committed stamp commitPoint covers, and advances to it.

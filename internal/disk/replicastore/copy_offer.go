@@ -23,6 +23,8 @@ type FillRequest struct {
 	CommitPoint diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
 	// MaxBytes is the amount of data after which the source ends its offer at the next extent boundary.
 	MaxBytes int64 `cbor:"3,keyasint,omitempty"`
+	// BranchID is that of the copy. A copy in another branch returns ErrOtherBranch.
+	BranchID uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // Offer answers a FillRequest for the blocks before End. Each of its values is committed and intact.
@@ -124,7 +126,7 @@ func (b *OfferBuilder) BuildOffer(endExtent int64, source coverage.Coverage) Off
 
 // ReadOffer answers the request of another copy. It needs no write, and includes the pending entries that the request proves committed.
 func (c *Copy) ReadOffer(request FillRequest) (Offer, error) {
-	if err := request.Validate(); err != nil {
+	if err := cmp.Or(request.Validate(), c.ValidateBranch(request.BranchID)); err != nil {
 		return Offer{}, err
 	}
 	view, buffer := c.getCommittedView(request.CommitPoint), acquireSlotBuffer()
@@ -147,7 +149,7 @@ func (c *Copy) ReadOffer(request FillRequest) (Offer, error) {
 		}
 		builder.AddExtent(blocks)
 	}
-	return builder.BuildOffer(extent, view.coverage), c.replica.getError()
+	return builder.BuildOffer(extent, view.coverage), cmp.Or(c.replica.getError(), c.ValidateBranch(request.BranchID))
 }
 
 func (r FillRequest) mayNeedExtent(extent int64, value row) bool {

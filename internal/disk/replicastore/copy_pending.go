@@ -26,10 +26,11 @@ type pendingEntry struct {
 
 // storedCopy is the part of the manifest that carries a Copy across a table commit, after which its records are overwritten.
 type storedCopy struct {
-	Coverage       coverage.Coverage `cbor:"1,keyasint,omitzero"`
-	Pending        []pendingEntry    `cbor:"2,keyasint,omitempty"`
-	MayLackEntries bool              `cbor:"3,keyasint,omitempty"`
-	IsConverting   bool              `cbor:"4,keyasint,omitempty"`
+	Coverage       coverage.Coverage  `cbor:"1,keyasint,omitzero"`
+	Pending        []pendingEntry     `cbor:"2,keyasint,omitempty"`
+	MayLackEntries bool               `cbor:"3,keyasint,omitempty"`
+	IsConverting   bool               `cbor:"4,keyasint,omitempty"`
+	ImportVersion  diskrecord.Version `cbor:"30,keyasint,omitzero"`
 }
 
 func (p *pendingEntry) getRecord() *record {
@@ -107,7 +108,7 @@ func (c *Copy) takeSnapshotLocked() *storedCopy {
 	if c == nil {
 		return nil
 	}
-	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load()}
+	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load(), ImportVersion: c.importVersion}
 	for _, pending := range c.pending {
 		stored.Pending = append(stored.Pending, *pending)
 	}
@@ -142,7 +143,8 @@ func (r *Replica) loadCopy(stored *storedCopy) error {
 		return nil
 	}
 	c := r.enableCopy(stored.IsConverting)
-	c.coverage, c.mayLackEntries = stored.Coverage, stored.MayLackEntries
+	c.coverage, c.mayLackEntries, c.importVersion = stored.Coverage, stored.MayLackEntries, stored.ImportVersion
+	c.branchID.Store(r.state.Lineage.BranchID)
 	for _, pending := range stored.Pending {
 		if err := pending.getRecord().validateRecord(r.getBlockCount()); err != nil {
 			return fmt.Errorf("pending entry %s: %w", pending.Interval.Through, err)

@@ -36,6 +36,9 @@ type CopyStatus struct {
 	DamagedExtentCount int64
 	// IsReadOnly reports that the host cannot write.
 	IsReadOnly bool
-	// MayLackEntries reports that the journal has lost records since the copy last joined the log.
+	// MayLackEntries reports lost journal records or an exposed rollback since the copy last joined the log.
 	MayLackEntries bool
+	Lineage        Lineage
+	// LastValue is not before the stamp of any block.
+	LastValue diskrecord.Stamp
 }

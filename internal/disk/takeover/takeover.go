@@ -168,9 +168,9 @@ func (a attempt) storeEntries(ctx context.Context, entries []diskprotocol.Entry)
 func (a attempt) storeEntry(ctx context.Context, host ids.HostID, entry diskprotocol.Entry) error {
 	ctx, cancel := a.limitTransfer(ctx, host)
 	defer cancel()
-	request := diskprotocol.EncodeAppend(diskprotocol.Append{
-		Disk: a.disk, Version: a.record.GetVersion(), Committed: a.committed, SizeBytes: a.record.SizeBytes, Entry: entry,
-	})
+	part := diskprotocol.NewAppend(a.disk, a.record, a.committed)
+	part.Entry = entry
+	request := diskprotocol.EncodeAppend(part)
 	response, err := diskprotocol.AppendMethod.Call(ctx, a.node.Transport, host, request.Bytes)
 	if err != nil {
 		return err

@@ -27,9 +27,6 @@ func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroup
 	if err := validateRecoveryRequest(request); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := s.Provisioner.Disks.ValidateRecoverySupported(); err != nil {
-		return nil, err
-	}
 	timeout := recoveryTimeout
 	if request.All {
 		timeout = fullRecoveryTimeout

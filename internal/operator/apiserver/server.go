@@ -32,7 +32,6 @@ import (
 	"evac/internal/control/recovery"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
-	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/version"
@@ -155,7 +154,6 @@ var errorCodes = []struct {
 	{catalog.ErrAddressTaken, connect.CodeAlreadyExists},
 	{provision.ErrExists, connect.CodeAlreadyExists},
 	{placement.ErrNoCapacity, connect.CodeResourceExhausted},
-	{diskservice.ErrUnsupported, connect.CodeUnimplemented},
 	{blockstore.ErrNoCapacity, connect.CodeResourceExhausted},
 	{catalog.ErrNoAddresses, connect.CodeResourceExhausted},
 	{supervisor.ErrAborted, connect.CodeAborted},

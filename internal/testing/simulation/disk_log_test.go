@@ -7,10 +7,7 @@ import (
 	"testing"
 	"time"
 
-	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/disk/diskservice"
-	"evac/internal/operator/apiserver"
 )
 
 // These scenarios run on the disk protocol of package diskprotocol. The oracle checks every read, and the files before every removal.
@@ -92,14 +89,5 @@ func TestDiskLogKeepsItsCheckpointsCurrentAcrossACrash(t *testing.T) {
 		getVMHosts(c, subjectVM).replicas[0].Crash()
 		c.WaitUntilConverged()
 		c.WaitUntilCheckpointsIntact()
-	})
-}
-
-func TestDiskLogRefusesAForcedRecovery(t *testing.T) {
-	runParallelCluster(t, Options{UsesDiskLog: true, HostCount: 3}, func(t *testing.T, c *Cluster) {
-		_, err := CallAPI(getAPIHost(c), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
-		if !errors.Is(err, diskservice.ErrUnsupported) {
-			t.Errorf("the recovery has returned %v", err)
-		}
 	})
 }

@@ -79,6 +79,8 @@ type Checkpoints struct {
 	FirstVersion uint64 `cbor:"4,keyasint,omitempty"`
 	// NeedsRewrite reports that an object of Latest may be missing or damaged.
 	NeedsRewrite bool `cbor:"5,keyasint,omitempty"`
+	// ProvenVersion is that of a checkpoint which the last forced recovery has found to be in the disk's history.
+	ProvenVersion uint64 `cbor:"30,keyasint,omitempty"`
 	// BlockEpoch and UnblockEpoch are the highest epochs of the VM with and without a blocked recovery that were reported.
 	BlockEpoch   ids.Epoch `cbor:"440,keyasint,omitempty"`
 	UnblockEpoch ids.Epoch `cbor:"441,keyasint,omitempty"`
@@ -92,7 +94,7 @@ func (c Checkpoints) IsSuspended() bool { return c.Latest.Version < c.FirstVersi
 
 // GetUsableStamp returns the stamp up to which Latest has every write, or zero while it may belong to another history.
 func (c Checkpoints) GetUsableStamp() Stamp {
-	if c.IsSuspended() {
+	if c.IsSuspended() && c.Latest.Version != c.ProvenVersion {
 		return Stamp{}
 	}
 	return c.Latest.Stamp

@@ -44,5 +44,6 @@ func (r *Record) convertRecord(command Command) error {
 	}
 	r.Replicas, r.FormerHosts, r.Acknowledged, r.Detached, r.Lost = replicas, nil, conversion.End, false, false
 	r.Log = Log{IsEnabled: true, Writer: r.GetWriter(), Start: conversion.End, IsImporting: command.Log.IsImporting, Conversion: conversion}
+	r.Log.History.BranchID = conversion.BranchID
 	return r.addReplicas(command.Hosts)
 }

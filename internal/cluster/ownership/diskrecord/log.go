@@ -46,6 +46,7 @@ type Log struct {
 	CommitLimit    Stamp `cbor:"16,keyasint,omitzero"`
 	// Conversion is nil unless the disk was one of package blockstore.
 	Conversion *Conversion `cbor:"20,keyasint,omitempty"`
+	History    History     `cbor:"30,keyasint,omitzero"`
 }
 
 // EntryOutcome is what a record says of one log entry.

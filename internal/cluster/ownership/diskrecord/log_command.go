@@ -130,6 +130,8 @@ func (r *Record) applyLogCommand(command Command) error {
 	case command.Operation == operationMarkDeleted:
 		r.markDeleted()
 		return nil
+	case command.Operation == operationApplyRecovery:
+		return r.applyRecovery(command.Recovery)
 	case r.Deleted:
 		return ErrDeleted
 	case command.Operation.isAboutCheckpoints():
@@ -171,7 +173,9 @@ func (r *Record) applyLogCommand(command Command) error {
 	case operationGrow:
 		r.SizeBytes = max(r.SizeBytes, command.SizeBytes)
 	case operationSetLost:
-		r.Lost = command.Lost
+		r.Lost = command.Lost || r.Log.History.IsUndecided
+	case operationSetForked:
+		return r.setForkedInLog(command.Hosts, command.IsForked)
 	default:
 		return fmt.Errorf("operation %d is not defined for a disk with a log: %w", command.Operation, ErrInvalidCommand)
 	}

@@ -11,7 +11,7 @@ import (
 type Recovery struct {
 	// Epoch exceeds that of every write before the recovery, and precedes that of every write after it.
 	Epoch ids.Epoch `cbor:"1,keyasint,omitempty"`
-	// End is the last write that the recovery has kept, if an operator has named its source, and otherwise zero.
+	// End is the last write that the recovery has kept, if the disk has a log or an operator has named its source, and otherwise zero.
 	End Stamp `cbor:"2,keyasint,omitzero"`
 }
 
@@ -28,6 +28,8 @@ type RecoveryChange struct {
 	Checkpoint Checkpoint `cbor:"6,keyasint,omitzero"`
 	// Replacement, unless it is nil, takes the place of the replica set. It needs FirstVersion.
 	Replacement *ReplicaSet `cbor:"7,keyasint,omitempty"`
+	// Log, unless it is nil, gives the record a closed log that ends at Acknowledged. It needs FirstVersion.
+	Log *LogRecovery `cbor:"8,keyasint,omitempty"`
 }
 
 // ReplicaSet holds the fields of a Record with the same names.
@@ -54,10 +56,13 @@ func SetForked(expected Version, host ids.HostID, isForked bool) Command {
 
 func (r *Record) applyRecovery(change *RecoveryChange) error {
 	switch {
-	case change == nil, change.Replacement != nil && (change.FirstVersion == 0 || len(change.Replacement.Replicas) == 0):
+	case change == nil, change.Log == nil && r.Log.IsEnabled, change.Log != nil && change.FirstVersion == 0,
+		change.Replacement != nil && (change.FirstVersion == 0 || len(change.Replacement.Replicas) == 0):
 		return fmt.Errorf("the recovery %+v is incomplete: %w", change, ErrInvalidCommand)
 	case r.Deleted, r.Recovery.Epoch >= change.Epoch:
 		return nil
+	case change.Log != nil && change.Log.Expected != Version{} && change.Log.Expected != r.GetVersion():
+		return fmt.Errorf("expected version %s, record has %s: %w", change.Log.Expected, r.GetVersion(), ErrVersionMismatch)
 	}
 	c := &r.Checkpoints
 	r.Recovery, r.SizeBytes = Recovery{Epoch: change.Epoch}, max(r.SizeBytes, change.SizeBytes)
@@ -67,7 +72,9 @@ func (r *Record) applyRecovery(change *RecoveryChange) error {
 	if change.FirstVersion > 0 {
 		c.suspendCheckpoints(change.FirstVersion)
 	}
-	if change.Replacement != nil {
+	if change.Log != nil {
+		return r.applyLogRecovery(*change)
+	} else if change.Replacement != nil {
 		return r.replaceReplicaSet(*change)
 	}
 	r.adoptCheckpoint(change.Checkpoint, 0)

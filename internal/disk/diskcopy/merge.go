@@ -1,0 +1,83 @@
+package diskcopy
+
+import (
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+	"evac/internal/disk/replicastore"
+)
+
+// Merge is the state of a disk that one copy yields together with any number of others.
+type Merge struct {
+	// End is the last write of that state.
+	End diskrecord.Stamp
+	// Copies have no value from outside that state. The source is the first, and at most one is a checkpoint.
+	Copies []Report
+	// Lost has the writes up to End that none of Copies has. Unless it is empty, the state is the newest surviving
+	// value of each block, which the disk may never have had.
+	Lost coverage.Set
+}
+
+// IsExact reports whether the disk has had the state of m.
+func (m Merge) IsExact() bool { return len(m.Lost) == 0 }
+
+// GetCheckpoint returns the checkpoint among Copies, or the zero one.
+func (m Merge) GetCheckpoint() diskrecord.Checkpoint {
+	if index := slices.IndexFunc(m.Copies, Report.IsCheckpoint); index >= 0 {
+		return m.Copies[index].Checkpoint
+	}
+	return diskrecord.Checkpoint{}
+}
+
+// ComputeMerge returns the latest exact state that has every value of source, or else the state with the newest values
+// of source and of the copies in its branch. others may include source.
+func ComputeMerge(source Report, others []Report) Merge {
+	for _, end := range []diskrecord.Stamp{source.Last, source.Coverage.Applied, source.LastValue} {
+		if merge := mergeThrough(source, others, end); merge.IsExact() && !end.IsBefore(source.LastValue) {
+			return merge
+		}
+	}
+	isInOtherBranch := func(other Report) bool {
+		return !other.IsCheckpoint() && (other.IsUnconverted || other.Lineage.BranchID != source.Lineage.BranchID)
+	}
+	return mergeThrough(source, slices.DeleteFunc(slices.Clone(others), isInOtherBranch), source.Last)
+}
+
+func mergeThrough(source Report, others []Report, end diskrecord.Stamp) Merge {
+	// The replicas that reach furthest come first, because a record cannot list any number. Of the checkpoints, the latest has all.
+	others = slices.Clone(others)
+	slices.SortStableFunc(others, func(a, b Report) int { return b.LastValue.Compare(a.LastValue) })
+	merge, covered, head := Merge{End: end, Copies: []Report{source}}, source.getCovered(end, end), source
+	head.Last = end
+	for _, other := range others {
+		common, isProven := other.FindCommonStamp(head)
+		isInHistory := !common.IsBefore(other.LastValue) && (isProven || other.Defect == "")
+		isRedundant := other.Host == source.Host || other.IsCheckpoint() && merge.GetCheckpoint().Manifest != ""
+		if isInHistory && !isRedundant && !other.IsUnreadable && len(merge.Copies) < diskrecord.MaxReplicaCount-diskrecord.TargetReplicaCount {
+			merge.Copies, covered = append(merge.Copies, other), covered.Union(other.getCovered(common, end))
+		}
+	}
+	merge.Lost = coverage.NewDiskSet(coverage.Interval{Through: end}).Subtract(covered)
+	return merge
+}
+
+// getCovered returns the writes up to common that r has if end is committed.
+func (r Report) getCovered(common, end diskrecord.Stamp) coverage.Set {
+	held := r.Coverage
+	for _, pending := range r.Pending {
+		if end.ProvesCommitOf(pending.Through) {
+			held = held.AddEntry(pending)
+		}
+	}
+	return held.GetCovered().Intersect(coverage.NewDiskSet(coverage.Interval{Through: replicastore.GetEarlierStamp(common, end)}))
+}
+
+// DescribeCheckpoint returns the report of a checkpoint of lineage. Every stored one has an acknowledged state of its disk.
+func DescribeCheckpoint(checkpoint diskrecord.Checkpoint, lineage replicastore.Lineage) Report {
+	stamp := checkpoint.Stamp
+	return Report{
+		Checkpoint: checkpoint, Lineage: lineage, Last: stamp, LastValue: stamp, Acknowledged: stamp,
+		Coverage: coverage.Coverage{Applied: stamp}, IsImporting: checkpoint.IsImporting,
+	}
+}

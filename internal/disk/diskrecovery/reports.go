@@ -1,0 +1,115 @@
+package diskrecovery
+
+import (
+	"maps"
+	"slices"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskcopy"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicastore"
+)
+
+// evidence is what some agents have of one disk. Its methods are pure.
+type evidence struct {
+	// record is the result of a linearizable read if isCommitted, and otherwise the latest one that an agent knows, or zero.
+	record      diskrecord.Record
+	isCommitted bool
+	answers     map[ids.HostID]diskprotocol.HostSurvey
+}
+
+func (e evidence) hasRecord() bool { return e.record.SetVersion > 0 }
+
+// listReports returns the replicas in ascending order of host.
+func (e evidence) listReports() (reports []diskcopy.Report) {
+	for _, host := range slices.Sorted(maps.Keys(e.answers)) {
+		answer := e.answers[host]
+		if answer.Copy == nil {
+			continue
+		}
+		report := describeCopy(*answer.Copy, e.record)
+		report.Host, report.SizeBytes, report.IsForked = host, answer.SizeBytes, slices.Contains(e.record.ForkedHosts, host)
+		report.Acknowledged = replicastore.GetLaterStamp(report.Acknowledged, answer.HighWaterMark)
+		reports = append(reports, report)
+	}
+	for index, report := range reports {
+		reports[index].IsStale = isStale(report, reports, e.record)
+	}
+	return reports
+}
+
+// describeCopy takes the pending entries that record has committed for applied ones, and omits those that it has discarded.
+func describeCopy(surveyed diskprotocol.CopySurvey, record diskrecord.Record) diskcopy.Report {
+	status := replicastore.CopyStatus{Coverage: surveyed.Coverage, LastValue: surveyed.LastValue}
+	for _, pending := range surveyed.Pending {
+		outcome := diskrecord.EntryUndecided
+		if record.Log.IsEnabled && surveyed.Lineage.BranchID == record.GetBranchID() {
+			outcome = record.GetEntryOutcome(pending.Through)
+		}
+		switch outcome {
+		case diskrecord.EntryCommitted:
+			status.Coverage, status.LastValue = status.Coverage.AddEntry(pending), replicastore.GetLaterStamp(status.LastValue, pending.Through)
+		case diskrecord.EntryUndecided:
+			status.Pending = append(status.Pending, pending)
+		case diskrecord.EntryDiscarded:
+		}
+	}
+	// A fill may have brought values from after Applied. Like all values, they are committed.
+	acknowledged := replicastore.GetLaterStamp(status.Coverage.Applied, status.LastValue)
+	last := replicastore.GetLaterStamp(status.GetHead(), acknowledged)
+	return diskcopy.Report{
+		Lineage: surveyed.Lineage, Last: last, Acknowledged: acknowledged, FenceEpoch: max(surveyed.FenceEpoch, last.Epoch),
+		Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue, IsImporting: surveyed.Lineage.IsImporting,
+	}
+}
+
+// isStale reports whether the open log of record may have committed writes that neither report nor any member among reports has.
+func isStale(report diskcopy.Report, reports []diskcopy.Report, record diskrecord.Record) bool {
+	log := record.Log
+	if !log.IsOpen() || log.HasMember(report.Host) || report.Last.GetWriter().Compare(log.Writer) > 0 {
+		return false
+	}
+	members := slices.DeleteFunc(slices.Clone(reports), func(other diskcopy.Report) bool { return !log.HasMember(other.Host) })
+	return len(members) == 0 || slices.ContainsFunc(members, func(member diskcopy.Report) bool { return report.Last.IsBefore(member.Last) })
+}
+
+// listRecordedCheckpoint returns the record's latest checkpoint if that is known to be in the record's history.
+func (e evidence) listRecordedCheckpoint() []diskcopy.Report {
+	checkpoints := e.record.Checkpoints
+	if checkpoints.GetUsableStamp().IsZero() {
+		return nil
+	}
+	return []diskcopy.Report{diskcopy.DescribeCheckpoint(checkpoints.Latest, replicastore.NewLineage(e.record.Log.History))}
+}
+
+// hasRecordedHistory reports whether the listed copies and the checkpoint together have every write up to Log.Start.
+func (e evidence) hasRecordedHistory() bool {
+	listed := slices.DeleteFunc(e.listReports(), func(report diskcopy.Report) bool { return !e.record.HasReplica(report.Host) })
+	start := diskcopy.Report{Host: ^ids.HostID(0), Lineage: replicastore.NewLineage(e.record.Log.History), Last: e.record.Log.Start}
+	for _, report := range listed {
+		start.Last = replicastore.GetLaterStamp(start.Last, report.Acknowledged)
+	}
+	start.LastValue = start.Last
+	return diskcopy.ComputeMerge(start, append(listed, e.listRecordedCheckpoint()...)).IsExact()
+}
+
+// buildSurvey leaves IsUsable false.
+func (e evidence) buildSurvey(agents []ids.HostID) diskcopy.Survey {
+	record := e.record
+	survey := diskcopy.Survey{
+		MergesCopies: true, Replicas: e.listReports(), RecordedCheckpoint: e.listRecordedCheckpoint(),
+		HasRecord: e.hasRecord(), Checkpoints: record.Checkpoints, Epoch: max(record.Epoch, record.Recovery.Epoch),
+		Acknowledged: replicastore.GetLaterStamp(record.Acknowledged, record.Log.Start),
+	}
+	for _, host := range agents {
+		answer, hasAnswered := e.answers[host]
+		if !hasAnswered {
+			survey.SilentHosts = append(survey.SilentHosts, host)
+		} else if answer.NeedsSalvage {
+			survey.SalvageHosts = append(survey.SalvageHosts, host)
+		}
+		survey.HasObjectStore = survey.HasObjectStore || answer.HasObjectStore
+	}
+	return survey
+}

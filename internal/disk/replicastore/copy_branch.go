@@ -1,0 +1,201 @@
+package replicastore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
+	"evac/internal/format/wire"
+)
+
+// A Copy is in one branch of its disk's history, and takes entries, records and offers only from that branch. It enters
+// another one only if all its values belong to that history. See journal/recovery/branches-of-a-log.md.
+
+var (
+	// ErrOtherBranch reports a request from another branch than that of the copy.
+	ErrOtherBranch = wire.NewError("disk.other_branch", "the copy is in another branch of the disk's history")
+	// ErrForked reports a copy with writes that the disk's history lacks.
+	ErrForked = wire.NewError("disk.forked", "the copy has writes that a forced recovery has not kept")
+)
+
+// branchChange makes a copy enter a branch.
+type branchChange struct {
+	Lineage Lineage `cbor:"1,keyasint,omitzero"`
+	// Common is the stamp up to which the coverage and the pending entries stay valid.
+	Common diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
+	// Abandoned is removed from the holes.
+	Abandoned coverage.Interval `cbor:"3,keyasint,omitzero"`
+}
+
+// importMark is Log.IsImporting of one version of the disk's record.
+type importMark struct {
+	Version     diskrecord.Version `cbor:"1,keyasint,omitzero"`
+	IsImporting bool               `cbor:"2,keyasint,omitempty"`
+}
+
+// NewLineage converts the history of a disk's record.
+func NewLineage(history diskrecord.History) Lineage {
+	lineage := Lineage{BranchID: history.BranchID}
+	for index, ancestor := range history.Ancestors[:min(len(history.Ancestors), maxAncestorCount)] {
+		lineage.Ancestors[index] = Branch{ID: ancestor.ID, End: ancestor.End}
+	}
+	return lineage
+}
+
+// BeginBranch returns the history of the branch branchID, which shares the writes of l up to end.
+func (l Lineage) BeginBranch(branchID uint64, end diskrecord.Stamp) diskrecord.History {
+	end = GetLaterStamp(end, diskrecord.OriginStamp) // A zero end marks an unused element of Ancestors.
+	ancestors := []diskrecord.Ancestor{{ID: l.BranchID, End: end}}
+	for _, ancestor := range l.Ancestors {
+		if !ancestor.End.IsZero() {
+			ancestors = append(ancestors, diskrecord.Ancestor{ID: ancestor.ID, End: GetEarlierStamp(ancestor.End, end)})
+		}
+	}
+	// The oldest one stays, because FindCommonStamp takes a missing first branch for one that has never been left.
+	if len(ancestors) > maxAncestorCount {
+		ancestors = slices.Delete(ancestors, maxAncestorCount-1, len(ancestors)-1)
+	}
+	return diskrecord.History{BranchID: branchID, Ancestors: ancestors}
+}
+
+// GetHead returns the last of the pending entries that follow Coverage.Applied without a gap, or else Coverage.Applied.
+func (s CopyStatus) GetHead() diskrecord.Stamp {
+	head := s.Coverage.Applied
+	for _, pending := range s.Pending {
+		if pending.After == head || pending.After == s.Coverage.Applied {
+			head = pending.Through
+		}
+	}
+	return head
+}
+
+// CompareHistory returns the stamp up to which the copy shares the history of record. isForked reports a later value. A
+// pending entry counts only in an unlisted copy, because the recovery has decided those of the copies that it has listed.
+func (s CopyStatus) CompareHistory(record diskrecord.Record, isListed bool) (common diskrecord.Stamp, isForked bool) {
+	if s.Lineage.BranchID == record.GetBranchID() {
+		return coverage.MaxStamp, false
+	}
+	lastWrite := s.LastValue
+	if head := s.GetHead(); !isListed && head != s.Coverage.Applied {
+		lastWrite = GetLaterStamp(lastWrite, head)
+	}
+	local := State{Lineage: s.Lineage, Progress: GetLaterStamp(s.GetHead(), s.LastValue)}
+	common, _ = local.FindCommonStamp(NewLineage(record.Log.History), coverage.MaxStamp)
+	return common, common.IsBefore(lastWrite)
+}
+
+// GetBranchID returns CopyStatus.Lineage.BranchID.
+func (c *Copy) GetBranchID() uint64 { return c.branchID.Load() }
+
+// ValidateBranch returns ErrOtherBranch unless the copy is in the branch branchID.
+func (c *Copy) ValidateBranch(branchID uint64) error {
+	if local := c.GetBranchID(); local != branchID {
+		return fmt.Errorf("disk %s: branch is %x, expected %x: %w", c.GetDisk(), local, branchID, ErrOtherBranch)
+	}
+	return nil
+}
+
+// commitInBranch commits next unless the copy is outside the branch branchID, or is leaving it.
+func (c *Copy) commitInBranch(ctx context.Context, next *change, branchID uint64) error {
+	return c.replica.commitChange(ctx, next, func(*Status) (bool, error) {
+		if c.isLeavingBranch {
+			return false, fmt.Errorf("disk %s is leaving branch %x: %w", c.GetDisk(), c.GetBranchID(), ErrOtherBranch)
+		}
+		return true, c.ValidateBranch(branchID)
+	})
+}
+
+// EnterBranch makes the copy a part of the history of record, which lists it, or returns ErrForked. If merge is not nil, the
+// copy keeps all its values and gives up the writes that it lacks after merge.LostAfter. Calls must not overlap.
+func (c *Copy) EnterBranch(ctx context.Context, record diskrecord.Record, merge *diskrecord.PartialMerge) (err error) {
+	if err := c.replica.changeState(ctx, func(*Status) (bool, error) {
+		c.isLeavingBranch, c.fence = true, record.GetWriter() // An independent recovery may have had later writers.
+		return false, nil
+	}); err != nil {
+		return err
+	}
+	status, err := c.GetStatus()
+	common, isForked := status.CompareHistory(record, true)
+	entered := branchChange{Lineage: NewLineage(record.Log.History), Common: common}
+	if merge != nil && status.Lineage.BranchID == merge.BranchID {
+		entered.Common, entered.Abandoned = record.Recovery.End, coverage.Interval{After: merge.LostAfter, Through: record.Recovery.End}
+		isForked = entered.Common.IsBefore(status.LastValue)
+	}
+	switch {
+	case err != nil, status.Lineage.BranchID == record.GetBranchID():
+	case isForked:
+		err = fmt.Errorf("disk %s has values up to %s, and shares the history up to %s: %w", c.GetDisk(), status.LastValue, entered.Common, ErrForked)
+	default:
+		mark := importMark{Version: record.GetVersion(), IsImporting: record.Log.IsImporting}
+		if err := c.storeChange(ctx, copyChange{Branch: &entered, Import: &mark}); err != nil {
+			return err // The record may still be applied, so the copy takes no offers until the next call.
+		}
+	}
+	c.replica.submitMu.Lock()
+	defer c.replica.submitMu.Unlock()
+	c.isLeavingBranch, c.submittedCommitPoint = false, diskrecord.Stamp{}
+	return err
+}
+
+// applyBranchLocked requires the replica's mu.
+func (c *Copy) applyBranchLocked(entered branchChange) {
+	for _, pending := range c.pending {
+		if entered.Common.IsBefore(pending.Interval.Through) {
+			c.dropPendingLocked(pending.Interval.Through)
+		}
+	}
+	applied := GetEarlierStamp(c.coverage.Applied, entered.Common)
+	c.coverage = coverage.Coverage{Applied: applied, Holes: c.coverage.GetMissing(applied).Subtract(coverage.NewDiskSet(entered.Abandoned))}
+	c.replica.state.Lineage, c.replica.tail, c.importVersion = entered.Lineage, tailMeter{}, diskrecord.Version{}
+}
+
+// SealWriter rejects the latest writer that has contacted the copy. That writer can attach again if its group has a majority.
+func (c *Copy) SealWriter(ctx context.Context) error {
+	return c.replica.changeState(ctx, func(*Status) (bool, error) {
+		c.fence.AttachCount++
+		return false, nil
+	})
+}
+
+// GetFence returns the earliest writer that the copy accepts in this incarnation.
+func (c *Copy) GetFence() diskrecord.Writer {
+	c.replica.submitMu.Lock()
+	defer c.replica.submitMu.Unlock()
+	return c.fence
+}
+
+// selectImportMark returns the mark to store for the given version of the record, or nil if that adds nothing.
+func (c *Copy) selectImportMark(version diskrecord.Version, isImporting bool) *importMark {
+	c.replica.mu.RLock()
+	defer c.replica.mu.RUnlock()
+	if version.Compare(c.importVersion) <= 0 || !isImporting && !c.replica.state.Lineage.IsImporting {
+		return nil
+	}
+	return &importMark{Version: version, IsImporting: isImporting}
+}
+
+// MarkImporting durably stores whether the disk has an unfinished import in the given version of its record, which has
+// committed commitPoint. It precedes every Append, and usually writes nothing.
+func (c *Copy) MarkImporting(ctx context.Context, version diskrecord.Version, isImporting bool, commitPoint diskrecord.Stamp) error {
+	mark := c.selectImportMark(version, isImporting)
+	if mark == nil {
+		return nil
+	}
+	// Without the commit point, a copy that has missed the end of an import would look like a whole image.
+	content := copyChange{Import: mark, CommitPoints: []diskrecord.Stamp{commitPoint}}
+	return c.replica.commitChange(ctx, newChange(record{Copy: &content}), func(*Status) (bool, error) {
+		return true, c.raiseFenceLocked(version.GetWriter())
+	})
+}
+
+// ExposeRollback sets CopyStatus.MayLackEntries. That is durable before any later change of the copy.
+func (c *Copy) ExposeRollback() {
+	r := c.replica
+	r.mu.Lock()
+	c.mayLackEntries = true
+	r.mu.Unlock()
+	// A copy that cannot store the record cannot change either, so the next start exposes it again.
+	_, _, _ = r.submitChange(newChange(record{Copy: &copyChange{IsRolledBack: true}}), func(*Status) (bool, error) { return !r.journal.isReadOnly, nil })
+}
