@@ -201,6 +201,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	}
 	if config.EnableFailpoints {
 		nodeConfig.Failpoints = &failpoint.Set{}
+		nodeConfig.FS = nodeConfig.Failpoints.WrapFS(files)
 	}
 	if config.KeeperArguments != nil {
 		guests := supervisor.OpenKeeper(keeper.Config{Name: member.ID.String(), Arguments: config.KeeperArguments, Logger: logger})

@@ -177,6 +177,8 @@ func TestDrillCleansUpAfterSignal(t *testing.T) {
 					t.Errorf("the drill ended with %v, expected exit status 2", err)
 				}
 				requireSubstring(t, output.String(), "interrupted")
+				_, err := os.Stat(i.getPath("output", "unfinished", report.JSONFileName))
+				requireNoError(t, err)
 				requireNoError(t, i.checkCleanedUp())
 			}
 			waitUntil(t, "the drill has cleaned up", i.checkCleanedUp)

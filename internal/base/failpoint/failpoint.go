@@ -22,6 +22,8 @@ const (
 	StaleInstance Name = "stale-instance"
 	// Seeding holds nothing. It lifts the pacing of checkpoint uploads while a drill has lifted its link caps.
 	Seeding Name = "seeding"
+	// StorageDelay holds every sync in the file system of WrapFS.
+	StorageDelay Name = "storage-delay"
 )
 
 const defaultMaxHold = 10 * time.Second
@@ -47,7 +49,7 @@ type Set struct {
 
 // Configure releases what the point holds, and arms it again if rule is not nil.
 func (s *Set) Configure(name Name, rule *Rule) error {
-	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance, Seeding}; !slices.Contains(names, name) {
+	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance, Seeding, StorageDelay}; !slices.Contains(names, name) {
 		return fmt.Errorf("failpoint %.40q is not one of %v", name, names)
 	}
 	s.mu.Lock()
@@ -104,6 +106,6 @@ func (s *Set) findPoint(name Name, vm, targetHost string, isUsed bool) *armedPoi
 		(len(point.rule.TargetHosts) > 0 && !slices.Contains(point.rule.TargetHosts, targetHost)) {
 		return nil
 	}
-	point.used = isUsed && name != StaleInstance
+	point.used = isUsed && name != StaleInstance && name != StorageDelay
 	return point
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,6 +24,9 @@ import (
 
 // planFileName is the resolved scenario in the output directory. The sandbox reads it from there.
 const planFileName = "plan.json"
+
+// unfinishedDirectoryName holds the report of a drill that has ended early, which must not pass for a verdict.
+const unfinishedDirectoryName = "unfinished"
 
 func newDrillCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -143,7 +147,7 @@ func runDrill(command *cobra.Command, planJSON []byte, options runOptions) error
 	if err := testbed.CheckPrivileges(); err != nil {
 		return markCouldNotRun(err)
 	}
-	transferOwnership := prepareOwnershipTransfer(command, options.outputDirectory, report.JSONFileName, report.HTMLFileName, history.FileName, planFileName, "logs")
+	transferOwnership := prepareOwnershipTransfer(command, options.outputDirectory, report.JSONFileName, report.HTMLFileName, history.FileName, planFileName, "logs", unfinishedDirectoryName)
 	lock, err := lockDirectory(options.outputDirectory)
 	if err != nil {
 		return markCouldNotRun(err)
@@ -151,7 +155,7 @@ func runDrill(command *cobra.Command, planJSON []byte, options runOptions) error
 	defer lock.Close()
 	defer transferOwnership()
 	if err := recordHistory(command, planJSON, options); err != nil {
-		return markCouldNotRun(err)
+		return markCouldNotRun(errors.Join(err, writePartialReport(command.OutOrStdout(), options.outputDirectory)))
 	}
 	if options.machines.index != 0 {
 		fmt.Fprintln(command.OutOrStdout(), "The drill has ended. Machine 0 has the report.")
@@ -170,6 +174,24 @@ func runDrill(command *cobra.Command, planJSON []byte, options runOptions) error
 	return convertVerdict(result)
 }
 
+// writePartialReport reports on the history of a drill that has ended early, if there is one.
+func writePartialReport(output io.Writer, outputDirectory string) error {
+	recorded, err := history.ReadIntactPart(filepath.Join(outputDirectory, history.FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	result := checker.Check(recorded)
+	result.Passed = false
+	directory := filepath.Join(outputDirectory, unfinishedDirectoryName)
+	if err := errors.Join(os.MkdirAll(directory, 0o755), report.WriteFiles(directory, result)); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, "Report of the unfinished drill: %s\n", filepath.Join(directory, report.HTMLFileName))
+	return err
+}
+
 // recordHistory runs the plan in a sandbox.
 func recordHistory(command *cobra.Command, planJSON []byte, options runOptions) error {
 	outputDirectory, err := filepath.Abs(options.outputDirectory)
@@ -177,7 +199,10 @@ func recordHistory(command *cobra.Command, planJSON []byte, options runOptions) 
 		return err
 	}
 	// The report of an earlier run must not pass for that of a run that fails to finish.
-	for _, name := range []string{"report.json", "report.html", history.FileName} {
+	for _, name := range []string{
+		report.JSONFileName, report.HTMLFileName, history.FileName,
+		filepath.Join(unfinishedDirectoryName, report.JSONFileName), filepath.Join(unfinishedDirectoryName, report.HTMLFileName),
+	} {
 		if err := os.Remove(filepath.Join(outputDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -257,7 +282,7 @@ func readJSONFile(path string, destination any) error {
 }
 
 func checkHistory(path string) (*checker.Result, error) {
-	recorded, err := history.ReadFile(path)
+	recorded, err := history.ReadIntactPart(path)
 	if err != nil {
 		return nil, markCouldNotRun(err)
 	}

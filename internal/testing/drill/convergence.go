@@ -29,7 +29,7 @@ const (
 // pauseRebalancing keeps optional moves from starting during the final checks, which need VMs that stay on their
 // hosts. If the cluster cannot commit the setting, those checks report the cause.
 func (r *runner) pauseRebalancing(ctx context.Context) {
-	if _, err := callCluster(ctx, r, callTimeout, (*client.Client).UpdateSettings, &evacv1.UpdateSettingsRequest{PauseRebalancing: new(true)}); err != nil {
+	if _, err := callClusterTwice(ctx, r, (*client.Client).UpdateSettings, &evacv1.UpdateSettingsRequest{PauseRebalancing: new(true)}); err != nil {
 		r.progress.printLine("pause rebalancing: %v", err)
 	}
 }
@@ -70,14 +70,15 @@ func (r *runner) gatherFinalState(ctx context.Context) history.FinalState {
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(r.getCallLimit())
-	// startQuery runs query, and then the function that it returns with mu held.
-	startQuery := func(description string, query func() (store func(), err error)) {
+	// startQuery runs query, and then, with mu held, the function that it returns or markUnread.
+	startQuery := func(description string, markUnread func(), query func() (store func(), err error)) {
 		group.Go(func() error {
 			store, err := query()
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
 				state.Errors = append(state.Errors, fmt.Sprintf("%s: %v", description, err))
+				markUnread()
 			} else {
 				store()
 			}
@@ -85,29 +86,30 @@ func (r *runner) gatherFinalState(ctx context.Context) history.FinalState {
 		})
 	}
 	startTime := history.Now()
-	listing, listErr := callObserver(ctx, r, (*client.Client).ListVMs, &evacv1.ListVMsRequest{})
+	listing, listErr := callClusterTwice(ctx, r, (*client.Client).ListVMs, &evacv1.ListVMsRequest{})
 	if listErr == nil {
 		r.history.Append(history.Call{Name: history.CallListVMs, Start: startTime, End: history.Now()})
 	}
-	startQuery("list VMs", func() (func(), error) { return func() {}, listErr })
+	startQuery("list VMs", func() { state.Unread.Listing = true }, func() (func(), error) { return func() {}, listErr })
 	for _, vm := range listing.GetVms() {
-		startQuery("get VM "+vm.Spec.GetName(), func() (func(), error) {
-			response, err := callCluster(ctx, r, callTimeout, (*client.Client).GetVM, &evacv1.GetVMRequest{Name: vm.Spec.GetName()})
+		markUnread := func() { state.Unread.VMs = append(state.Unread.VMs, vm.Spec.GetName(), vm.GetId()) }
+		startQuery("get VM "+vm.Spec.GetName(), markUnread, func() (func(), error) {
+			response, err := callClusterTwice(ctx, r, (*client.Client).GetVM, &evacv1.GetVMRequest{Name: vm.Spec.GetName()})
 			return func() { state.VMs = append(state.VMs, history.NewVMStatus(response.Vm)) }, err
 		})
 	}
-	startQuery("get status", func() (func(), error) {
-		status, err := r.recordClusterStatus(ctx)
+	startQuery("get status", func() { state.Unread.Cluster = true }, func() (func(), error) {
+		status, err := repeatOnFailure(func() (history.ClusterStatus, error) { return r.recordClusterStatus(ctx) })
 		return func() { state.Cluster = status }, err
 	})
 	hosts := r.listNodes(func(n *node) bool { return n.isRunning && !n.isGateway })
 	for _, host := range hosts {
-		startQuery("get host "+host.name, func() (func(), error) {
-			response, err := r.recordHostStatus(ctx, host)
+		startQuery("get host "+host.name, func() { state.Unread.Hosts = append(state.Unread.Hosts, host.name) }, func() (func(), error) {
+			response, err := repeatOnFailure(func() (*evacv1.GetHostResponse, error) { return r.recordHostStatus(ctx, host) })
 			return func() { state.Hosts = append(state.Hosts, history.NewHostStatus(history.Now(), response)) }, err
 		})
 	}
-	startQuery("inspect processes and files", func() (func(), error) {
+	startQuery("inspect processes and files", func() { state.Unread.Usages = true }, func() (func(), error) {
 		usages, err := r.recordUsages(hosts)
 		return func() { state.Usages = usages }, err
 	})

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -36,13 +37,15 @@ type node struct {
 	// isGone is true once the node has been reclaimed after a notice. It cannot restart.
 	isGone bool
 	// These are the numbers of such faults in force.
-	pauseCount, partitionCount, partialFaultCount int
+	pauseCount, partitionCount, partialFaultCount, slowdownCount int
 	// stopCount tells a fault's end whether the node has crashed meanwhile.
 	stopCount int
 	// staleHoldCount is the number of faults that need the stale-instance failpoint.
 	staleHoldCount int
 	// triggerCount is the number of steps in progress that a migration from this host triggered.
 	triggerCount int
+	// hasMissedPoll is true if the latest GetHost failed.
+	hasMissedPoll bool
 	// status is the latest reply to GetHost; nil while the node is not running.
 	status *evacv1.GetHostResponse
 	// notice is nil until the node is revoked.
@@ -75,6 +78,12 @@ func (n *node) isConnectedHost() bool {
 // hasKindOf reports whether the node is a host, a gateway or the object store, as role requires.
 func (n *node) hasKindOf(role scenario.Role) bool {
 	return n.isGateway == role.IsStableNode() && (n.name == testbed.ObjectStoreName) == (role == scenario.RoleObjectStore)
+}
+
+// isPreferredHost reports whether nothing is known to delay the node's answers.
+func (n *node) isPreferredHost() bool {
+	isImpaired := n.partialFaultCount > 0 || n.slowdownCount > 0 || n.hasMissedPoll
+	return n.isConnectedHost() && n.notice == nil && !isImpaired && n.status.GetHost().GetState() != evacv1.HostState_HOST_STATE_DEGRADED
 }
 
 func (n *node) requestPoll() { workqueue.Notify(n.pollRequests) }
@@ -138,7 +147,7 @@ func (r *runner) watchNode(ctx context.Context, name, zone string, linkBytesPerS
 
 // listPreferredHosts returns the hosts that are best asked about the cluster, in rotating order.
 func (r *runner) listPreferredHosts() []*node {
-	hosts := r.listNodes(func(n *node) bool { return n.isConnectedHost() && n.notice == nil && n.partialFaultCount == 0 })
+	hosts := r.listNodes((*node).isPreferredHost)
 	if len(hosts) == 0 {
 		hosts = r.listNodes((*node).isConnectedHost)
 	}
@@ -160,7 +169,25 @@ func callCluster[Request, Response any](
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return method(r.cluster.GetClient(hosts[0].name), ctx, request)
+	response, err := method(r.cluster.GetClient(hosts[0].name), ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("through host %s: %w", hosts[0].name, err)
+	}
+	return response, nil
+}
+
+// callClusterTwice is callCluster for an idempotent call. It repeats a failed one through the next host.
+func callClusterTwice[Request, Response any](
+	ctx context.Context, r *runner, method func(*client.Client, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	return repeatOnFailure(func() (*Response, error) { return callCluster(ctx, r, callTimeout, method, request) })
+}
+
+func repeatOnFailure[Result any](call func() (Result, error)) (Result, error) {
+	if result, err := call(); err == nil {
+		return result, nil
+	}
+	return call()
 }
 
 // callObserver is callCluster for periodic calls. It keeps to one host while that host is

@@ -108,6 +108,7 @@ func (r *runner) recordHostStatus(ctx context.Context, n *node) (status *evacv1.
 		defer cancel()
 		status, err = r.cluster.GetClient(n.name).GetHost(ctx, &evacv1.GetHostRequest{})
 	}
+	r.updateNodes([]*node{n}, func(n *node) { n.hasMissedPoll = err != nil })
 	if err != nil {
 		return nil, err
 	}
@@ -204,6 +205,7 @@ func (r *runner) updateProbes(ctx context.Context, previous map[string]bool) map
 	}
 	r.mu.Unlock()
 	maps.DeleteFunc(previous, func(name string, _ bool) bool { return current[name] })
+	r.activateLoads(ctx, slices.Collect(maps.Keys(current)))
 	r.generator.StopProbes(slices.Collect(maps.Keys(previous))...)
 	// The checker reports a migration that has no probe.
 	_ = r.generator.StartProbes(ctx, slices.Collect(maps.Keys(current))...)

@@ -146,6 +146,7 @@ func (r *runner) recordUntested(ctx context.Context, s *step, err error) {
 // applyStep applies the step's action to nodes. It returns once the fault is in force, and leaves
 // slow work and the end of the fault to tasks.
 func (r *runner) applyStep(ctx context.Context, s *step, nodes []*node) {
+	r.activateLoads(ctx, r.listInstanceVMs(nodes))
 	var err error
 	switch s.Action {
 	case scenario.ActionRevoke:
@@ -176,6 +177,8 @@ func (r *runner) applyStep(ctx context.Context, s *step, nodes []*node) {
 		err = r.changeLoads(ctx, s.VMs)
 	case scenario.ActionKillAgent, scenario.ActionRestartAgent:
 		err = r.killAgents(ctx, s, nodes)
+	case scenario.ActionSlow:
+		err = r.slowDownHosts(ctx, s, nodes)
 	case scenario.ActionCrashLoop:
 		err = r.startCrashLoop(ctx, s, nodes)
 	default:

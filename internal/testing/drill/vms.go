@@ -32,9 +32,11 @@ func (r *runner) getCallLimit() int { return max(32, len(r.plan.Hosts)/4) }
 type vmState struct {
 	// mu orders the calls to the generator, and is held across them.
 	mu sync.Mutex
-	// changedLoad is nil until a set_load event covers the VM.
+	// changedLoad is nil until a set_load event covers the VM, or its deferredLoad is due.
 	changedLoad *load.Load
-	isAdded     bool
+	// deferredLoad is the load of an idle VM once an event affects it. It is nil for every other VM.
+	deferredLoad *load.Load
+	isAdded      bool
 }
 
 func (r *runner) getVMState(name string) *vmState {
@@ -84,6 +86,7 @@ func (r *runner) createVMs(ctx context.Context, vms []scenario.VM) ([]load.VM, e
 	group.SetLimit(r.getCallLimit())
 	for _, vm := range vms {
 		group.Go(func() error {
+			initialLoad := r.planInitialLoad(vm)
 			address, host, err := r.createVM(ctx, vm)
 			mu.Lock()
 			defer mu.Unlock()
@@ -91,7 +94,7 @@ func (r *runner) createVMs(ctx context.Context, vms []scenario.VM) ([]load.VM, e
 			case err == nil:
 				accepted = append(accepted, load.VM{
 					Name: vm.Name, Address: address, FirstHost: host,
-					DiskBytes: vm.DiskBytes, DiskUsedBytes: vm.DiskUsedBytes, Load: convertLoad(vm.Load),
+					DiskBytes: vm.DiskBytes, DiskUsedBytes: vm.DiskUsedBytes, Load: initialLoad,
 				})
 			case connect.CodeOf(err) == connect.CodeResourceExhausted:
 				refusedCount++
@@ -190,7 +193,7 @@ func (r *runner) changeLoads(ctx context.Context, vms []scenario.VM) error {
 		changedLoad.Workload = vm.Load.GetWorkloadOptions()
 		state := r.getVMState(vm.Name)
 		state.mu.Lock()
-		state.changedLoad = &changedLoad
+		state.changedLoad, state.deferredLoad = &changedLoad, nil
 		if state.isAdded {
 			errs = append(errs, r.generator.SetLoad(ctx, vm.Name, changedLoad))
 		}

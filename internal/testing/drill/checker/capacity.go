@@ -12,8 +12,9 @@ const (
 	createTimeout    = 10 * time.Second
 	diskReplicaCount = 3
 	// recoveryPeriod is how long after a fault restarts count as a running evacuation.
-	recoveryPeriod = 30 * time.Second
-	hostStateReady = "ready"
+	recoveryPeriod    = 30 * time.Second
+	hostStateReady    = "ready"
+	hostStateDegraded = "degraded"
 )
 
 func (c *checker) checkCapacity() {

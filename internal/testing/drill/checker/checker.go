@@ -19,7 +19,7 @@ import (
 
 const (
 	resultVersion = 1
-	// maxMessagesPerPromise bounds Result.Violations. PromiseResult has the full count.
+	// maxMessagesPerPromise bounds Result.Violations. PromiseResult has all of them.
 	maxMessagesPerPromise = 40
 	// endOfTime ends an interval that is still open. Adding a duration to it does not overflow.
 	endOfTime = history.Time(math.MaxInt64 / 2)
@@ -174,7 +174,7 @@ func (c *checker) summarizePromises() {
 		{Name: PromiseEvidence, Checked: "complete history, byte totals against interface counters"},
 	} {
 		messages := c.violations[promise.Name]
-		promise.Passed, promise.ViolationCount = len(messages) == 0, len(messages)
+		promise.Passed, promise.ViolationCount, promise.Violations = len(messages) == 0, len(messages), messages
 		r.Promises = append(r.Promises, promise)
 		for _, message := range messages[:min(len(messages), maxMessagesPerPromise)] {
 			r.Violations = append(r.Violations, promise.Name+": "+message)

@@ -25,7 +25,7 @@ type convergenceCheck struct {
 
 // ListConvergenceProblems returns how state falls short of the convergence promise: each VM has one
 // instance, on its recorded owner; nothing leaks; and groups and disks are at the full strength
-// that the hosts allow.
+// that the hosts allow. A failed query is one problem, and the checks that need its answer are omitted.
 func ListConvergenceProblems(groupSize int, state *history.FinalState) []string {
 	v := &convergenceCheck{
 		state: state, groupSize: groupSize, agents: map[string]history.HostStatus{}, vms: map[string]history.VMStatus{},
@@ -50,7 +50,7 @@ func ListConvergenceProblems(groupSize int, state *history.FinalState) []string 
 			v.instanceHosts[name] = append(v.instanceHosts[name], host.Host)
 		}
 	}
-	if len(v.agents) == 0 {
+	if len(v.agents)+len(state.Unread.Hosts) == 0 {
 		v.addProblem("no agent is running")
 	}
 	for _, vm := range state.VMs {
@@ -66,7 +66,7 @@ func ListConvergenceProblems(groupSize int, state *history.FinalState) []string 
 			v.addProblem("host %s has %d replicas that still fetch from the object store", name, count)
 		}
 	}
-	if cluster := state.Cluster; !cluster.IsFullyRedundant() {
+	if cluster := state.Cluster; !state.Unread.Cluster && !cluster.IsFullyRedundant() {
 		v.addProblem("the cluster reports %d degraded disks, %d VMs with degraded groups, %d degraded catalog shards, and %d of %d shards available",
 			len(cluster.DegradedDisks), len(cluster.DegradedGroups), cluster.DegradedCatalogShardCount, cluster.AvailableCatalogShardCount, cluster.CatalogShardCount)
 	}
@@ -75,6 +75,12 @@ func ListConvergenceProblems(groupSize int, state *history.FinalState) []string 
 
 func (v *convergenceCheck) addProblem(format string, arguments ...any) {
 	v.problems = append(v.problems, fmt.Sprintf(format, arguments...))
+}
+
+// mayKeepReplicas is also true for a degraded host, which gets no new replica or vote but keeps those that it has.
+func (v *convergenceCheck) mayKeepReplicas(host string) bool {
+	state := v.agents[host].State
+	return state == hostStateReady || state == hostStateDegraded || v.state.Unread.HasHost(host)
 }
 
 // isWaitingForCapacity reports whether a VM is pending and fits on no usable host.
@@ -93,6 +99,7 @@ func (v *convergenceCheck) checkInstance(vm history.VMStatus) {
 		}
 	case vm.State != stateRunning:
 		v.addProblem("VM %s is %s (%s), expected running", vm.Name, vm.State, vm.StateReason)
+	case len(hosts) == 0 && v.state.Unread.HasHost(vm.Host):
 	case !slices.Equal(hosts, []string{vm.Host}):
 		v.addProblem("VM %s has instances on %v, expected one on its owner %s", vm.Name, hosts, vm.Host)
 	case !slices.ContainsFunc(v.agents[vm.Host].Instances, func(current history.Instance) bool {
@@ -115,7 +122,7 @@ func (v *convergenceCheck) checkGroups(vm history.VMStatus) {
 		var usableCount int
 		for _, voter := range group.Voters {
 			v.memberships[voter]++
-			if v.agents[voter].State == hostStateReady {
+			if v.mayKeepReplicas(voter) {
 				usableCount++
 			}
 		}
@@ -126,18 +133,21 @@ func (v *convergenceCheck) checkGroups(vm history.VMStatus) {
 	}
 }
 
+func hasReplica(host history.HostStatus, vm history.VMStatus) bool {
+	return slices.Contains(host.DiskReplicas, vm.Name) || slices.Contains(host.DiskReplicas, vm.ID)
+}
+
 func (v *convergenceCheck) checkDisk(vm history.VMStatus) {
 	var completeCount, candidateCount int
 	for _, host := range v.agents {
-		if host.State != hostStateReady {
-			continue
-		}
-		held := slices.Contains(host.DiskReplicas, vm.Name) || slices.Contains(host.DiskReplicas, vm.ID)
-		if held && slices.Contains(vm.DiskReplicas, history.DiskReplica{Host: host.Host, Complete: true}) {
-			completeCount++
-		}
-		if held || host.DiskBytes-host.DiskUsedBytes >= vm.DiskBytes {
+		if host.State == hostStateReady && (hasReplica(host, vm) || host.DiskBytes-host.DiskUsedBytes >= vm.DiskBytes) {
 			candidateCount++
+		}
+	}
+	for _, replica := range vm.DiskReplicas {
+		isPresent := hasReplica(v.agents[replica.Host], vm) || v.state.Unread.HasHost(replica.Host)
+		if replica.Complete && isPresent && v.mayKeepReplicas(replica.Host) {
+			completeCount++
 		}
 	}
 	if expectedCount := min(diskReplicaCount, candidateCount); completeCount < expectedCount || len(vm.DiskReplicas) > diskReplicaCount {
@@ -146,11 +156,12 @@ func (v *convergenceCheck) checkDisk(vm history.VMStatus) {
 }
 
 func (v *convergenceCheck) checkLeaks(host history.HostStatus) {
+	unread := v.state.Unread
 	for _, m := range host.Migrations {
 		v.addProblem("host %s still migrates VM %s from %s to %s, in phase %s", host.Host, m.VM, m.Source, m.Target, m.Phase)
 	}
 	for _, current := range host.Instances {
-		if _, known := v.vms[current.VM]; !known {
+		if _, known := v.vms[current.VM]; !known && !unread.HasVM(current.VM) {
 			v.addProblem("host %s has an instance of the unknown VM %s", host.Host, current.VM)
 		}
 	}
@@ -159,18 +170,26 @@ func (v *convergenceCheck) checkLeaks(host history.HostStatus) {
 	}
 	for _, name := range host.DiskReplicas {
 		vm := v.vms[name]
-		if vm.State != stateDiskLost && !slices.ContainsFunc(vm.DiskReplicas, func(replica history.DiskReplica) bool { return replica.Host == host.Host }) {
+		isRecorded := slices.ContainsFunc(vm.DiskReplicas, func(replica history.DiskReplica) bool { return replica.Host == host.Host })
+		if vm.State != stateDiskLost && !isRecorded && !unread.HasVM(name) {
 			v.addProblem("host %s holds a replica of disk %s that no record names", host.Host, name)
 		}
 	}
 	for _, name := range host.StandbyCopies {
-		if _, known := v.vms[name]; !known {
+		if _, known := v.vms[name]; !known && !unread.HasVM(name) {
 			v.addProblem("host %s holds a standby copy of the unknown VM %s", host.Host, name)
 		}
 	}
-	if limit := v.memberships[host.Host] + v.state.Cluster.CatalogShardCount; host.RaftReplicaCount > limit {
+	knowsAllGroups := !unread.Listing && !unread.Cluster && len(unread.VMs) == 0
+	if limit := v.memberships[host.Host] + v.state.Cluster.CatalogShardCount; knowsAllGroups && host.RaftReplicaCount > limit {
 		v.addProblem("host %s has %d Raft replicas, but VM groups and catalog shards account for at most %d", host.Host, host.RaftReplicaCount, limit)
 	}
+	if !unread.Usages {
+		v.checkProcesses(host)
+	}
+}
+
+func (v *convergenceCheck) checkProcesses(host history.HostStatus) {
 	index := slices.IndexFunc(v.state.Usages, func(usage history.HostUsage) bool { return usage.Host == host.Host })
 	if index < 0 {
 		v.addProblem("the processes of host %s were not listed", host.Host)
@@ -190,7 +209,7 @@ func (c *checker) checkConvergence() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.vms)) {
 		switch vm := c.vms[name]; {
-		case vm.client == nil:
+		case vm.client == nil || vm.final == nil && c.history.Final.Unread.HasVM(name):
 		case vm.final == nil:
 			c.addViolation(PromiseConvergence, "VM %s is missing from the final state", name)
 		case vm.answeredAtEnd && len(vm.instances) > 0:

@@ -17,6 +17,7 @@ var partialFaultRules = map[string]struct {
 	history.ActionCutGateways:      {[]string{"gateways_unreachable"}, true},
 	history.ActionDropLargePackets: {[]string{"large_packets_lost"}, true},
 	history.ActionCutPair:          {[]string{"peer_unreachable", "gateway_unreachable", "gateways_unreachable"}, true},
+	history.ActionSlow:             {[]string{"host_slow"}, true},
 	history.ActionFillDisk:         {[]string{"storage_full"}, true},
 	history.ActionBreakDriver:      {[]string{"driver_unusable"}, true},
 	history.ActionCrashLoop:        {[]string{"agent_restarting"}, false},

@@ -127,6 +127,8 @@ type PromiseResult struct {
 	Name           string `json:"name"`
 	Passed         bool   `json:"passed"`
 	ViolationCount int    `json:"violation_count"`
+	// Violations has every message, whereas Result.Violations has only the first ones.
+	Violations []string `json:"violations,omitempty"`
 	// Checked says how much evidence the verdict rests on.
 	Checked string `json:"checked"`
 }

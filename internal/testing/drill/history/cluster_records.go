@@ -1,6 +1,9 @@
 package history
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Scenario describes the run. Sizes and rates in all records are scaled values.
 type Scenario struct {
@@ -94,6 +97,7 @@ const (
 
 	ActionCutGateways      = "cut_gateways"
 	ActionDropLargePackets = "drop_large_packets"
+	ActionSlow             = "slow"
 	ActionCutPair          = "cut_pair"
 	ActionFillDisk         = "fill_disk"
 	ActionBreakDriver      = "break_driver"
@@ -181,4 +185,24 @@ type FinalState struct {
 	Usages  []HostUsage   `json:"usages"`
 	// Errors lists the queries that failed. Each is a failure to converge.
 	Errors []string `json:"errors,omitempty"`
+	// Unread says what the failed queries have left unknown.
+	Unread UnreadState `json:"unread,omitzero"`
 }
+
+// UnreadState names the parts of a FinalState that are missing because their queries failed.
+type UnreadState struct {
+	Listing bool `json:"listing,omitempty"`
+	Cluster bool `json:"cluster,omitempty"`
+	Usages  bool `json:"usages,omitempty"`
+	// VMs has the name and the ID of each listed VM that could not be read.
+	VMs   []string `json:"vms,omitempty"`
+	Hosts []string `json:"hosts,omitempty"`
+}
+
+// HasVM reports whether a VM of that name or ID may exist without being in FinalState.VMs.
+func (u UnreadState) HasVM(nameOrID string) bool {
+	return u.Listing || slices.Contains(u.VMs, nameOrID)
+}
+
+// HasHost reports whether the host runs without being in FinalState.Hosts.
+func (u UnreadState) HasHost(name string) bool { return slices.Contains(u.Hosts, name) }

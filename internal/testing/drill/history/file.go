@@ -67,6 +67,8 @@ func NewWriter(path string) (*Writer, error) {
 	now := time.Now()
 	w := &Writer{file: file, encoder: encoder}
 	w.writeLineLocked(json.Marshal(envelope[Header]{headerType, Header{FormatVersion, machine, ConvertTime(now), now}}))
+	// With its header on disk, the file is readable whenever the writer ends.
+	w.err = errors.Join(w.err, encoder.Flush())
 	return w, nil
 }
 
@@ -112,14 +114,31 @@ func (w *Writer) Close() error {
 
 // ReadFile reads the history file at path, or the file FileName if path is a directory.
 func ReadFile(path string) (*History, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		path += string(os.PathSeparator) + FileName
-	}
 	h := &History{}
-	if err := h.readFile(path, h.addRecord); err != nil {
+	if err := h.readFile(resolvePath(path), h.addRecord); err != nil {
 		return nil, err
 	}
 	return h, nil
+}
+
+// ReadIntactPart is ReadFile for the records before the first damage, such as a writer that was killed leaves.
+// The result is then not Complete. It is an error if not even the header is intact.
+func ReadIntactPart(path string) (*History, error) {
+	h := &History{}
+	if err := h.readFile(resolvePath(path), h.addRecord); err != nil {
+		if h.Header.Version != FormatVersion {
+			return nil, err
+		}
+		h.Complete = false
+	}
+	return h, nil
+}
+
+func resolvePath(path string) string {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return path + string(os.PathSeparator) + FileName
+	}
+	return path
 }
 
 func (h *History) addRecord(record Record) error {

@@ -60,6 +60,11 @@ func TestEveryRecordTypeSurvivesTheFile(t *testing.T) {
 		if h, err := ReadFile(path); err == nil && h.Complete {
 			t.Fatalf("the first %d of %d bytes were read as a complete history", length, len(content))
 		}
+		if h, err := ReadIntactPart(path); err == nil && h.Complete {
+			t.Fatalf("the intact part of the first %d of %d bytes is a complete history", length, len(content))
+		} else if err != nil && length == len(content)-1 {
+			t.Fatalf("a history without its last byte has no intact part: %v", err)
+		}
 	}
 }
 

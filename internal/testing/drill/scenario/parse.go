@@ -104,6 +104,7 @@ func (p *parser) parseScenario(root yamlfile.Value) *Scenario {
 		"gateways":        func(v yamlfile.Value) { s.Gateways = p.ParseInteger(v, 1, MaxGatewayCount) },
 		"address_pools":   func(v yamlfile.Value) { s.AddressPools = p.ParseBoolean(v) },
 		"public_clients":  func(v yamlfile.Value) { s.PublicClients = p.ParseBoolean(v) },
+		"load_sample":     func(v yamlfile.Value) { s.LoadSample = p.ParseNumber(v, yamlfile.NewRealQuantity(0, 1)) },
 		"warmup":          func(v yamlfile.Value) { s.Warmup = p.parseDuration(v) },
 		"duration":        func(v yamlfile.Value) { s.Duration = p.parseDuration(v) },
 		"hosts": func(v yamlfile.Value) {
@@ -223,6 +224,9 @@ func (p *parser) parseEvent(item yamlfile.Value) Event {
 	case ActionCutPair:
 		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor, "peers": func(v yamlfile.Value) { event.Peers = p.parseSelector(v) }}
 		requiredKeys = append(requiredKeys, "peers")
+	case ActionSlow:
+		fields = p.getSlowdownSetters(&event.Slowdown)
+		fields["hosts"], fields["for"] = setHosts, setFor
 	case ActionRestartAgent:
 		event.For, fields = AgentRestartDelay, yamlfile.Setters{"hosts": setHosts}
 	case ActionPause, ActionKillAgent, ActionCutGateways, ActionFillDisk, ActionBreakDriver, ActionFreezeGuest:
@@ -268,7 +272,19 @@ func (p *parser) parseEvent(item yamlfile.Value) Event {
 	if event.Action == ActionSetLoad && len(event.LoadFields) == 0 {
 		p.RecordError(event.Line, "the set_load event needs at least one load field, such as dirty_rate")
 	}
+	if event.Action == ActionSlow && event.Slowdown == (Slowdown{}) {
+		p.RecordError(event.Line, "the slow event needs at least one of the keys cpu, storage_delay and packet_loss")
+	}
 	return event
+}
+
+func (p *parser) getSlowdownSetters(slowdown *Slowdown) yamlfile.Setters {
+	fraction := yamlfile.NewRealQuantity(0.01, 0.99)
+	return yamlfile.Setters{
+		"cpu":           func(v yamlfile.Value) { slowdown.CPUFraction = p.ParseNumber(v, fraction) },
+		"storage_delay": func(v yamlfile.Value) { slowdown.StorageDelay = p.parsePositiveDuration(v) },
+		"packet_loss":   func(v yamlfile.Value) { slowdown.PacketLoss = p.ParseNumber(v, fraction) },
+	}
 }
 
 func (p *parser) parseSelector(mapping yamlfile.Value) Selector {

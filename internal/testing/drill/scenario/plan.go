@@ -73,6 +73,8 @@ type VM struct {
 	FailoverTimeout time.Duration
 	Content         Content
 	Load            Load
+	// StartsIdle is true for a VM outside of Scenario.LoadSample.
+	StartsIdle bool
 }
 
 // Load is the part of a VM that set_load can change.
@@ -253,9 +255,10 @@ func (r *resolver) scaleNumber(number float64) int64 {
 func (r *resolver) resolveVM(group VMGroup, index int) VM {
 	name := formatName(group.Name, index)
 	drawBits := func(key string) uint64 { return xxh3.HashStringSeed(name+"/"+key, r.scenario.Seed) }
+	drawFraction := func(key string) float64 { return float64(drawBits(key)>>11) / (1 << 53) }
 	drawValue := func(key string) float64 {
 		bounds := group.Fields[key]
-		return bounds.Min + (bounds.Max-bounds.Min)*float64(drawBits(key)>>11)/(1<<53)
+		return bounds.Min + (bounds.Max-bounds.Min)*drawFraction(key)
 	}
 	diskBytes := r.scaleSize(drawValue("disk"))
 	return VM{
@@ -268,6 +271,7 @@ func (r *resolver) resolveVM(group VMGroup, index int) VM {
 		Priority:        int32(math.Round(drawValue("priority"))),
 		FailoverTimeout: time.Duration(drawValue("failover_timeout")),
 		Content:         group.Content,
+		StartsIdle:      drawFraction("load_sample") >= r.scenario.LoadSample,
 		Load: Load{
 			DirtyBytesPerSecond: r.scaleNumber(drawValue("dirty_rate")),
 			MinWriteBytes:       int(group.Fields["write_size"].Min),

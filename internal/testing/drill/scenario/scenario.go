@@ -43,10 +43,12 @@ type Scenario struct {
 	AddressPools   bool
 	// PublicClients reach the VMs at published ports.
 	PublicClients bool
-	Hosts         []HostGroup
-	VMs           []VMGroup
-	Warmup        time.Duration
-	Duration      time.Duration
+	// LoadSample is the fraction of the VMs that get requests and disk writes before an event affects them.
+	LoadSample float64
+	Hosts      []HostGroup
+	VMs        []VMGroup
+	Warmup     time.Duration
+	Duration   time.Duration
 	// Events are ordered by At; events with equal times keep the order of the file.
 	Events []Event
 	Expect Expectations
@@ -99,6 +101,7 @@ const (
 const (
 	ActionCutGateways      Action = "cut_gateways"
 	ActionDropLargePackets Action = "drop_large_packets"
+	ActionSlow             Action = "slow"
 	ActionCutPair          Action = "cut_pair"
 	ActionFillDisk         Action = "fill_disk"
 	ActionBreakDriver      Action = "break_driver"
@@ -113,7 +116,19 @@ const AgentRestartDelay = time.Second
 
 var partialFaultActions = []Action{
 	ActionCutGateways, ActionDropLargePackets, ActionCutPair, ActionFillDisk, ActionBreakDriver, ActionCrashLoop, ActionFreezeGuest,
-	ActionKillAgent, ActionRestartAgent,
+	ActionKillAgent, ActionRestartAgent, ActionSlow,
+}
+
+// CPUStallPeriod is the period of which a slow host's agent runs for Slowdown.CPUFraction.
+const CPUStallPeriod = time.Second
+
+// Slowdown describes ActionSlow. A zero field has no effect.
+type Slowdown struct {
+	CPUFraction float64
+	// StorageDelay is added to each sync of a file.
+	StorageDelay time.Duration
+	// PacketLoss is the fraction of the packets that are lost, in each direction.
+	PacketLoss float64
 }
 
 // Role selects hosts by what they do when the event is applied.
@@ -185,6 +200,7 @@ type Event struct {
 	Peers Selector
 	// MaxPacketBytes is the largest IP packet that drop_large_packets lets pass.
 	MaxPacketBytes int
+	Slowdown       Slowdown
 	// LinkBytesPerSecond is the rate of set_link.
 	LinkBytesPerSecond int64
 	// HostGroup describes the hosts of add_hosts.
@@ -217,7 +233,7 @@ type Expectations struct {
 
 func newDefaultScenario(file string) *Scenario {
 	return &Scenario{
-		File: file, Seed: 1, Scale: 256, Standby: true, ExpectedNotice: 2 * time.Minute, GroupSize: 5, Gateways: 2, AddressPools: true,
+		File: file, Seed: 1, Scale: 256, Standby: true, ExpectedNotice: 2 * time.Minute, GroupSize: 5, Gateways: 2, AddressPools: true, LoadSample: 1,
 		Warmup: 60 * time.Second, Duration: 150 * time.Second,
 	}
 }

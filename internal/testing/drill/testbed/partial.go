@@ -17,6 +17,7 @@ type PartialFault struct {
 	// Peers are the other ends of scenario.ActionCutPair.
 	Peers          []string
 	MaxPacketBytes int
+	Slowdown       scenario.Slowdown
 	// VM restricts scenario.ActionFreezeGuest to one guest.
 	VM string
 }
@@ -52,6 +53,8 @@ func (l *Local) injectNodeFault(node *localNode, fault PartialFault) (func() err
 	switch fault.Action {
 	case scenario.ActionKillAgent, scenario.ActionRestartAgent:
 		return l.killAgent(node)
+	case scenario.ActionSlow:
+		return l.slowDownNode(node, fault.Slowdown)
 	case scenario.ActionFillDisk:
 		return l.fillVolume(node)
 	case scenario.ActionBreakDriver:

@@ -3,6 +3,7 @@ package testbed
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net/netip"
 
 	"github.com/google/nftables"
@@ -24,6 +25,8 @@ type packetFilter struct {
 	isOneWay bool
 	// maxPassingBytes is the size of the largest packet that passes.
 	maxPassingBytes int
+	// passingFraction of the other packets, drawn at random, pass too.
+	passingFraction float64
 }
 
 func listAddresses(nodes []*localNode) (addresses []netip.Addr) {
@@ -90,6 +93,8 @@ func (f packetFilter) addRules(connection *nftables.Conn, table *nftables.Table)
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: peerOffset, Len: 4}, isPeer,
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: totalLengthOffset, Len: 2},
 			&expr.Cmp{Register: 1, Op: expr.CmpOpGt, Data: binary.BigEndian.AppendUint16(nil, uint16(f.maxPassingBytes))},
+			&expr.Meta{Register: 1, Key: expr.MetaKeyPRANDOM},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpGte, Data: binary.BigEndian.AppendUint32(nil, uint32(f.passingFraction*math.MaxUint32))},
 			&expr.Verdict{Kind: expr.VerdictDrop},
 		}})
 	}

@@ -1,0 +1,5 @@
+//go:build race
+
+package failpoint
+
+import _ "evac/internal/testing/racetest"
