@@ -101,6 +101,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A revoked host is released late when four hosts stay](consensus/fifth-voter-release.md)
 - [The guest of a deleted VM kept running](consensus/guest-without-group.md)
 - [DNS goes back to an old catalog](consensus/listing-of-isolated-voter.md)
+- [Overload control: why a zone loss did not end](consensus/overload-control.md)
 - [A VM that was cut from its disk was never evicted](consensus/owner-cut-from-its-disk.md)
 - [One cut link kept a VM down after its host had rebooted](consensus/owner-cut-from-leader.md)
 - [Two cut links restarted a healthy VM](consensus/owner-cut-from-most-voters.md)

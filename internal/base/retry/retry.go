@@ -1,11 +1,12 @@
 // Package retry limits the work that a failed or late request causes.
 //
 // An overloaded host answers late. If its callers respond with more requests, the overload sustains itself after
-// its trigger is gone. Two rules prevent that:
+// its trigger is gone. Three rules prevent that:
 //
 //   - A request that has failed is repeated after a Backoff, whose jitter spreads the requests that failed together.
 //   - A request that is only late causes further ones, such as a hedge, only within a Budget that all requests of
 //     the process share. Beyond the budget, the caller waits for the answer that is outstanding.
+//   - Work that is due for many VMs at once runs in a few StepSlots, so that each step ends before its timeout.
 package retry
 
 import (

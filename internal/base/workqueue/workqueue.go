@@ -9,9 +9,10 @@ package workqueue
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
+
+	"evac/internal/base/retry"
 )
 
 const (
@@ -63,16 +64,16 @@ func (q *Queue[Key]) Close() {
 }
 
 func (q *Queue[Key]) processKey(key Key, signal chan struct{}) {
-	backoff := minBackoff
-	for q.ctx.Err() == nil {
+	for failureCount := 0; q.ctx.Err() == nil; {
 		err := q.handle(q.ctx, key)
 		if err == nil {
 			if q.removeIfIdle(key, signal) {
 				return
 			}
-			backoff = minBackoff
+			failureCount = 0
 			continue
 		}
+		failureCount++
 		q.logger.Debug("retrying", "key", key, "error", err)
 		// The minimum delay keeps a handler that triggers itself and fails from spinning.
 		if Sleep(q.ctx, minBackoff) != nil {
@@ -80,10 +81,9 @@ func (q *Queue[Key]) processKey(key Key, signal chan struct{}) {
 		}
 		select {
 		case <-signal:
-		case <-time.After(backoff/2 + rand.N(backoff/2) - minBackoff):
+		case <-time.After(retry.Backoff{Min: minBackoff, Max: maxBackoff}.DrawDelay(failureCount) - minBackoff):
 		case <-q.ctx.Done():
 		}
-		backoff = min(2*backoff, maxBackoff)
 	}
 }
 

@@ -33,9 +33,12 @@ func (m *Monitor) IsSendingHeartbeats() bool {
 func (m *Monitor) RecordAnswer(host ids.HostID) {
 	var pending effects
 	m.mu.Lock()
-	m.clock.advance(time.Now())
-	if p := m.peers[host]; p != nil && p.watchCount > 0 && p.recordLifeSign(m.clock) {
-		pending.changed = append(pending.changed, host)
+	m.advanceClockLocked()
+	if p := m.peers[host]; p != nil && p.watchCount > 0 {
+		if p.recordLifeSign(m.clock) {
+			pending.changed = append(pending.changed, host)
+		}
+		m.publishPeerLocked(host, p)
 	}
 	m.mu.Unlock()
 	m.applyEffects(pending)
@@ -62,7 +65,7 @@ func (p *peer) recordLifeSign(clock activeClock) bool {
 }
 
 // getEffectiveSilence ignores the signs of a host that is past its deadline, and may end at any moment.
-func (p *peer) getEffectiveSilence(clock activeClock) time.Duration {
+func (p *peerContact) getEffectiveSilence(clock activeClock) time.Duration {
 	silence := clock.elapsed - p.lastContact
 	if !p.status.Deadline.IsZero() && clock.lastReading.After(p.status.Deadline) {
 		return silence

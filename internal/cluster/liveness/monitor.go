@@ -13,6 +13,8 @@
 package liveness
 
 import (
+	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -64,22 +66,16 @@ type Status struct {
 // peer is a host that is watched locally, watches the local host, or both. Durations are readings
 // of the activeClock.
 type peer struct {
-	// status has zero silences and HasContact, so that comparing two values detects a reportable change.
-	status            Status
+	peerContact
 	watchCount        int
 	remoteWatchExpiry time.Duration
-	lastContact       time.Duration
 	latest            heartbeat
-	// hasContact is true if no silence has reached SuspectTimeout since the round trip at contactStart.
-	hasContact   bool
-	contactStart time.Duration
+	contactStart      time.Duration
 	// previousIncarnation identifies delayed heartbeats from before the peer's restart.
 	previousIncarnation ids.Incarnation
 	// sequence is that of the latest heartbeat to the peer.
 	sequence uint64
-	// lifeSignTime is when the peer last showed, while it was suspect, that its agent runs. It may be zero.
-	lifeSignTime time.Duration
-	path         pathQuality
+	path     pathQuality
 	// slowReplicaExpiry is when the heartbeats to the peer stop to carry flagSlowReplica.
 	slowReplicaExpiry time.Duration
 }
@@ -100,6 +96,9 @@ type Monitor struct {
 	transport    *transport.Transport
 	host         ids.HostID
 	isShortOfCPU func() bool
+	snapshots    snapshots
+	// changes calls the subscribers for the reader of the heartbeats, which they must not delay.
+	changes *workqueue.Queue[ids.HostID]
 
 	// mu guards the fields below.
 	mu             sync.Mutex
@@ -145,6 +144,11 @@ func NewStopped(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
 		peers:        make(map[ids.HostID]*peer),
 		subscribers:  make(map[*func(ids.HostID)]struct{}),
 	}
+	m.changes = workqueue.New(slog.New(slog.DiscardHandler), func(_ context.Context, host ids.HostID) error {
+		m.applyEffects(effects{changed: []ids.HostID{host}})
+		return nil
+	})
+	m.publishLocalLocked()
 	t.HandleDatagram(m.handleDatagram)
 	return m
 }
@@ -154,11 +158,12 @@ func (m *Monitor) Start() {
 	var pending effects
 	m.mu.Lock()
 	m.closed = false
-	now := m.clock.advance(time.Now())
+	now := m.advanceClockLocked()
 	m.nextTick = workqueue.GetNextTick(m.clock.lastReading)
 	m.timer = time.AfterFunc(time.Until(m.nextTick), m.handleTimer)
 	for host, p := range m.peers {
 		p.lastContact = now
+		m.publishPeerLocked(host, p)
 		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
 	}
 	m.mu.Unlock()
@@ -170,6 +175,7 @@ func (m *Monitor) Close() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.closed = true
+	m.publishLocalLocked()
 	if m.timer != nil {
 		m.timer.Stop()
 	}
@@ -183,12 +189,13 @@ func (m *Monitor) Watch(host ids.HostID) (release func()) {
 	}
 	var pending effects
 	m.mu.Lock()
-	now := m.clock.advance(time.Now())
+	now := m.advanceClockLocked()
 	p := m.ensurePeerLocked(host)
 	p.watchCount++
 	if p.watchCount == 1 {
 		p.hasContact, p.lastContact, p.lifeSignTime = false, now, 0
 		p.status.Suspect, p.status.Failed = false, false
+		m.publishPeerLocked(host, p)
 		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
 	}
 	m.mu.Unlock()
@@ -197,6 +204,7 @@ func (m *Monitor) Watch(host ids.HostID) (release func()) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		p.watchCount--
+		m.publishPeerLocked(host, p)
 	})
 }
 
@@ -206,31 +214,11 @@ func (m *Monitor) ProbeHost(host ids.HostID) {
 	var pending effects
 	m.mu.Lock()
 	if p := m.peers[host]; p != nil {
-		m.clock.advance(time.Now())
+		m.advanceClockLocked()
 		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
 	}
 	m.mu.Unlock()
 	m.applyEffects(pending)
-}
-
-// GetStatus returns the status of a watched host or the local host, and zero for other hosts.
-func (m *Monitor) GetStatus(host ids.HostID) Status {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if host == m.host {
-		return m.local
-	}
-	p := m.peers[host]
-	if p == nil || p.watchCount == 0 {
-		return Status{}
-	}
-	status := p.status
-	if !m.closed {
-		now := m.clock.advance(time.Now())
-		status.Silence, status.HasContact = now-p.lastContact, p.hasContact
-		status.EffectiveSilence = p.getEffectiveSilence(m.clock)
-	}
-	return status
 }
 
 // ListWatchedHosts returns the watched hosts that are not Suspect, and those that are.
@@ -273,9 +261,10 @@ func (m *Monitor) SetLeaving(leaving bool, deadline time.Time) {
 	var pending effects
 	m.mu.Lock()
 	if m.local.Leaving != leaving || !m.local.Deadline.Equal(deadline) {
-		m.clock.advance(time.Now())
+		m.advanceClockLocked()
 		m.local.Leaving = leaving
 		m.local.setDeadline(deadline, m.clock.lastReading)
+		m.publishLocalLocked()
 		m.leavingVersion++
 		pending.changed = append(pending.changed, m.host)
 		for host, p := range m.peers {
@@ -299,7 +288,7 @@ func (m *Monitor) ensurePeerLocked(host ids.HostID) *peer {
 func (m *Monitor) handleTimer() {
 	var pending effects
 	m.mu.Lock()
-	now := m.clock.advance(time.Now())
+	now := m.advanceClockLocked()
 	isTick := !m.clock.lastReading.Before(m.nextTick)
 	if isTick {
 		m.judgeTickLocked(&pending, m.clock.lastReading.Sub(m.nextTick))
@@ -319,6 +308,7 @@ func (m *Monitor) handleTimer() {
 				pending.changed = append(pending.changed, host)
 			}
 			m.checkAcknowledgmentsLocked(host, p)
+			m.publishPeerLocked(host, p)
 			silence := now - p.lastContact
 			if !p.status.Suspect {
 				delay = min(delay, SuspectTimeout-silence)
@@ -349,7 +339,10 @@ func (m *Monitor) handleDatagram(from ids.HostID, payload []byte) {
 	m.mu.Lock()
 	m.applyHeartbeatLocked(&pending, from, received)
 	m.mu.Unlock()
-	m.applyEffects(pending)
+	m.applyEffects(effects{heartbeats: pending.heartbeats})
+	for _, host := range pending.changed {
+		m.changes.Add(host)
+	}
 }
 
 func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, received heartbeat) {
@@ -357,7 +350,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	if m.closed || (!isWatching && m.peers[from] == nil) {
 		return
 	}
-	now := m.clock.advance(time.Now())
+	now := m.advanceClockLocked()
 	p := m.ensurePeerLocked(from)
 	previousStatus := p.status
 	isNewIncarnation := received.incarnation != p.latest.incarnation
@@ -405,6 +398,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	}
 	p.updateTimeouts(now)
 	hasEndedSilence := showsLife && p.recordLifeSign(m.clock)
+	m.publishPeerLocked(from, p)
 	if p.watchCount > 0 && (p.status != previousStatus || hasEndedSilence) {
 		pending.changed = append(pending.changed, from)
 	}

@@ -26,6 +26,7 @@ func (m *Monitor) SetDrainTimeout(hasDrainTimeout bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.local.HasDrainTimeout = hasDrainTimeout
+	m.publishLocalLocked()
 }
 
 // IsAnyHostMigrating reports whether the local host, or a watched one that is not suspect, is evacuating VMs.

@@ -10,12 +10,14 @@ import (
 
 func TestReplacementYieldsToMigrationsButLeavesMostOfNotice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		leaving := &peer{watchCount: 1, status: Status{Leaving: true}}
+		leaving := &peer{watchCount: 1, peerContact: peerContact{status: Status{Leaving: true}}}
 		migrating := &peer{watchCount: 1, latest: heartbeat{flags: flagMigrating}}
 		isShortOfCPU := false
 		m := &Monitor{closed: true, isShortOfCPU: func() bool { return isShortOfCPU }, peers: map[ids.HostID]*peer{1: leaving, 2: migrating}}
 		expectYield := func(key uint64, expected bool) {
 			t.Helper()
+			m.publishLocalLocked()
+			m.publishPeerLocked(1, leaving)
 			if delay := m.GetReplacementDelay(1, key); (delay > 0) != expected {
 				t.Errorf("delay of key %d is %v for %+v, expected a positive one: %t", key, delay, leaving.status, expected)
 			}

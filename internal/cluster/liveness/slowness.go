@@ -110,6 +110,7 @@ func (m *Monitor) judgeTickLocked(pending *effects, lateness time.Duration) {
 	sample.lateness = lateness
 	if m.slowness.recordTick(sample); m.local.Slow != m.slowness.isSlow {
 		m.local.Slow = m.slowness.isSlow
+		m.publishLocalLocked()
 		pending.changed = append(pending.changed, m.host)
 	}
 }
@@ -151,7 +152,7 @@ func (m *Monitor) ReportSlowReplica(host ids.HostID, duration time.Duration) {
 	if m.slowness.isSlow {
 		return
 	}
-	if now := m.clock.advance(time.Now()); host == m.host {
+	if now := m.advanceClockLocked(); host == m.host {
 		m.slowness.slowReplicaExpiry = now + duration
 	} else if p := m.peers[host]; p != nil {
 		p.slowReplicaExpiry = now + duration

@@ -22,6 +22,7 @@ func (m *Monitor) GetWitnessedSilence(host ids.HostID, witnesses []ids.HostID) t
 	status := m.GetStatus(host)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.advanceClockLocked()
 	isAwaited := status.Incarnation == 0 && time.Now().Before(m.firstContactDeadline)
 	if len(witnesses) == 0 || isAwaited {
 		return 0

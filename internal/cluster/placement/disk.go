@@ -99,7 +99,7 @@ type DiskLoad struct {
 }
 
 // DiskLoadMethod is served by each host's block store.
-var DiskLoadMethod = transport.Method[DiskLoadRequest, DiskLoad]{Name: "placement.disk_load", Class: linksched.ClassControl}
+var DiskLoadMethod = transport.Method[DiskLoadRequest, DiskLoad]{Name: "placement.disk_load", Class: linksched.ClassControl, IsSerial: true}
 
 type diskCandidate struct {
 	membership.Member

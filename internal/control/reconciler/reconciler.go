@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
@@ -115,7 +116,7 @@ func Start(config Config) *Reconciler {
 	r.watchQueue = newQueue(r, "watch", r.updateWatches)
 	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
 	r.suspensionQueue = newQueue(r, "suspension", r.reconcileSuspension)
-	r.memberQueue = newQueue(r, "members", r.reconcileMembers)
+	r.memberQueue = newLimitedQueue(r, "members", r.reconcileMembers)
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
 	r.addressQueue = newQueue(r, "address", r.reconcileAddress)
@@ -125,7 +126,7 @@ func Start(config Config) *Reconciler {
 	r.hostRemovalQueue = workqueue.New(r.Logger.With("queue", "host removal"), r.removeFailedHosts)
 	r.orphanQueue, r.orphanSlots = workqueue.New(r.Logger.With("queue", "orphans"), r.resolveOrphan), semaphore.NewWeighted(maxOrphanResolutionCount)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
-	r.contactQueue = newQueue(r, "contacts", r.reconcileContacts)
+	r.contactQueue = newLimitedQueue(r, "contacts", r.reconcileContacts)
 	r.diskCutQueue = newQueue(r, "disk cut", r.reconcileDiskCut)
 	r.fenceQueue = newQueue(r, "fences", r.exchangeFences)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
@@ -142,11 +143,22 @@ func Start(config Config) *Reconciler {
 }
 
 func newQueue[Key comparable](r *Reconciler, name string, handle func(context.Context, Key) error) *workqueue.Queue[Key] {
+	return workqueue.New(r.Logger.With("queue", name), func(ctx context.Context, key Key) error { return runStep(ctx, key, handle) })
+}
+
+// newLimitedQueue is newQueue for steps that no failover waits for, and that a fault can make due for every VM.
+func newLimitedQueue[Key comparable](r *Reconciler, name string, handle func(context.Context, Key) error) *workqueue.Queue[Key] {
+	slots := retry.NewStepSlots()
 	return workqueue.New(r.Logger.With("queue", name), func(ctx context.Context, key Key) error {
-		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-		defer cancel()
-		return handle(ctx, key)
+		defer slots.AcquireSlot(ctx)()
+		return runStep(ctx, key, handle)
 	})
+}
+
+func runStep[Key any](ctx context.Context, key Key, handle func(context.Context, Key) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return handle(ctx, key)
 }
 
 // Close waits for the running steps.

@@ -35,7 +35,7 @@ type unreachableRequest struct {
 func (s *Store) listResponsiveHosts(ctx context.Context, hosts []ids.HostID) []ids.HostID {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	return slices.Collect(maps.Keys(fetchResponses(ctx, s, backlogMethod, hosts, backlogRequest{})))
+	return slices.Collect(maps.Keys(fetchResponses(ctx, s, transport.PingMethod, hosts, struct{}{})))
 }
 
 func (s *Store) handleUnreachable(ctx context.Context, _ ids.HostID, request unreachableRequest) (bool, error) {

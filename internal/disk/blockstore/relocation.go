@@ -28,6 +28,8 @@ const (
 	urgentRelocationInterval = 250 * time.Millisecond
 	// relocationSampleSize bounds the hosts that one search asks.
 	relocationSampleSize = 8
+	// These limit the searches of one host for all disks that have a lasting copy.
+	relocationSearchesPerSecond, relocationSearchBurstCount = 10, 40
 )
 
 // optionalDemand is that of a replica which only speeds a copy up. It displaces nothing.
@@ -52,7 +54,7 @@ type backlogResponse struct {
 }
 
 var (
-	backlogMethod = transport.Method[backlogRequest, backlogResponse]{Name: "disk.v2.backlog", Class: linksched.ClassControl}
+	backlogMethod = transport.Method[backlogRequest, backlogResponse]{Name: "disk.v2.backlog", Class: linksched.ClassControl, IsSerial: true}
 	claimMethod   = transport.Method[backlogRequest, struct{}]{Name: "disk.v2.claim", Class: linksched.ClassControl}
 )
 
@@ -149,6 +151,9 @@ func (c *controller) startRelocation(record diskrecord.Record, groupHosts []ids.
 	// Without a trusted source, a rebuilding replica may hold the only copy of a batch, or confirm a restarted one.
 	hasSource := !record.Lost && c.untrustedTime.IsZero() && len(filterHosts(completeHosts, s.isSuspect)) < len(completeHosts)
 	if time.Since(c.relocationTime) < interval || !hasSource {
+		return
+	}
+	if interval != urgentRelocationInterval && len(listRebuildingHosts(record)) > 0 && !s.relocationSearches.TrySpend() {
 		return
 	}
 	c.relocationTime = time.Now()

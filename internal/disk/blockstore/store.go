@@ -15,6 +15,7 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
@@ -119,6 +120,9 @@ type Usage struct {
 
 // Store is the disk service of one host. It is safe for concurrent use.
 type Store struct {
+	controllerSlots    retry.StepSlots
+	relocationSearches retry.Budget
+
 	*checkpointer.Client
 	node   diskpeers.Node
 	config Config
@@ -171,6 +175,8 @@ func Open(config Config) (*Store, error) {
 		devices:     make(map[*Device]struct{}),
 		workers:     make(map[ids.VMID]*replicaWorker),
 		controllers: make(map[ids.VMID]*controller),
+
+		controllerSlots: retry.NewStepSlots(), relocationSearches: retry.NewBudget(relocationSearchesPerSecond, relocationSearchBurstCount),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.node = diskpeers.Node{Transport: config.Transport, Groups: config.Groups, Hosts: s.getHostView(), Logger: config.Logger}

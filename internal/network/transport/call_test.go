@@ -217,3 +217,25 @@ func TestStartingHostIsUnreachableForMethodsThatItLacks(t *testing.T) {
 		}
 	})
 }
+
+func TestSerialHandlerSkipsCallsWhoseCallersHaveGivenUp(t *testing.T) {
+	runCluster(t, 2, 0, func(t *testing.T, c cluster) {
+		method := transport.Method[struct{}, struct{}]{Name: "serial", IsSerial: true}
+		var runCount atomic.Int64
+		method.Handle(c.hosts[2], func(context.Context, ids.HostID, struct{}) (struct{}, error) {
+			runCount.Add(1)
+			time.Sleep(time.Second)
+			return struct{}{}, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+		defer cancel()
+		var calls sync.WaitGroup
+		for range 100 {
+			calls.Go(func() { _, _ = method.Call(ctx, c.hosts[1], 2, struct{}{}) })
+		}
+		calls.Wait()
+		if time.Sleep(time.Minute); runCount.Load() != 3 {
+			t.Errorf("the handler ran %d times, expected 3", runCount.Load())
+		}
+	})
+}

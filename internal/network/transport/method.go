@@ -16,6 +16,19 @@ import (
 type Method[Request, Response any] struct {
 	Name  string
 	Class linksched.Class
+	// IsSerial makes the calls of the handler wait for each other. It suits a handler that never waits for another host,
+	// and whose CPU time grows with the host's VMs. A call whose caller has given up meanwhile then costs nothing.
+	IsSerial bool
+}
+
+// PingMethod is served by every Transport. Like other methods, it fails while the host is starting.
+var PingMethod = Method[struct{}, struct{}]{Name: "transport.ping", Class: linksched.ClassControl}
+
+func (t *Transport) handlePing(context.Context, ids.HostID, struct{}) (struct{}, error) {
+	if t.isStarting.Load() {
+		return struct{}{}, t.newStartingError()
+	}
+	return struct{}{}, nil
 }
 
 type callHandler func(ctx context.Context, from ids.HostID, request []byte) ([]byte, error)
@@ -37,7 +50,16 @@ func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to id
 
 // Handle registers or replaces the handler. Each call runs in its own goroutine.
 func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context.Context, from ids.HostID, request Request) (Response, error)) {
+	slot := make(semaphore, 1)
 	t.callHandlers.setHandler(m.Name, func(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
+		if m.IsSerial {
+			select {
+			case slot <- struct{}{}:
+				defer slot.release()
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
 		request, err := wire.Decode[Request](payload)
 		if err != nil {
 			return nil, fmt.Errorf("request of %s: %w", m.Name, err)

@@ -110,12 +110,16 @@ func (r *registry[Handler]) getHandler(name string) (Handler, bool) {
 // SetStarting says whether handlers are still being registered. A request without one then gets ErrUnreachable.
 func (t *Transport) SetStarting(isStarting bool) { t.isStarting.Store(isStarting) }
 
+func (t *Transport) newStartingError() error {
+	return fmt.Errorf("%w: host %s is still starting", ErrUnreachable, t.config.Host)
+}
+
 // findHandler reads isStarting first, because the start may end after the lookup.
 func findHandler[Handler any](t *Transport, handlers *registry[Handler], name string) (handler Handler, err error) {
 	isStarting := t.isStarting.Load()
 	handler, found := handlers.getHandler(name)
 	if !found && isStarting {
-		err = fmt.Errorf("%w: host %s is still starting", ErrUnreachable, t.config.Host)
+		err = t.newStartingError()
 	} else if !found {
 		err = fmt.Errorf("%w %q on host %s", ErrUnknownMethod, name, t.config.Host)
 	}
@@ -158,6 +162,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.serveAdmissions()
+	PingMethod.Handle(t, t.handlePing)
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.receiveDatagrams)
 	t.goroutines.Go(t.sendProbes)

@@ -1,0 +1,5 @@
+//go:build race
+
+package retry
+
+import _ "evac/internal/testing/racetest"
