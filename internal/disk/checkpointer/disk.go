@@ -110,7 +110,7 @@ func (d *Disk) ReadCheckpoint(ctx context.Context, priority objectstore.Priority
 			break
 		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		d.confirmationTime.Store(nil)
 	}
 	if ctx.Err() == nil {

@@ -190,7 +190,7 @@ func (c *controller) closeLog(ctx context.Context, record diskrecord.Record) boo
 // is not lost: a failed creation deletes the replicas before the group.
 func (c *controller) isLost(o observation, writer writerState, voters []ids.HostID) bool {
 	isUnavailable := o.record.Log.History.IsUndecided || o.record.HasHadData() && o.isUnavailable(writer == writerRunning && o.record.IsLogWritable())
-	if !hasLasted(&c.unavailableTime, isUnavailable, lossTimeout) || o.record.Lost {
+	if !hasLasted(&c.unavailableTime, isUnavailable, lossTimeout) && !(isUnavailable && o.hasNoFiles()) || o.record.Lost {
 		return isUnavailable && o.record.Lost
 	}
 	return !slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {

@@ -89,10 +89,18 @@ func (o observation) isConfirmedComplete(r replicaObservation) bool {
 	return r.hasAnswered() && hasHistory && o.receivesWrites(r)
 }
 
-// isComplete is the next value of Replica.Complete. A member that has not applied the latest Log.Start yet keeps its value.
+// isComplete is the next value of Replica.Complete. A member that has not applied the latest Log.Start yet keeps its value, and
+// so does a backed one during an outage of the store.
 func (o observation) isComplete(r replicaObservation) bool {
-	isRefuted := r.isMissing || r.status.HoleCount > 0 || !o.receivesWrites(r)
-	return o.isConfirmedComplete(r) || r.Complete && !isRefuted
+	if r.isMissing || !o.receivesWrites(r) || r.status.HoleCount > 0 && !r.status.IsBackedBy(o.record.Checkpoints) {
+		return false
+	}
+	return r.Complete || o.isConfirmedComplete(r) || r.status.HasBackedHistory(o.record)
+}
+
+// isBacked reports whether Replica.Backing is to be set.
+func (o observation) isBacked(r replicaObservation) bool {
+	return o.isComplete(r) && (r.status.HoleCount > 0 || r.IsBacked() && !o.isConfirmedComplete(r))
 }
 
 func (o observation) listLastingCopies() []replicaObservation {
@@ -190,12 +198,43 @@ func (o observation) listDeletableHosts() []ids.HostID {
 	}))
 }
 
-// listCopyReports returns the evidence of the replicas that stay.
+// listSuccessors returns the replicas that stay and have answered.
+func (o observation) listSuccessors() []replicaObservation {
+	return o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && !r.IsLeaving })
+}
+
+// listCopyReports returns the evidence of the successors.
 func (o observation) listCopyReports() (copies []diskrecord.CopyReport) {
-	for _, r := range o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && !r.IsLeaving }) {
-		copies = append(copies, diskrecord.CopyReport{Host: r.Host, CompleteThrough: r.status.CompleteThrough})
+	for _, r := range o.listSuccessors() {
+		report := diskrecord.CopyReport{Host: r.Host, CompleteThrough: r.status.CompleteThrough}
+		if r.status.HasBackedHistory(o.record) {
+			report.Backing = r.status.Backing.Stamp
+		}
+		copies = append(copies, report)
 	}
 	return copies
+}
+
+// mustAwaitFullCopy reports whether r may have the only values of a damaged object. A silent replica without a deadline may return with them.
+func (o observation) mustAwaitFullCopy(r replicaObservation) bool {
+	var successors []diskprotocol.Status
+	for _, successor := range o.listSuccessors() {
+		successors = append(successors, successor.status)
+	}
+	lifetime := r.lifetime
+	if !r.state.HasDeadline() {
+		lifetime = hoststate.UnlimitedLifetime
+	}
+	return !r.isMissing && diskprotocol.MustAwaitFullCopy(o.record, lifetime, successors)
+}
+
+// listDeletions returns the commands that may delete some of hosts. The record checks invariant 7.
+func (o observation) listDeletions(hosts []ids.HostID) (commands []diskrecord.Command) {
+	replaced := o.selectReplicas(func(r replicaObservation) bool { return slices.Contains(hosts, r.Host) && !o.mustAwaitFullCopy(r) })
+	if len(replaced) > 0 {
+		commands = append(commands, diskrecord.DeleteReplicas(o.record.GetVersion(), o.listCopyReports(), listHosts(replaced)...))
+	}
+	return append(commands, o.listDeletionsByInventory(hosts)...)
 }
 
 // listDeletionsByInventory returns a command for each of hosts whose writes are known. The record rejects it unless two replicas include them.
@@ -207,7 +246,7 @@ func (o observation) listDeletionsByInventory(hosts []ids.HostID) (commands []di
 		}
 		copies := o.listCopyReports()
 		for index, report := range copies {
-			copies[index].IncludesDeleted = o.inventories[report.Host].Includes(deleted, o.record)
+			copies[index].IncludesDeleted, copies[index].Backing = o.inventories[report.Host].Includes(deleted, o.record), diskrecord.Stamp{}
 		}
 		commands = append(commands, diskrecord.DeleteReplicas(o.record.GetVersion(), copies, r.Host))
 	}
@@ -217,17 +256,14 @@ func (o observation) listDeletionsByInventory(hosts []ids.HostID) (commands []di
 // planCommand returns the next report, deletion or trim.
 func (o observation) planCommand() (command diskrecord.Command, isNeeded bool) {
 	record, version, copies := o.record, o.record.GetVersion(), o.listCopyReports()
-	complete, leaving := listHosts(o.selectReplicas(o.isComplete)), o.listLeavingHosts()
+	complete, backed, leaving := listHosts(o.selectReplicas(o.isComplete)), listHosts(o.selectReplicas(o.isBacked)), o.listLeavingHosts()
 	recordedLeaving := listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.IsLeaving }))
-	if !slices.Equal(complete, record.ListCompleteHosts()) || !slices.Equal(leaving, recordedLeaving) {
-		return diskrecord.ReportReplicas(version, complete, leaving), true
+	if !slices.Equal(complete, record.ListCompleteHosts()) || !slices.Equal(backed, record.ListBackedHosts()) || !slices.Equal(leaving, recordedLeaving) {
+		return diskrecord.ReportReplicas(version, complete, leaving, backed...), true
 	}
-	// The record checks invariant 7.
-	if hosts := o.listDeletableHosts(); len(hosts) > 0 {
-		for _, command := range append([]diskrecord.Command{diskrecord.DeleteReplicas(version, copies, hosts...)}, o.listDeletionsByInventory(hosts)...) {
-			if trial := record; diskrecord.Apply(&trial, command) == nil {
-				return command, true
-			}
+	for _, command := range o.listDeletions(o.listDeletableHosts()) {
+		if trial := record; diskrecord.Apply(&trial, command) == nil {
+			return command, true
 		}
 	}
 	if len(record.Ends) >= minTrimmedEndCount && record.HasCopiesThrough(record.Ends[0], copies) {
@@ -251,6 +287,11 @@ func (o observation) needsMemberChange() bool {
 func (o observation) isSettled() bool {
 	isAtFullStrength := len(o.replicas) == diskrecord.TargetReplicaCount && len(o.listLastingCopies()) == len(o.replicas)
 	return isAtFullStrength && !o.record.Lost && !o.needsMemberChange()
+}
+
+// hasNoFiles reports whether every host has denied having its replica.
+func (o observation) hasNoFiles() bool {
+	return !slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return !r.isMissing })
 }
 
 // isUnavailable reports whether the replicas that answer cannot serve the disk. A live writer knows the end of its log.

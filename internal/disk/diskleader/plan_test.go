@@ -27,7 +27,7 @@ func makeNotice(lifetime time.Duration) hoststate.State {
 // in a zone of its own.
 func makeObservation(t *testing.T, descriptions ...string) observation {
 	o := observation{record: diskrecord.Record{Epoch: 1, AttachCount: 1, Log: diskrecord.Log{IsEnabled: true, Start: testStart}}}
-	o.inventories = diskpeers.Inventories{}
+	o.inventories, o.record.Checkpoints.Latest = diskpeers.Inventories{}, diskrecord.Checkpoint{Version: 1, Stamp: testStart}
 	for index, description := range descriptions {
 		r, isMember := replicaObservation{Replica: diskrecord.Replica{Host: ids.HostID(index + 1), Complete: true}}, true
 		r.zone, r.status = fmt.Sprint(index), diskprotocol.Status{Incarnation: 1, CompleteThrough: testStart}
@@ -37,8 +37,14 @@ func makeObservation(t *testing.T, descriptions ...string) observation {
 		}
 		for trait := range strings.FieldsSeq(description) {
 			applyTrait := map[string]func(){
-				"outside":     func() { isMember, r.Complete = false, false },
-				"filling":     func() { r.Complete, r.status.HoleCount, r.status.CompleteThrough = false, 1, diskrecord.Stamp{} },
+				"outside": func() { isMember, r.Complete = false, false },
+				"filling": func() { r.Complete, r.status.HoleCount, r.status.CompleteThrough = false, 1, diskrecord.Stamp{} },
+				"backed": func() {
+					r.status.HoleCount, r.status.CompleteThrough, r.status.Applied, r.Backing = 1, diskrecord.Stamp{}, testStart, testStart
+					r.status.Backing = diskprotocol.Backing{Stamp: testStart, IsConfirmed: true, FetchTime: time.Minute}
+				},
+				"unconfirmed": func() { r.status.Backing.IsConfirmed = false },
+				"deadline":    func() { r.state = makeNotice(10 * time.Second) },
 				"blocked":     func() { r.status.IsFillBlocked = true },
 				"behind":      func() { r.status.CompleteThrough = diskrecord.Stamp{} },
 				"unreported":  func() { r.Complete = !r.Complete },
@@ -76,32 +82,38 @@ func TestPlans(t *testing.T) {
 		isSettled                  bool
 	}
 	for replicas, expected := range map[string]plan{
-		",,":                                  {isSettled: true},
-		",,behind":                            {},
-		",,restarted":                         {},
-		",,unreported":                        {complete: hosts{1, 2, 3}, isSettled: true},
-		",,filling unreported":                {complete: hosts{1, 2}},
-		",,outside unreported":                {complete: hosts{1, 2}},
-		",,suspect":                           {},
-		",suspect,suspect":                    {missingCount: 1},
-		",,outside failed":                    {missingCount: 1},
-		",,outside lagging":                   {missingCount: 1},
-		",,outside failed,filling":            {},
-		",,outside failed,":                   {complete: hosts{1, 2, 4}, leaving: hosts{3}},
-		",,outside failed leaving,":           {deleted: hosts{3}},
-		",,outside missing":                   {deleted: hosts{3}, missingCount: 1},
-		",,notice":                            {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 1},
-		",,notice leaving":                    {missingCount: 1},
-		",,notice leaving outside":            {deleted: hosts{3}, missingCount: 1},
-		",behind,notice leaving outside":      {missingCount: 1},
-		",filling,notice leaving outside":     {missingCount: 1},
-		",late-notice,notice":                 {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 2},
-		",late-notice,notice leaving outside": {deleted: hosts{3}, missingCount: 2},
-		",notice,notice":                      {missingCount: 2},
-		",,outside leaving":                   {complete: hosts{1, 2}},
-		",,,filling":                          {complete: hosts{1, 2, 3}, leaving: hosts{4}},
-		",,first-zone,filling":                {},
-		",,first-zone,":                       {complete: hosts{1, 2, 3, 4}, leaving: hosts{3}},
+		",,":                                     {isSettled: true},
+		",,behind":                               {},
+		",,restarted":                            {},
+		",,unreported":                           {complete: hosts{1, 2, 3}, isSettled: true},
+		",,filling unreported":                   {complete: hosts{1, 2}},
+		",,outside unreported":                   {complete: hosts{1, 2}},
+		",,suspect":                              {},
+		",suspect,suspect":                       {missingCount: 1},
+		",,outside failed":                       {missingCount: 1},
+		",,outside lagging":                      {missingCount: 1},
+		",,outside failed,filling":               {},
+		",,outside failed,":                      {complete: hosts{1, 2, 4}, leaving: hosts{3}},
+		",,outside failed leaving,":              {deleted: hosts{3}},
+		",,outside missing":                      {deleted: hosts{3}, missingCount: 1},
+		",,notice":                               {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 1},
+		",,notice leaving":                       {missingCount: 1},
+		",,notice leaving outside":               {deleted: hosts{3}, missingCount: 1},
+		",behind,notice leaving outside":         {missingCount: 1},
+		",filling,notice leaving outside":        {missingCount: 1},
+		",late-notice,notice":                    {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 2},
+		",late-notice,notice leaving outside":    {deleted: hosts{3}, missingCount: 2},
+		",notice,notice":                         {missingCount: 2},
+		",backed,notice leaving outside":         {deleted: hosts{3}, missingCount: 1},
+		"backed,backed,notice leaving outside":   {missingCount: 1},
+		"backed,backed,deadline leaving outside": {deleted: hosts{3}, missingCount: 1},
+		"backed,backed unconfirmed,deadline leaving outside": {missingCount: 1},
+		",,backed":             {},
+		",,backed unreported":  {complete: hosts{1, 2, 3}},
+		",,outside leaving":    {complete: hosts{1, 2}},
+		",,,filling":           {complete: hosts{1, 2, 3}, leaving: hosts{4}},
+		",,first-zone,filling": {},
+		",,first-zone,":        {complete: hosts{1, 2, 3, 4}, leaving: hosts{3}},
 		"lacks-5,lacks-5,lacks-5 notice leaving outside":   {deleted: hosts{3}, missingCount: 1},
 		"lacks-5,lacks-6,lacks-5 notice leaving outside":   {missingCount: 1},
 		"lacks-5,lacks-5,notice leaving outside":           {missingCount: 1},

@@ -19,7 +19,8 @@
 //  6. An entry is committed when all members have synced it, each in the incarnation that the record names. There are
 //     at least two members, unless the disk has never had two replicas.
 //  7. A replica is deleted only outside the log, and after two others have applied every write up to Log.Start, or
-//     every write that it has itself. The latter releases a host although every copy has lost a block.
+//     every write that it has itself. The latter releases a host although every copy has lost a block. The writes that
+//     a readable checkpoint covers count as applied.
 //
 // So no old data is served after any crashes and one rollback of a host's files, and no write is lost after any
 // completed revocations and one crash, rollback or damage. Change the model in test/models/disklog before any of
@@ -63,8 +64,10 @@
 // # Checkpoints
 //
 // A checkpoint is a copy that covers every write up to its stamp, and merges like any other. A replica uploads one at its stamp
-// Applied, and only while it has no hole after the previous checkpoint and no block after Applied. A checkpoint does not count
-// as a copy for invariant 7.
+// Applied, and only while it has no hole after the previous checkpoint and no block after Applied.
+//
+// A replica that lacks only writes of the latest checkpoint is backed. It counts for invariant 7 while it has lately found every
+// object in the store, and the record knows of no lost one. MustAwaitFullCopy delays the deletion of the last full replica.
 //
 // # Forced recoveries
 //

@@ -56,4 +56,6 @@ type Status struct {
 	StoredBytes int64 `cbor:"9,keyasint,omitempty"`
 	// IsDamaged reports a block that is known to be corrupt or unreadable.
 	IsDamaged bool `cbor:"10,keyasint,omitempty"`
+	// Backing is zero without a hole.
+	Backing Backing `cbor:"50,keyasint,omitzero"`
 }

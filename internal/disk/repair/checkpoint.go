@@ -5,6 +5,7 @@ import (
 
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/coverage"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
@@ -18,6 +19,11 @@ type Checkpoints interface {
 	HasObjectStore() bool
 	// ReadCheckpoint calls read with the latest checkpoint, perhaps repeatedly, and reports a lost object to the disk's record.
 	ReadCheckpoint(ctx context.Context, priority objectstore.Priority, read func(*checkpoint.Reader) error) error
+	OpenCheckpoint(ctx context.Context, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (*checkpoint.Reader, error)
+	// ReportObjectFailure records a lost object of the given version, unless that has been replaced.
+	ReportObjectFailure(ctx context.Context, version uint64, err error) (isReplaced bool)
+	// GetReadFailure is nil unless the last read has failed, or the store fails now.
+	GetReadFailure() *checkpointer.Failure
 	// ReleaseReader frees what the reads have cached.
 	ReleaseReader() *checkpoint.Reader
 }
@@ -27,23 +33,25 @@ func getCheckpointed(record diskrecord.Record) coverage.Set {
 	return coverage.NewDiskSet(coverage.Interval{Through: record.Checkpoints.GetUsableStamp()})
 }
 
-// newCheckpointSource returns a source whose offers omit the extents of a lost object.
-func newCheckpointSource(checkpoints Checkpoints, covered coverage.Set, priority objectstore.Priority) source {
+// newCheckpointSource returns a source whose offers omit the extents of a lost object, which it adds to f.objects.
+func (f *Filler) newCheckpointSource(covered coverage.Set, priority objectstore.Priority) source {
 	fetch := func(ctx context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
 		offer := replicastore.Offer{End: coverage.EndOfDisk, SizeBytes: replicastore.BlockSize} // It answers for a lost manifest.
-		err := checkpoints.ReadCheckpoint(ctx, priority, func(reader *checkpoint.Reader) (err error) {
+		err := f.checkpoints.ReadCheckpoint(ctx, priority, func(reader *checkpoint.Reader) (err error) {
 			offer, err = readCheckpointOffer(ctx, reader, request)
 			return err
 		})
 		if objectstore.IsObjectLost(err) {
 			err = nil
+			first, end := request.GetExtentBounds(replicastore.MaxSizeBytes)
+			f.objects.addLostExtents(f.getRecord().Checkpoints.Latest.Version, first, min(end, offer.End/replicastore.ExtentBlockCount))
 		}
 		return offer, err
 	}
 	return source{covered: covered, connect: func(context.Context) (fetchFunc, error) { return fetch, nil }}
 }
 
-// readCheckpointOffer also returns an offer with an error. That offer covers nothing, and ends after the extents that have failed.
+// readCheckpointOffer also returns an offer with an error. That offer covers nothing, and ends after the extent that has failed.
 func readCheckpointOffer(ctx context.Context, reader *checkpoint.Reader, request replicastore.FillRequest) (replicastore.Offer, error) {
 	manifest := reader.Manifest
 	builder, held := replicastore.NewOfferBuilder(request, manifest.SizeBytes), coverage.Coverage{Applied: manifest.Stamp}
@@ -53,6 +61,10 @@ func readCheckpointOffer(ctx context.Context, reader *checkpoint.Reader, request
 	}
 	end = min(end, extent+maxCheckpointExtentCount)
 	blocks, err := reader.ReadExtents(ctx, extent, end)
+	for objectstore.IsObjectLost(err) && end > extent+1 { // The damage must not keep intact extents from the copy.
+		end = extent + (end-extent)/2
+		blocks, err = reader.ReadExtents(ctx, extent, end)
+	}
 	if err != nil {
 		return builder.BuildOffer(end, coverage.Coverage{}), err
 	}

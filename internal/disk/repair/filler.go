@@ -34,7 +34,7 @@ const (
 
 var errNoSlot = errors.New("host is receiving its maximum number of copies")
 
-// Filler fills the local copy of one disk. One goroutine calls RunPass and Close, and any may call FillBlocks.
+// Filler fills the local copy of one disk. One goroutine calls RunPass and Close, and any may call FillBlocks and VerifyObjects.
 type Filler struct {
 	receiver *Receiver
 	disk     ids.VMID
@@ -44,6 +44,7 @@ type Filler struct {
 	startTime   time.Time
 	watches     diskpeers.Watches
 	checkpoints Checkpoints
+	objects     objectFindings
 }
 
 // NewFiller returns the filler of disk. getRecord must not block, and may return an outdated record.
@@ -55,6 +56,7 @@ func (r *Receiver) NewFiller(disk ids.VMID, getRecord func() diskrecord.Record, 
 func (f *Filler) Close() {
 	if !f.startTime.IsZero() {
 		f.checkpoints.ReleaseReader()
+		f.objects.forgetObjects()
 	}
 	f.startTime = time.Time{}
 	f.receiver.removeFill(f.disk)
@@ -86,7 +88,8 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, p.hosts)
 	p.pollPeers(ctx, held.Applied)
 	var failure error
-	for _, next := range p.refreshLifetimes().planJobs() {
+	p.situation = p.refreshSituation()
+	for _, next := range p.situation.planJobs() {
 		switch hasGained, err := p.runJob(ctx, next); {
 		case hasGained, errors.Is(err, errPlanChanged):
 			return Progressed, nil
@@ -125,7 +128,7 @@ func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, comm
 	}
 	needed := target.GetCoverage(commitPoint).Holes.SelectBlocks(firstExtent*extentBlockCount, endExtent*extentBlockCount).Union(lost)
 	record := f.getRecord()
-	sources := []source{newCheckpointSource(f.checkpoints, getCheckpointed(record), objectstore.FixedPriority(linksched.ClassGuestIO))}
+	sources := []source{f.newCheckpointSource(getCheckpointed(record), objectstore.FixedPriority(linksched.ClassGuestIO))}
 	for _, host := range record.ListHosts() {
 		if host != node.Transport.GetHost() {
 			sources = append(sources, source{covered: needed, connect: func(context.Context) (fetchFunc, error) {

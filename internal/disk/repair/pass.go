@@ -76,14 +76,19 @@ func (p *pass) pollPeers(ctx context.Context, commitPoint diskrecord.Stamp) {
 	}
 }
 
-// refreshLifetimes returns the situation with the current states of the hosts.
-func (p *pass) refreshLifetimes() situation {
+// refreshSituation returns the situation with the current states of the hosts and of the object store.
+func (p *pass) refreshSituation() situation {
 	node, now, current := p.receiver.node, time.Now(), p.situation
 	current.peers = slices.Clone(current.peers)
 	for index, other := range current.peers {
 		current.peers[index].lifetime = node.Hosts.GetState(other.host).GetRemainingLifetime(now)
 	}
 	current.lifetime = node.Hosts.GetState(node.Transport.GetHost()).GetRemainingLifetime(now)
+	checkpoints := p.getRecord().Checkpoints
+	current.lostInStore, current.hasCorruptCheckpoint = p.objects.getLostBlocks(checkpoints), checkpoints.Latest.HasCorruptBlocks
+	if failure := p.checkpoints.GetReadFailure(); failure != nil {
+		current.storeFailureTime = max(now.Sub(failure.StartTime), time.Nanosecond)
+	}
 	return current
 }
 
@@ -117,17 +122,19 @@ type runningJob struct {
 func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err error) {
 	r, node := &runningJob{pass: p, job: planned}, p.receiver.node
 	r.remainingBytes.Store(p.estimateBytes(ctx, planned.needed))
-	ctx, release, isAcquired := p.receiver.acquireSlot(ctx, r.describeFill(p.refreshLifetimes()))
+	ctx, release, isAcquired := p.receiver.acquireSlot(ctx, r.describeFill(p.refreshSituation()))
 	if !isAcquired {
 		return false, errNoSlot
 	}
 	defer release()
-	sources := []source{newCheckpointSource(p.checkpoints, p.situation.checkpointed, func() (linksched.Class, int) {
+	sources := []source{p.newCheckpointSource(p.situation.checkpointed, func() (linksched.Class, int) {
 		priority := copyrank.SelectPriority(*r.fill.Load())
 		return priority.Class, priority.Order
 	})}
 	for _, other := range p.situation.peers {
-		sources = append(sources, source{covered: other.covered, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) }})
+		if !planned.usesOnlyStore {
+			sources = append(sources, source{covered: other.covered, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) }})
+		}
 	}
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
@@ -165,18 +172,13 @@ func (r *runningJob) describeFill(current situation) copyrank.Copy {
 
 // monitorPlan returns errPlanChanged once a new pass would plan differently, or nil when ctx ends.
 func (r *runningJob) monitorPlan(ctx context.Context) error {
-	listRanks := func(current situation) (ranks []copyrank.Rank) {
-		for _, planned := range current.planJobs() {
-			ranks = append(ranks, planned.rank)
-		}
-		return ranks
-	}
-	previous := r.refreshLifetimes()
-	ranks := listRanks(previous)
+	previous := r.situation
+	jobs := previous.planJobs()
 	for workqueue.SleepWhileActive(ctx, refreshInterval) {
-		current := r.refreshLifetimes()
+		current := r.refreshSituation()
 		r.describeFill(current)
-		if !slices.Equal(r.hosts, r.getRecord().ListHosts()) || current.hasOtherOrder(previous) && !slices.Equal(ranks, listRanks(current)) {
+		isReplanned := current.mayPlanDifferently(previous) && !slices.EqualFunc(jobs, current.planJobs(), job.hasSamePriority)
+		if isReplanned || !slices.Equal(r.hosts, r.getRecord().ListHosts()) {
 			return errPlanChanged
 		}
 		previous = current

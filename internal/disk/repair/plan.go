@@ -12,8 +12,12 @@ import (
 	"evac/internal/disk/coverage"
 )
 
-// maxBoundaryCount bounds the stamps at which holes are split. Corrupt blocks of a source can add one each.
-const maxBoundaryCount = 64
+const (
+	// maxBoundaryCount bounds the stamps at which holes are split. Corrupt blocks of a source can add one each.
+	maxBoundaryCount = 64
+	// peerFillDelay is how long the store fails before lasting replicas supply what it has, which may cost money.
+	peerFillDelay = 5 * time.Second
+)
 
 // peer is what a copy knows about another replica of its disk.
 type peer struct {
@@ -32,6 +36,11 @@ type situation struct {
 	peers       []peer
 	// checkpointed is what the disk's latest checkpoint covers.
 	checkpointed coverage.Set
+	// lostInStore has the blocks of its objects that were found to be lost.
+	lostInStore          coverage.Set
+	hasCorruptCheckpoint bool
+	// storeFailureTime is for how long the reads of the store have failed.
+	storeFailureTime time.Duration
 	// lifetime is the remaining one of the local host.
 	lifetime time.Duration
 }
@@ -42,6 +51,12 @@ type job struct {
 	rank   copyrank.Rank
 	// isRepair is set for lost blocks, which the coverage does not show.
 	isRepair bool
+	// usesOnlyStore spares the links of the replicas, and the price of traffic between zones.
+	usesOnlyStore bool
+}
+
+func (j job) hasSamePriority(other job) bool {
+	return j.rank == other.rank && j.usesOnlyStore == other.usesOnlyStore
 }
 
 // planJobs returns the parts that a source can reduce, the most urgent first.
@@ -49,14 +64,17 @@ func (s situation) planJobs() (jobs []job) {
 	boundaries := s.listBoundaries()
 	for index := len(boundaries) - 1; index > 0; index-- {
 		part := s.holes.Intersect(coverage.NewDiskSet(coverage.Interval{After: boundaries[index-1], Through: boundaries[index]}))
-		if !s.hasSource(part) {
-			continue
-		}
-		rank := s.computeRank(part)
-		if last := len(jobs) - 1; last >= 0 && jobs[last].rank == rank && jobs[last].needed.GetBounds().After == boundaries[index] {
-			jobs[last].needed = jobs[last].needed.Union(part)
-		} else {
-			jobs = append(jobs, job{needed: part, rank: rank})
+		lostPart := part.Intersect(s.checkpointed).Intersect(s.lostInStore)
+		for _, needed := range []coverage.Set{lostPart, part.Subtract(lostPart)} {
+			if !s.hasSource(needed) {
+				continue
+			}
+			next := s.planJob(needed)
+			if last := len(jobs) - 1; last >= 0 && jobs[last].hasSamePriority(next) && jobs[last].needed.GetBounds().After == boundaries[index] {
+				jobs[last].needed = jobs[last].needed.Union(needed)
+			} else {
+				jobs = append(jobs, next)
+			}
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Compare(a.rank, b.rank) })
@@ -64,6 +82,24 @@ func (s situation) planJobs() (jobs []job) {
 		jobs = append(jobs, job{needed: s.lost, rank: s.computeRank(s.lost), isRepair: true})
 	}
 	return jobs
+}
+
+// planJob takes a part without a boundary. One that the store has follows the first two copies of every other, because the replica
+// already counts as a copy of it. Only the earliest writes come from the store alone: it cannot skip the extents that later ones leave alone.
+func (s situation) planJob(needed coverage.Set) job {
+	rank := s.computeRank(needed)
+	if !s.isInStore(needed) || s.hasCorruptCheckpoint || s.storeFailureTime >= peerFillDelay {
+		return job{needed: needed, rank: rank}
+	}
+	hasLastingPeer := slices.ContainsFunc(s.peers, func(p peer) bool {
+		return p.lifetime == hoststate.UnlimitedLifetime && len(needed.Subtract(p.covered)) == 0
+	})
+	lacksEarliestWrites := s.holes.GetBounds().After.IsZero()
+	return job{needed: needed, rank: max(rank, copyrank.Third), usesOnlyStore: lacksEarliestWrites && (s.storeFailureTime == 0 || hasLastingPeer)}
+}
+
+func (s situation) isInStore(needed coverage.Set) bool {
+	return len(needed.Subtract(s.checkpointed.Subtract(s.lostInStore))) == 0
 }
 
 // listBoundaries returns, in ascending order, the stamps at which the holes or the set of their sources change.
@@ -95,7 +131,7 @@ func (s situation) hasSource(needed coverage.Set) bool {
 // computeRank counts an earlier replica that also lacks the part, so that the receivers of one disk take different ranks.
 func (s situation) computeRank(needed coverage.Set) copyrank.Rank {
 	precedingCount := 0
-	if len(needed.Subtract(s.checkpointed)) == 0 {
+	if s.isInStore(needed) {
 		precedingCount++
 	}
 	for _, p := range s.peers {
@@ -123,8 +159,11 @@ func (s situation) computeTimeToDeadline(needed coverage.Set) time.Duration {
 	return longest
 }
 
-// hasOtherOrder reports whether a peer's lifetime compares differently with the local one than in previous, which has the same peers.
-func (s situation) hasOtherOrder(previous situation) bool {
+// mayPlanDifferently reports whether the store, or the order of the lifetimes, has changed since previous, which has the same peers.
+func (s situation) mayPlanDifferently(previous situation) bool {
+	if s.storeFailureTime+previous.storeFailureTime > 0 || len(s.lostInStore.Subtract(previous.lostInStore)) > 0 {
+		return true
+	}
 	for index, p := range s.peers {
 		earlier := previous.peers[index].lifetime
 		if copyrank.Outlasts(s.lifetime, p.lifetime) != copyrank.Outlasts(previous.lifetime, earlier) ||

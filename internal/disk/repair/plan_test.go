@@ -28,6 +28,9 @@ func describeJobs(jobs []job) (descriptions []string) {
 		if planned.isRepair {
 			description += " repair"
 		}
+		if planned.usesOnlyStore {
+			description += " store"
+		}
 		descriptions = append(descriptions, description)
 	}
 	return descriptions
@@ -69,7 +72,27 @@ func TestJobsFollowTheLastingCopiesOfEachPart(t *testing.T) {
 		},
 		"a checkpoint is a copy": {
 			situation{holes: whole, lifetime: staying, checkpointed: makeStamps(0, 70), peers: []peer{makePeer(0, 90, time.Minute)}},
-			[]string{"70-90 rank 0", "0-70 rank 1"},
+			[]string{"70-90 rank 0", "0-70 rank 2 store"},
+		},
+		"a lost object has no other copy": {
+			situation{holes: whole, lifetime: staying, checkpointed: whole, lostInStore: whole.SelectBlocks(5, 9), peers: []peer{makePeer(0, 90, time.Minute)}},
+			[]string{"0-90 rank 0", "0-90 rank 2 store"},
+		},
+		"a short failure of the store uses no lasting replica": {
+			situation{holes: whole, lifetime: staying, checkpointed: whole, storeFailureTime: time.Second, peers: []peer{makePeer(0, 90, staying)}},
+			[]string{"0-90 rank 2 store"},
+		},
+		"a short failure of the store uses a leaving replica": {
+			situation{holes: whole, lifetime: staying, checkpointed: whole, storeFailureTime: time.Second, peers: []peer{makePeer(0, 90, time.Minute)}},
+			[]string{"0-90 rank 2"},
+		},
+		"a long failure of the store makes the part urgent": {
+			situation{holes: whole, lifetime: staying, checkpointed: whole, storeFailureTime: time.Minute, peers: []peer{makePeer(0, 90, time.Minute)}},
+			[]string{"0-90 rank 1"},
+		},
+		"a resync also uses the replicas": {
+			situation{holes: makeStamps(50, 60), lifetime: staying, checkpointed: whole, peers: []peer{makePeer(0, 90, staying)}},
+			[]string{"50-60 rank 2"},
 		},
 		"the later hole goes first, and a part without a source is omitted": {
 			situation{holes: makeStamps(0, 20).Union(makeStamps(50, 60)), lifetime: staying, peers: []peer{makePeer(10, 90, staying)}},

@@ -33,7 +33,12 @@ func (r *replicaSet) newCheckpointScheduler() *checkpointer.Scheduler {
 }
 
 func (r *replicaSet) runCheckpoints() {
-	r.scheduler.Run(r.ctx, func(ctx context.Context) { r.scheduler.StartDueTasks(ctx, r.listReplicaStates()) })
+	r.scheduler.Run(r.ctx, func(ctx context.Context) {
+		r.scheduler.StartDueTasks(ctx, r.listReplicaStates())
+		for _, t := range r.listTrackers() {
+			t.startBackingTasks(ctx)
+		}
+	})
 }
 
 func (r *replicaSet) listReplicaStates() (states []checkpointer.ReplicaState) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -163,7 +165,7 @@ func (t *tracker) quarantineCopy() {
 func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, record diskrecord.Record, requiredCount int) (removal.Redundancy, diskpeers.Statuses) {
 	listComplete := func(statuses diskpeers.Statuses) (hosts []ids.HostID) {
 		for host, status := range statuses {
-			if !status.CompleteThrough.IsBefore(record.Log.Start) {
+			if status.HasFullHistory(record) {
 				hosts = append(hosts, host)
 			}
 		}
@@ -175,11 +177,18 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 	return removal.Redundancy{Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: listComplete(statuses)}, statuses
 }
 
-// collectEvidence also counts the replicas that lack some writes, but none that local has.
+// collectEvidence also counts the backed replicas, and those that lack some writes, but none that local has.
 func (t *tracker) collectEvidence(ctx context.Context, local *replicastore.Copy, record diskrecord.Record) removal.Redundancy {
 	evidence, statuses := t.confirmRedundancy(ctx, t.disk, record, removal.MinRemainingCopyCount)
 	if len(evidence.VerifiedHosts) >= removal.MinRemainingCopyCount {
 		return evidence
+	}
+	if !diskprotocol.MustAwaitFullCopy(record, t.getLifetime(t.host), slices.Collect(maps.Values(statuses))) {
+		for host, status := range statuses {
+			if status.HasBackedHistory(record) {
+				evidence.VerifiedHosts = append(evidence.VerifiedHosts, host)
+			}
+		}
 	}
 	deleted, err := t.buildInventory(local)
 	for host, inventory := range t.config.Node.PollInventories(ctx, t.disk, record, statuses) {

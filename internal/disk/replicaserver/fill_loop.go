@@ -32,6 +32,9 @@ func (t *tracker) fillCopy(ctx context.Context) {
 			continue
 		}
 		t.verification.observeStatus(status)
+		if len(status.Coverage.Holes) > 0 && t.checkpoints.GetConfirmationTime().IsZero() && t.checkpoints.HasObjectStore() {
+			t.scheduler.RequestPoll()
+		}
 		if report := t.config.ReportDamage; report != nil && status.DamagedExtentCount > 0 && time.Since(reportTime) >= damageReportInterval {
 			reportTime = time.Now()
 			t.goroutines.Go(func() { report(ctx, t.disk, status.DamagedExtentCount) })

@@ -102,7 +102,9 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	if request.MustSeal {
 		status, err = local.Seal(ctx, request.Version.GetWriter())
 	}
-	return describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load()), err
+	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
+	described.Backing = t.describeBacking(status)
+	return described, err
 }
 
 // describeCopy returns the answer to a poll.

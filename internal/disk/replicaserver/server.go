@@ -135,6 +135,7 @@ func Open(config Config) (*Server, error) {
 	replicas.goroutines.Go(replicas.runOrphanCollection)
 	replicas.goroutines.Go(replicas.runCheckpoints)
 	repair.ServeFills(ctx, config.Node, engine)
+	repair.ServeVerifications(config.Node, replicas.checkpointClient.GetObjectStore)
 	s.requests.registerHandlers()
 	s.registerAdmissionHandlers()
 	return s, nil
@@ -202,4 +203,8 @@ func (r *replicaSet) wakeFillers(lacking workqueue.Signal) {
 			t.fillWake.Notify()
 		}
 	}
+}
+
+func (r *replicaSet) getLifetime(host ids.HostID) time.Duration {
+	return r.config.Node.Hosts.GetState(host).GetRemainingLifetime(time.Now())
 }

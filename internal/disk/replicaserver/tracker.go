@@ -44,6 +44,7 @@ type tracker struct {
 	checkpoints                      *checkpointer.Disk
 	startTime                        time.Time
 	verification                     verification
+	backing                          backing
 	// isQuarantined is set while the copy has data and no record is known to list it.
 	isQuarantined atomic.Bool
 	// isUndeletable is set while only the failure of the storage keeps the copy from being deleted.

@@ -93,7 +93,7 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 		model.discards = o.vms[disk].disk.discards
 		o.mu.Unlock()
 		if local, err := engine.GetCopy(disk); err == nil {
-			copies[disk] = compareLogCopy(local, model)
+			copies[disk] = compareLogCopy(local, model, func() storedCheckpoint { return h.cluster.readStoredCheckpoint(disk) })
 		} else if replica, err := engine.GetReplica(disk); err == nil {
 			copies[disk] = compareReplica(replica, model, func() storedCheckpoint { return h.cluster.readStoredCheckpoint(disk) })
 		}

@@ -8,8 +8,8 @@ import (
 )
 
 // compareLogCopy is compareReplica for the protocol of package diskprotocol. A value counts whether or not the copy can prove
-// it, and also if it is still in a pending entry.
-func compareLogCopy(local *replicastore.Copy, disk diskModel) storedCopy {
+// it, and also if it is still in a pending entry. A copy with holes has the values of the checkpoint too.
+func compareLogCopy(local *replicastore.Copy, disk diskModel, readCheckpoint func() storedCheckpoint) storedCopy {
 	local.Grow(int64(len(disk.blocks)) * replicastore.BlockSize) // The new blocks of an older copy were never written.
 	status, _ := local.GetStatus()                               // A failed copy has no blocks either.
 	result := storedCopy{isRebuilding: len(status.Coverage.Holes) > 0, progress: status.Coverage.Applied, hasValue: make([]bool, len(disk.blocks))}
@@ -29,6 +29,14 @@ func compareLogCopy(local *replicastore.Copy, disk diskModel) storedCopy {
 	}
 	for _, block := range slices.DeleteFunc(blocks, func(block replicastore.Block) bool { return block.Index >= int64(len(disk.blocks)) }) {
 		result.hasValue[block.Index] = result.hasValue[block.Index] || disk.allowsBlock(block)
+	}
+	if result.isRebuilding && slices.Contains(result.hasValue, false) {
+		for _, block := range readCheckpoint().blocks {
+			isLacking := block.Index < int64(len(disk.blocks)) && !result.hasValue[block.Index]
+			if isLacking && len(status.Coverage.Holes.GetStamps(block.Index)) > 0 && disk.allowsBlock(block) {
+				result.hasValue[block.Index], result.isBacked = true, true
+			}
+		}
 	}
 	return result
 }

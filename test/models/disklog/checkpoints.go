@@ -1,7 +1,9 @@
 package disklog
 
-// listCheckpointSteps lets any host extend the latest checkpoint, or merge it like another copy. A checkpoint does not count
-// as a copy for a deletion or a trim.
+const removeBesideOlderCheckpoint mutation = "remove-beside-older-checkpoint"
+
+// listCheckpointSteps lets any host extend the latest checkpoint, or merge it like another copy. A checkpoint counts for a
+// deletion, and not for a trim.
 func (m *model) listCheckpointSteps(s, next *state, hostIndex int, emit emitFunc) {
 	h, latest := &s.hosts[hostIndex], s.checkpoint.coverage.getHighest()
 	isCovered := h.coverage.hasAll(makeInterval(latest, h.applied)) || m.mutation == uploadWithHole
@@ -26,4 +28,10 @@ func (m *model) listCheckpointSteps(s, next *state, hostIndex int, emit emitFunc
 // isCheckpointExact reports whether the latest checkpoint is the disk as of its stamp.
 func (s *state) isCheckpointExact() bool {
 	return s.checkpoint.blockStamp == (s.committed & s.blockWrites & s.checkpoint.coverage).getHighest()
+}
+
+// hasHistory reports whether h has applied every write up to the log's start, alone or with the latest checkpoint.
+func (m *model) hasHistory(s *state, h *host) bool {
+	isBackedByAnyCheckpoint := m.mutation == removeBesideOlderCheckpoint && s.checkpoint.coverage != 0
+	return (h.coverage | s.checkpoint.coverage).hasAll(makeInterval(0, s.record.start)) || isBackedByAnyCheckpoint
 }

@@ -10,6 +10,6 @@
 // Any message can be delayed, repeated or lost, and a replaced writer keeps running. Raft is an atomic register. Blocks are
 // independent, so one is observed. A pause, a partition and a crashed writer are actions that are not taken.
 //
-// Not modelled: timeouts and liveness, checkpoints that stand in for a replica, corrupt blocks, unreadable entries, the limit on holes, torn local
+// Not modelled: timeouts and liveness, lost objects of a checkpoint, corrupt blocks, unreadable entries, the limit on holes, torn local
 // writes, the delay between a replica's removal and the deletion of its files, conversion and forced recovery.
 package disklog

@@ -100,6 +100,11 @@ func (c Checkpoints) GetUsableStamp() Stamp {
 	return c.Latest.Stamp
 }
 
+// CanReplaceWritesThrough reports whether Latest has every write up to stamp, which is not zero, and is not known to have lost one.
+func (c Checkpoints) CanReplaceWritesThrough(stamp Stamp) bool {
+	return !stamp.IsZero() && !c.GetUsableStamp().IsBefore(stamp) && !c.NeedsRewrite && !c.Latest.HasCorruptBlocks
+}
+
 // GetPin returns the checkpoint that the pin id keeps.
 func (c Checkpoints) GetPin(id string) (Checkpoint, bool) {
 	if index := slices.IndexFunc(c.Pins, func(pin Pin) bool { return pin.ID == id }); index >= 0 {

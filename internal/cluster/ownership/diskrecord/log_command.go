@@ -36,6 +36,9 @@ type CopyReport struct {
 	CompleteThrough Stamp      `cbor:"2,keyasint"`
 	// IncludesDeleted reports that it has applied every write of the replicas that the command deletes.
 	IncludesDeleted bool `cbor:"3,keyasint,omitempty"`
+	// Backing, unless zero, reports that it has applied every write up to Log.Start that is after this stamp, and that the
+	// store has confirmed a checkpoint with the others.
+	Backing Stamp `cbor:"50,keyasint,omitzero"`
 }
 
 // LogArguments are the fields of a Command that only the operations of this file use.
@@ -48,7 +51,8 @@ type LogArguments struct {
 	LeavingHosts []ids.HostID `cbor:"5,keyasint,omitempty"`
 	IsImporting  bool         `cbor:"6,keyasint,omitempty"`
 	// HasCommitLimit is the value of Log.HasCommitLimit after OpenLog and SetLog.
-	HasCommitLimit bool `cbor:"15,keyasint,omitempty"`
+	HasCommitLimit bool         `cbor:"15,keyasint,omitempty"`
+	BackedHosts    []ids.HostID `cbor:"50,keyasint,omitempty"`
 }
 
 // AttachWriter registers the device attachID as the only writer, and so freezes the members until it opens the log. It
@@ -102,15 +106,18 @@ func TrimEnds(expected Version, copies []CopyReport) Command {
 }
 
 // DeleteReplicas removes the replicas on hosts, which then delete their files. It is rejected with ErrTooFewCopies if
-// one of them is a member, or unless copies shows that two other replicas have every write up to Log.Start, or every
-// write of the deleted ones.
+// one of them is a member, or unless copies shows that two other replicas have every write up to Log.Start, alone or
+// with the latest checkpoint, or every write of the deleted ones.
 func DeleteReplicas(expected Version, copies []CopyReport, hosts ...ids.HostID) Command {
 	return Command{Operation: operationDeleteReplicas, Expected: expected, Hosts: hosts, Log: LogArguments{Copies: copies}}
 }
 
-// ReportReplicas sets Replica.Complete on exactly completeHosts, and Replica.IsLeaving on exactly leavingHosts.
-func ReportReplicas(expected Version, completeHosts, leavingHosts []ids.HostID) Command {
-	return Command{Operation: operationReportReplicas, Expected: expected, Hosts: completeHosts, Log: LogArguments{LeavingHosts: leavingHosts}}
+// ReportReplicas sets Replica.Complete on exactly completeHosts, Replica.IsLeaving on exactly leavingHosts, and Replica.Backing
+// on exactly backedHosts.
+func ReportReplicas(expected Version, completeHosts, leavingHosts []ids.HostID, backedHosts ...ids.HostID) Command {
+	return Command{
+		Operation: operationReportReplicas, Expected: expected, Hosts: completeHosts, Log: LogArguments{LeavingHosts: leavingHosts, BackedHosts: backedHosts},
+	}
 }
 
 // ReportLagging sets Replica.IsLagging on exactly hosts.
@@ -162,10 +169,7 @@ func (r *Record) applyLogCommand(command Command) error {
 	case operationDeleteReplicas:
 		return r.deleteReplicas(command.Hosts, arguments.Copies)
 	case operationReportReplicas:
-		for index, replica := range r.Replicas {
-			r.Replicas[index].Complete = slices.Contains(command.Hosts, replica.Host)
-			r.Replicas[index].IsLeaving = slices.Contains(arguments.LeavingHosts, replica.Host)
-		}
+		r.reportReplicas(command.Hosts, arguments)
 	case operationReportLagging:
 		r.setLaggingHosts(command.Hosts)
 	case operationSetImporting:
@@ -180,6 +184,26 @@ func (r *Record) applyLogCommand(command Command) error {
 		return fmt.Errorf("operation %d is not defined for a disk with a log: %w", command.Operation, ErrInvalidCommand)
 	}
 	return nil
+}
+
+func (r *Record) reportReplicas(completeHosts []ids.HostID, arguments LogArguments) {
+	for index := range r.Replicas {
+		replica := &r.Replicas[index]
+		replica.Complete, replica.IsLeaving = slices.Contains(completeHosts, replica.Host), slices.Contains(arguments.LeavingHosts, replica.Host)
+		if replica.Backing = (Stamp{}); slices.Contains(arguments.BackedHosts, replica.Host) {
+			replica.Backing = r.Checkpoints.Latest.Stamp
+		}
+	}
+}
+
+// ListBackedHosts returns the hosts of the replicas that lack only writes of a checkpoint.
+func (r Record) ListBackedHosts() (hosts []ids.HostID) {
+	for _, replica := range r.Replicas {
+		if replica.IsBacked() {
+			hosts = append(hosts, replica.Host)
+		}
+	}
+	return hosts
 }
 
 func (r *Record) setLaggingHosts(hosts []ids.HostID) {
@@ -301,7 +325,7 @@ func (r *Record) deleteReplicas(hosts []ids.HostID, copies []CopyReport) error {
 	}
 	r.RemovalVersion = r.SetVersion
 	if !r.hasTwoCopies(copies, func(report CopyReport) bool {
-		return report.IncludesDeleted || !report.CompleteThrough.IsBefore(r.Log.Start)
+		return report.IncludesDeleted || !report.CompleteThrough.IsBefore(r.Log.Start) || r.Checkpoints.CanReplaceWritesThrough(report.Backing)
 	}) {
 		return fmt.Errorf("fewer than %d replicas beside %v have every write up to %s: %w", MinCopyCount, hosts, r.Log.Start, ErrTooFewCopies)
 	}
