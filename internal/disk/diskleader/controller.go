@@ -1,15 +1,20 @@
 package diskleader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
@@ -25,6 +30,10 @@ const (
 	lossTimeout = 30 * time.Second
 	// failedWriterTimeout is how long the log of a failed host stays open for its successor, who closes it anyway.
 	failedWriterTimeout = 2 * time.Second
+	// waveSpread is the time within which the hosts of one wave report their notices.
+	waveSpread = 1500 * time.Millisecond
+	// maxDelayedCopyTime is the link time of the largest disk whose repair waits for the migrations.
+	maxDelayedCopyTime = time.Second
 )
 
 // writerState is what the leader knows of the device that has attached last.
@@ -45,6 +54,8 @@ type controller struct {
 	wake    workqueue.Signal
 	watches diskpeers.Watches
 	placer  replicaPlacer
+	// group is guarded by Leader.mu.
+	group groupState
 
 	// published is the last record that was sent to the owner and the replicas.
 	published diskrecord.Record
@@ -54,6 +65,14 @@ type controller struct {
 	// settledSignature is that of the last pass if it found the disk settled, and otherwise nil.
 	settledSignature []hostSignature
 	settled          observation
+	// noticeTimes has when the controller first saw the revocation of each replica's host.
+	noticeTimes map[ids.HostID]time.Time
+	// quickCopyTime is when isQuickToCopy last held.
+	quickCopyTime time.Time
+	// relocationTime is when the last search for a better link began. isRelocating is set while that runs.
+	relocationTime time.Time
+	isRelocating   atomic.Bool
+	relocations    sync.WaitGroup
 }
 
 // hostSignature changes with every event on a host that can unsettle a disk.
@@ -81,22 +100,30 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	if record.Log.IsOpen() && record.Owner != 0 {
 		hosts = append(hosts, record.Owner)
 	}
-	c.watches.SetHosts(c.node.Hosts.Liveness, slices.Concat(hosts, voters))
+	c.watches.SetHosts(c.node.Hosts.Liveness, slices.Concat(hosts, voters, record.FormerHosts))
 	signature := c.computeSignature(hosts)
 	if c.settledSignature != nil && slices.Equal(signature, c.settledSignature) {
 		return c.placer.improvePlacement(ctx, c.settled, voters)
 	}
-	c.settledSignature, c.passDelay = nil, min(max(2*c.passDelay, minPassDelay), maxPassDelay)
+	c.settledSignature, c.placer.search = nil, diskpeers.Backoff{}
+	c.updateNoticeTimes(record)
+	if delay := c.computeReplacementDelay(ctx, record); delay > 0 {
+		return delay
+	}
+	c.passDelay = min(max(2*c.passDelay, minPassDelay), maxPassDelay)
 	// A blocked writer must not wait for the poll of a silent host.
-	if o := c.observeReplicas(record, nil, nil); o.countMissingReplicas() > 0 && c.placer.addReplicas(ctx, o, voters) {
+	if o := c.observeReplicas(record, voters, nil, nil); o.countMissingReplicas() > 0 && c.placer.replaceReplicas(ctx, o, voters) {
 		return c.passDelay
 	}
 	statuses, errs := c.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: c.disk}, nil)
-	o, writer := c.observeReplicas(record, statuses, errs), c.queryWriter(ctx, record)
+	o, writer := c.observeReplicas(record, voters, statuses, errs), c.queryWriter(ctx, record)
 	if len(o.listDeletableHosts()) > 0 {
 		o.inventories = c.node.PollInventories(ctx, c.disk, record, statuses)
 	}
-	isLost := c.isLost(o, writer, voters)
+	if usable := o.selectReplicas(replicaObservation.isUsable); len(usable) > diskrecord.TargetReplicaCount {
+		o.risk = c.placer.assessRisk(ctx, record, listHosts(usable))
+	}
+	isLost := c.isLost(o, writer)
 	switch command, isNeeded := o.planCommand(); {
 	case isLost != record.Lost:
 		c.node.Logger.Warn("disk loss status changed", "disk", c.disk, "lost", isLost, "answers", len(statuses))
@@ -107,10 +134,67 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	case o.isSettled() && (writer == writerRunning || writer == writerUnreachable || !record.Log.IsOpen()):
 		c.settledSignature, c.settled = signature, o
 		return c.placer.improvePlacement(ctx, o, voters)
-	case !c.placer.restoreMissingReplicas(ctx, o, voters):
-		c.placer.addReplicas(ctx, o, voters)
+	case c.placer.restoreMissingReplicas(ctx, o, voters), c.placer.replaceReplicas(ctx, o, voters):
+	case len(o.listReceivers()) > 0 && !record.Lost:
+		return min(c.passDelay, c.startRelocation(ctx, o, voters))
 	}
 	return c.passDelay
+}
+
+// startRelocation looks for a move in the background, so that the controller stays responsive. It returns the interval of the searches.
+func (c *controller) startRelocation(ctx context.Context, o observation, voters []ids.HostID) (interval time.Duration) {
+	interval = relocationDelay / 2
+	if !slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return r.state.IsStable() && o.isComplete(r) }) {
+		interval = urgentRelocationInterval
+	}
+	if time.Since(c.relocationTime) >= interval && !c.isRelocating.Swap(true) {
+		c.relocationTime = time.Now()
+		c.relocations.Go(func() {
+			defer c.isRelocating.Store(false)
+			relocator{Config: c.placer.Config, disk: c.disk, o: o, voters: voters}.relocateFill(ctx)
+		})
+	}
+	return interval
+}
+
+func (c *controller) updateNoticeTimes(record diskrecord.Record) {
+	previous := c.noticeTimes
+	c.noticeTimes = map[ids.HostID]time.Time{}
+	for _, host := range record.ListHosts() {
+		if c.node.Hosts.GetState(host).Departure == hoststate.Terminating {
+			c.noticeTimes[host] = cmp.Or(previous[host], time.Now())
+		}
+	}
+}
+
+// computeReplacementDelay is not positive unless the disk is small, and its only problem is one complete replica on a host under notice
+// while migrations run. The two other replicas then satisfy every write. A large disk never waits, because link time that it leaves
+// unused is missing if a second wave follows.
+func (c *controller) computeReplacementDelay(ctx context.Context, record diskrecord.Record) (delay time.Duration) {
+	o := c.observeReplicas(record, nil, nil, nil)
+	if !o.mayDelayReplacement() {
+		return 0
+	}
+	for _, host := range record.ListHosts() {
+		delay = max(delay, c.node.Hosts.Liveness.GetReplacementDelay(host, uint64(c.disk)))
+	}
+	if delay > 0 && time.Since(c.quickCopyTime) > copyrank.DeadlineMargin {
+		if !c.isQuickToCopy(ctx, o.listKeptHosts()) {
+			return 0
+		}
+		c.quickCopyTime = time.Now()
+	}
+	return delay
+}
+
+// isQuickToCopy reports whether the holders confirm that the disk needs at most maxDelayedCopyTime of a limited link.
+func (c *controller) isQuickToCopy(ctx context.Context, holders []ids.HostID) bool {
+	answers, copyBytes := fetchBacklogs(ctx, c.node, holders, diskprotocol.BacklogRequest{Disk: c.disk}), int64(replicastore.BlockSize)
+	for _, backlog := range answers {
+		copyBytes = max(copyBytes, backlog.CopyBytes)
+	}
+	copyTime := c.node.EstimateLinkTime(copyBytes)
+	return len(answers) == len(holders) && copyTime > 0 && copyTime <= maxDelayedCopyTime
 }
 
 func (c *controller) computeSignature(hosts []ids.HostID) (signature []hostSignature) {
@@ -123,7 +207,7 @@ func (c *controller) computeSignature(hosts []ids.HostID) (signature []hostSigna
 
 // publishRecord sends record to the hosts that it concerns, which need not be members of the group.
 func (c *controller) publishRecord(record diskrecord.Record) {
-	hosts := slices.Concat(record.ListHosts(), c.published.ListHosts(), []ids.HostID{record.Owner, c.published.Owner})
+	hosts := slices.Concat(record.ListHosts(), c.published.ListHosts(), c.published.FormerHosts, []ids.HostID{record.Owner, c.published.Owner})
 	payload := wire.Encode(diskprotocol.RecordMessage{Disk: c.disk, Record: record})
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
 		if host != 0 && host != c.node.Transport.GetHost() && !c.node.Hosts.GetState(host).IsFailed() {
@@ -133,12 +217,14 @@ func (c *controller) publishRecord(record diskrecord.Record) {
 	c.published = record
 }
 
-func (c *controller) observeReplicas(record diskrecord.Record, statuses diskpeers.Statuses, errs map[ids.HostID]error) observation {
+func (c *controller) observeReplicas(record diskrecord.Record, voters []ids.HostID, statuses diskpeers.Statuses, errs map[ids.HostID]error) observation {
 	o := observation{record: record}
 	for _, replica := range record.Replicas {
 		o.replicas = append(o.replicas, replicaObservation{
 			Replica: replica, hostObservation: observeHost(c.node, replica.Host),
 			status: statuses[replica.Host], isMissing: errors.Is(errs[replica.Host], replicastore.ErrNotFound),
+			isNoticeRecent: time.Since(c.noticeTimes[replica.Host]) < waveSpread,
+			isAbandoned:    errs[replica.Host] != nil && c.node.Hosts.Liveness.GetWitnessedSilence(replica.Host, voters) >= lossTimeout,
 		})
 	}
 	return o
@@ -147,7 +233,7 @@ func (c *controller) observeReplicas(record diskrecord.Record, statuses diskpeer
 func observeHost(node diskpeers.Node, host ids.HostID) hostObservation {
 	member, _ := node.Hosts.Members.GetMember(host)
 	state := node.Hosts.GetState(host)
-	return hostObservation{state: state, lifetime: state.GetRemainingLifetime(time.Now()), zone: member.Zone, isOnDemand: member.OnDemand}
+	return hostObservation{state: state, lifetime: state.GetRemainingLifetime(time.Now()), zone: member.Zone, isOnDemand: member.OnDemand, linkRate: member.LinkBytesPerSecond}
 }
 
 func (c *controller) queryWriter(ctx context.Context, record diskrecord.Record) writerState {
@@ -188,13 +274,14 @@ func (c *controller) closeLog(ctx context.Context, record diskrecord.Record) boo
 
 // isLost counts the silence of a host only while the leader was in contact with its group. A disk that was never attached
 // is not lost: a failed creation deletes the replicas before the group.
-func (c *controller) isLost(o observation, writer writerState, voters []ids.HostID) bool {
+func (c *controller) isLost(o observation, writer writerState) bool {
 	isUnavailable := o.record.Log.History.IsUndecided || o.record.HasHadData() && o.isUnavailable(writer == writerRunning && o.record.IsLogWritable())
-	if !hasLasted(&c.unavailableTime, isUnavailable, lossTimeout) && !(isUnavailable && o.hasNoFiles()) || o.record.Lost {
+	isOverdue := hasLasted(&c.unavailableTime, isUnavailable, lossTimeout) || isUnavailable && o.hasNoFiles()
+	if !isOverdue || o.record.Lost {
 		return isUnavailable && o.record.Lost
 	}
 	return !slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
-		return !r.hasAnswered() && !r.isMissing && c.node.Hosts.Liveness.GetWitnessedSilence(r.Host, voters) < lossTimeout
+		return !r.hasAnswered() && !r.isMissing && !r.isAbandoned
 	})
 }
 

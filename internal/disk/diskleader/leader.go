@@ -2,15 +2,18 @@
 //
 // A controller per disk adds replicas, reports which are complete and which are to leave, deletes those that invariant 7 of
 // package diskprotocol permits, trims the ends of earlier logs, closes the log of a dead writer and reports a lost disk.
+// It also moves a fill to a better link, and a replica to a better host.
 // It never chooses the members of an open log, and moves no blocks. Its decisions are the pure functions of plan.go. Each
 // command is a compare-and-swap, so a controller with an outdated record, or a second one, does no harm.
 package diskleader
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/diskpeers"
@@ -21,6 +24,8 @@ type Config struct {
 	Node diskpeers.Node
 	// RankHosts returns usable hosts, best first, for one more replica of a disk. It may return none.
 	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
+	// HasObjectStore reports whether disks get checkpoints.
+	HasObjectStore func() bool
 }
 
 // Leader runs the controllers of one host. It is safe for concurrent use.
@@ -64,16 +69,33 @@ func (l *Leader) Close() {
 
 func (l *Leader) handleGroupChange(group ids.GroupID) {
 	disk := ids.VMID(group.Key)
-	info, _ := l.config.Node.Groups.GetLocalInfo(group)
+	record, info, _ := diskrecord.Type.GetLocal(l.config.Node.Groups, disk)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if running := l.controllers[disk]; running != nil {
-		running.wake.Notify()
+		if running.observeGroup(record, info) {
+			running.wake.Notify()
+		}
 	} else if info.IsLeader && l.ctx.Err() == nil {
 		started := newController(l.config, disk)
 		l.controllers[disk] = started
 		l.goroutines.Go(func() { l.runController(started) })
 	}
+}
+
+// groupState has the parts of a group on which a controller's decisions depend. A writer's commit limit is none of them.
+type groupState struct {
+	version                        diskrecord.Version
+	checkpointRevision             uint64
+	isLeader, isDeleted, isEnabled bool
+	voters                         string
+}
+
+// observeGroup reports whether the group has changed for c. It requires Leader.mu.
+func (c *controller) observeGroup(record diskrecord.Record, info multiraft.GroupInfo) (hasChanged bool) {
+	previous := c.group
+	c.group = groupState{record.GetVersion(), record.Checkpoints.Revision, info.IsLeader, record.Deleted, record.Log.IsEnabled, fmt.Sprint(info.Voters)}
+	return c.group != previous
 }
 
 func (l *Leader) handleHostChange(host ids.HostID) {
@@ -87,6 +109,7 @@ func (l *Leader) handleHostChange(host ids.HostID) {
 }
 
 func (l *Leader) runController(c *controller) {
+	defer c.relocations.Wait()
 	defer c.watches.SetHosts(l.config.Node.Hosts.Liveness, nil)
 	for {
 		record, info, _ := diskrecord.Type.GetLocal(l.config.Node.Groups, c.disk)

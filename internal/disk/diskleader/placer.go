@@ -9,9 +9,9 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 )
@@ -19,8 +19,6 @@ import (
 const (
 	// minAdditionBackoff is the time for which a host that was just tried is skipped.
 	minAdditionBackoff = 2 * time.Second
-	// The search for a better placement is repeated at intervals that double from minSearchInterval on.
-	minSearchInterval = 5 * time.Second
 	// prepareTimeout bounds the wait for a new replica's host, which may have crashed unnoticed.
 	prepareTimeout = time.Second
 )
@@ -32,6 +30,8 @@ type replicaPlacer struct {
 	backoffs map[ids.HostID]diskpeers.Backoff
 	// search delays the next search for a better placement.
 	search diskpeers.Backoff
+	// sharedDisks has the latest complete answer about the disks that have no replica outside the hosts of this one.
+	sharedDisks []diskrisk.Disk
 }
 
 func newReplicaPlacer(config Config, disk ids.VMID) replicaPlacer {
@@ -41,13 +41,18 @@ func newReplicaPlacer(config Config, disk ids.VMID) replicaPlacer {
 // additions has the request for which each host was chosen.
 type additions map[ids.HostID]placement.DiskRequest
 
+// replaceReplicas reports whether it has changed the record.
+func (p *replicaPlacer) replaceReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
+	return p.readmitFormerHost(ctx, o, voters) || p.addReplicas(ctx, o, voters)
+}
+
 // addReplicas reports whether it has changed the record.
 func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
 	kept, added := o.listKeptHosts(), additions{}
 	var addedLifetimes []time.Duration
 	for range o.countMissingReplicas() {
 		request := o.buildDiskRequest(kept, addedLifetimes...)
-		host, isFound := p.selectHost(ctx, request)
+		host, isFound := p.selectHostOutsideZones(ctx, request, o.listCutZones())
 		if !isFound {
 			break
 		}
@@ -56,16 +61,57 @@ func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters [
 	return p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, added))
 }
 
-// restoreMissingReplicas creates the listed replicas that have lost their files, and reports whether it has created any. A
-// member waits until it has left the log: an empty replica could deny an entry in a takeover.
+// restoreMissingReplicas creates the listed replicas that have lost their files, and reports whether it has created any.
 func (p *replicaPlacer) restoreMissingReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
 	restored := additions{}
 	for _, r := range o.replicas {
-		if r.isMissing && !o.record.Log.HasMember(r.Host) && !p.backoffs[r.Host].IsActive(time.Now()) {
+		if r.isMissing && o.mayRestoreReplica(r) && !p.backoffs[r.Host].IsActive(time.Now()) {
 			restored[r.Host] = o.buildDiskRequest(o.listKeptHosts())
 		}
 	}
 	return o.record.HasHadData() && !o.record.Lost && len(p.prepareHosts(ctx, o.record, voters, restored)) > 0
+}
+
+// readmitFormerHost lists a former host again if it has kept its copy, which needs only the writes that it has missed, and may have
+// blocks that the others have lost. It reports whether it has changed the record.
+func (p *replicaPlacer) readmitFormerHost(ctx context.Context, o observation, voters []ids.HostID) bool {
+	if o.isAtFullStrength() || len(o.replicas) >= diskrecord.MaxReplicaCount {
+		return false
+	}
+	for _, host := range slices.Backward(o.record.FormerHosts) {
+		if state := p.Node.Hosts.GetState(host); !state.CanHoldReplica() || state.IsSuspect() || p.backoffs[host].IsActive(time.Now()) {
+			continue
+		}
+		p.backoffs[host] = p.backoffs[host].Extend(minAdditionBackoff, time.Now())
+		statusContext, cancel := context.WithTimeout(ctx, prepareTimeout/2)
+		status, err := diskpeers.CallHost(statusContext, p.Node, diskprotocol.StatusMethod, host, diskprotocol.StatusRequest{Disk: p.disk, BranchID: o.record.GetBranchID()})
+		if cancel(); err != nil || status.IsReadOnly || status.CompleteThrough.IsZero() && status.HoleCount > 0 && !status.HasOnlyBlockHoles {
+			continue
+		}
+		if prepareHost(ctx, p.Node, host, o.record, voters, placement.DiskRequest{Disk: p.disk, IsOptional: true}) == nil {
+			firstReceiver := append(listHosts(o.listReceivers()), 0)[0]
+			_, err := p.Node.ProposeCommand(ctx, p.disk, diskrecord.OrderReplicas(o.record.GetVersion(), insertHost(o.record.ListHosts(), firstReceiver, host)))
+			return err == nil
+		}
+	}
+	return false
+}
+
+// selectHostOutsideZones is selectHost with a preference for hosts in other zones than the given ones.
+func (p *replicaPlacer) selectHostOutsideZones(ctx context.Context, request placement.DiskRequest, zones []string) (ids.HostID, bool) {
+	if len(zones) > 0 {
+		outside := request
+		outside.Excluded = slices.Clone(request.Excluded)
+		for _, member := range p.Node.Hosts.Members.ListMembers() {
+			if slices.Contains(zones, member.Zone) {
+				outside.Excluded = append(outside.Excluded, member.ID)
+			}
+		}
+		if host, isFound := p.selectHost(ctx, outside); isFound {
+			return host, true
+		}
+	}
+	return p.selectHost(ctx, request)
 }
 
 // selectHost returns the best host for request. While writes wait for that replica, it ignores the part of a backoff
@@ -99,23 +145,30 @@ func (p *replicaPlacer) selectHost(ctx context.Context, request placement.DiskRe
 
 // prepareHosts returns the hosts that have a replica afterwards, in the order of their ranks.
 func (p *replicaPlacer) prepareHosts(ctx context.Context, record diskrecord.Record, voters []ids.HostID, added additions) []ids.HostID {
-	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
-	defer cancel()
 	hosts := slices.SortedFunc(maps.Keys(added), func(a, b ids.HostID) int { return cmp.Or(len(added[a].Keep)-len(added[b].Keep), cmp.Compare(a, b)) })
 	for _, host := range hosts {
 		p.backoffs[host] = p.backoffs[host].Extend(minAdditionBackoff, time.Now())
 	}
 	_, errs := diskpeers.CollectResults(ctx, hosts, func(ctx context.Context, host ids.HostID) (struct{}, error) {
 		request := added[host]
-		request.NeededTime = p.Node.EstimateLinkTime(request.SizeBytes)
-		return diskpeers.CallHost(ctx, p.Node, diskprotocol.PrepareMethod, host, diskprotocol.PrepareRequest{
-			Disk: p.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: voters, Demand: request.GetDemand(), MinLifetime: request.MinLifetime,
-		})
+		request.Disk = p.disk
+		return struct{}{}, prepareHost(ctx, p.Node, host, record, voters, request)
 	}, func(map[ids.HostID]struct{}) bool { return false })
 	for _, err := range errs {
 		p.Node.Logger.Debug("host refused a disk replica", "disk", p.disk, "error", err)
 	}
 	return slices.DeleteFunc(hosts, func(host ids.HostID) bool { return errs[host] != nil })
+}
+
+func prepareHost(ctx context.Context, node diskpeers.Node, host ids.HostID, record diskrecord.Record, voters []ids.HostID, request placement.DiskRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	request.NeededTime = node.EstimateLinkTime(record.SizeBytes)
+	_, err := diskpeers.CallHost(ctx, node, diskprotocol.PrepareMethod, host, diskprotocol.PrepareRequest{
+		Disk: request.Disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: voters, Demand: request.GetDemand(),
+		MinLifetime: request.MinLifetime, IsMember: record.Log.HasMember(host),
+	})
+	return err
 }
 
 // commitAdditions reports whether the record has changed. The hosts of a rejected command may be chosen again at once.
@@ -131,34 +184,4 @@ func (p *replicaPlacer) commitAdditions(ctx context.Context, record diskrecord.R
 	}
 	p.Node.Logger.Info("added disk replicas", "disk", p.disk, "hosts", hosts)
 	return true
-}
-
-// improvePlacement adds a replica to a settled disk if it would replace another with a strictly better score, which excludes
-// oscillation. It returns the delay until the next search. The first one is delayed, so that it does not coincide with a
-// change of leader.
-func (p *replicaPlacer) improvePlacement(ctx context.Context, o observation, voters []ids.HostID) time.Duration {
-	now, isFirstCall := time.Now(), p.search.Delay == 0
-	if p.search.IsActive(now) {
-		return p.search.EndTime.Sub(now)
-	}
-	if p.search = p.search.Extend(minSearchInterval, now); isFirstCall {
-		return p.search.Delay
-	}
-	score, candidates := scorePlacement(o.replicas), p.Node.Hosts.ListMembers(hoststate.State.CanHoldReplica)
-	for index := range o.replicas {
-		kept := slices.Delete(slices.Clone(o.replicas), index, index+1)
-		isBetter := func(host ids.HostID) bool {
-			return scorePlacement(append(slices.Clip(kept), replicaObservation{hostObservation: observeHost(p.Node, host)})) > score
-		}
-		if !slices.ContainsFunc(candidates, func(member membership.Member) bool { return isBetter(member.ID) }) {
-			continue
-		}
-		request := o.buildDiskRequest(listHosts(kept))
-		request.IsOptional = true
-		if host, isFound := p.selectHost(ctx, request); isFound && isBetter(host) {
-			p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, additions{host: request}))
-			break
-		}
-	}
-	return p.search.Delay
 }

@@ -29,6 +29,7 @@ type hostObservation struct {
 	lifetime   time.Duration
 	zone       string
 	isOnDemand bool
+	linkRate   int64
 }
 
 // replicaObservation is what the leader knows of one replica.
@@ -38,6 +39,10 @@ type replicaObservation struct {
 	// status is zero unless the replica has answered the poll. isMissing means that its host has denied having it.
 	status    diskprotocol.Status
 	isMissing bool
+	// isNoticeRecent means that the other hosts of its wave may not have reported their notices yet.
+	isNoticeRecent bool
+	// isAbandoned means that its host has been silent for lossTimeout while the leader was in contact with its group.
+	isAbandoned bool
 }
 
 // observation is the input of all decisions. Its statuses were obtained after its record.
@@ -46,6 +51,8 @@ type observation struct {
 	replicas []replicaObservation
 	// inventories is nil unless a replica waits for its deletion beside a write that may be lost.
 	inventories diskpeers.Inventories
+	// risk is zero unless the disk has more than three usable replicas.
+	risk riskAssessment
 }
 
 func (r replicaObservation) hasAnswered() bool { return r.status.Incarnation != 0 }
@@ -92,15 +99,21 @@ func (o observation) isConfirmedComplete(r replicaObservation) bool {
 // isComplete is the next value of Replica.Complete. A member that has not applied the latest Log.Start yet keeps its value, and
 // so does a backed one during an outage of the store.
 func (o observation) isComplete(r replicaObservation) bool {
-	if r.isMissing || !o.receivesWrites(r) || r.status.HoleCount > 0 && !r.status.IsBackedBy(o.record.Checkpoints) {
+	if o.record.Lost { // The report then names the hosts that had the disk last.
+		return r.Complete
+	} else if r.isMissing || !o.receivesWrites(r) {
 		return false
 	}
-	return r.Complete || o.isConfirmedComplete(r) || r.status.HasBackedHistory(o.record)
+	isRefuted := r.status.HoleCount > 0 && !r.status.IsBackedBy(o.record.Checkpoints) && !r.status.HasOnlyBlockHoles
+	return r.Complete && !isRefuted || o.hasHistory(r)
 }
 
 // isBacked reports whether Replica.Backing is to be set.
 func (o observation) isBacked(r replicaObservation) bool {
-	return o.isComplete(r) && (r.status.HoleCount > 0 || r.IsBacked() && !o.isConfirmedComplete(r))
+	if !r.hasAnswered() {
+		return r.IsBacked() && o.isComplete(r)
+	}
+	return o.isComplete(r) && r.status.IsBackedBy(o.record.Checkpoints)
 }
 
 func (o observation) listLastingCopies() []replicaObservation {
@@ -116,6 +129,13 @@ func (o observation) countMissingReplicas() int {
 	}
 	missingCount := max(diskrecord.TargetReplicaCount-len(usable), diskrecord.MinCopyCount-len(o.listKeptHosts()), 0)
 	return min(missingCount, diskrecord.MaxReplicaCount-len(o.replicas))
+}
+
+// mayDelayReplacement reports whether the disk has three complete replicas that answer heartbeats, of which one is on a leaving host.
+func (o observation) mayDelayReplacement() bool {
+	healthy := o.selectReplicas(func(r replicaObservation) bool { return r.Complete && !r.state.IsSuspect() && r.isWritable() })
+	hasThreeCopies := len(o.replicas) == diskrecord.TargetReplicaCount && len(healthy) == len(o.replicas)
+	return hasThreeCopies && !o.record.Lost && !o.record.Log.IsSuspended && len(o.listKeptHosts()) == diskrecord.MinCopyCount
 }
 
 // buildDiskRequest describes one more replica beside those on kept. While the disk has fewer than two on staying hosts, a
@@ -139,8 +159,41 @@ func (o observation) listKeptHosts() []ids.HostID {
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && !r.state.IsSuspect() }))
 }
 
-// scorePlacement prefers more zones, and then an on-demand host.
-func scorePlacement(replicas []replicaObservation) (score int) {
+// listCutZones returns the zones that a writer with too few members seems unable to reach, although the leader does.
+func (o observation) listCutZones() (zones []string) {
+	for _, r := range o.replicas {
+		if r.IsLagging && !r.state.IsSuspect() && len(o.listKeptHosts()) < diskrecord.MinCopyCount {
+			zones = append(zones, r.zone)
+		}
+	}
+	return zones
+}
+
+// listReceivers returns the staying replicas that fill more than single blocks, and count as no copy yet.
+func (o observation) listReceivers() []replicaObservation {
+	return o.selectReplicas(func(r replicaObservation) bool {
+		return r.isUsable() && !r.IsLeaving && !o.isComplete(r) && r.status.HoleCount > 0 && !r.status.HasOnlyBlockHoles
+	})
+}
+
+// mayRestoreReplica reports whether the missing replica r may be created again. An empty member would hide that the disk is lost,
+// unless another replica has the history.
+func (o observation) mayRestoreReplica(r replicaObservation) bool {
+	return !o.record.Log.HasMember(r.Host) || slices.ContainsFunc(o.replicas, o.hasHistory)
+}
+
+// hasHistory reports whether r has every write up to Log.Start, with the checkpoint, except in blocks that no answer has.
+func (o observation) hasHistory(r replicaObservation) bool {
+	return r.status.HasFullHistory(o.record) || r.status.HasBackedHistory(o.record) || o.lacksOnlyLostBlocks(r)
+}
+
+func (o observation) lacksOnlyLostBlocks(r replicaObservation) bool {
+	isFilled := r.status.HoleCount == 0 && r.status.IsDamaged || r.status.HasOnlyBlockHoles && r.status.IsFillBlocked
+	return isFilled && !r.status.Applied.IsBefore(o.record.Log.Start)
+}
+
+// scoreSpread prefers more zones, and then an on-demand host.
+func scoreSpread(replicas []replicaObservation) (score int) {
 	for index, r := range replicas {
 		if !slices.ContainsFunc(replicas[:index], func(other replicaObservation) bool { return other.zone == r.zone }) {
 			score += 2
@@ -169,7 +222,7 @@ func (o observation) selectBestReplicas(candidates []replicaObservation) (best [
 				}
 			}
 		}
-		if score := scorePlacement(subset); cmp.Or(score-bestScore, completeCount-bestCompleteCount) > 0 {
+		if score := o.risk.scorePlacement(subset); cmp.Or(score-bestScore, completeCount-bestCompleteCount) > 0 {
 			best, bestScore, bestCompleteCount = subset, score, completeCount
 		}
 	}
@@ -177,24 +230,56 @@ func (o observation) selectBestReplicas(candidates []replicaObservation) (best [
 }
 
 // listLeavingHosts returns the replicas on leaving hosts that two others outlast, and those that three lasting copies have made surplus. A
-// better placement that is still being filled is not surplus.
+// better placement that is still being filled is not surplus. A fill that has moved to another host is.
 func (o observation) listLeavingHosts() []ids.HostID {
 	lasting := o.selectBestReplicas(o.listLastingCopies())
-	kept := listHosts(slices.Concat(lasting, o.selectBestReplicas(o.selectReplicas(replicaObservation.isUsable))))
+	usable, largestBytes := o.selectReplicas(replicaObservation.isUsable), int64(0)
+	kept := listHosts(slices.Concat(lasting, o.selectBestReplicas(usable)))
+	for _, r := range o.replicas {
+		largestBytes = max(largestBytes, r.status.StoredBytes)
+	}
+	isSuperseded := func(r replicaObservation) bool {
+		precedingCount := len(slices.DeleteFunc(listHosts(usable[:max(slices.Index(listHosts(usable), r.Host), 0)]), o.isSilent))
+		isUnfilled := !o.isComplete(r) && (r.IsLeaving || r.hasAnswered() && hasBarelyBegun(r.status.StoredBytes, largestBytes))
+		return precedingCount >= diskrecord.TargetReplicaCount && isUnfilled && (lasting == nil || !slices.Contains(kept, r.Host))
+	}
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
 		outlasting := o.selectReplicas(func(other replicaObservation) bool {
 			return other.isWritable() && copyrank.Outlasts(other.lifetime, r.lifetime)
 		})
-		return r.state.IsLeaving() && len(outlasting) >= diskrecord.MinCopyCount || lasting != nil && !slices.Contains(kept, r.Host)
+		return r.state.IsLeaving() && len(outlasting) >= diskrecord.MinCopyCount || lasting != nil && !slices.Contains(kept, r.Host) || isSuperseded(r)
 	}))
 }
 
+func (o observation) isSilent(host ids.HostID) bool {
+	return slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return r.Host == host && !r.hasAnswered() })
+}
+
+// isAtFullStrength reports whether three staying replicas have confirmed every write, without the checkpoint.
+func (o observation) isAtFullStrength() bool {
+	return len(o.listLastingCopies()) >= diskrecord.TargetReplicaCount
+}
+
+// findAbandonedHost returns a replica that nothing should wait for any more, although invariant 7 does not permit its deletion: it keeps
+// a full list from getting a replica, or the reads of a block that the others have lost from failing.
+func (o observation) findAbandonedHost() (host ids.HostID, isFound bool) {
+	abandoned := o.selectReplicas(func(r replicaObservation) bool { return r.isAbandoned && !o.record.Log.HasMember(r.Host) })
+	holders := o.selectReplicas(func(r replicaObservation) bool { return o.hasHistory(r) && o.receivesWrites(r) })
+	isListFull := len(o.replicas) == diskrecord.MaxReplicaCount && len(holders) > 0
+	hasLostBlocks := len(holders) >= diskrecord.MinCopyCount && !slices.ContainsFunc(holders, func(r replicaObservation) bool { return !o.lacksOnlyLostBlocks(r) })
+	if len(abandoned) == 0 || !isListFull && !hasLostBlocks {
+		return 0, false
+	}
+	return abandoned[0].Host, true
+}
+
 // listDeletableHosts keeps a silent replica until it has been replaced, because it needs only the missed blocks if it returns.
+// A replica with a recent notice and no successor stays, because its host may be one of three senders of the last copy.
 func (o observation) listDeletableHosts() []ids.HostID {
 	isCrowded := len(o.replicas) >= crowdedReplicaCount && len(o.listLastingCopies()) >= diskrecord.MinCopyCount
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
 		isUnneeded := r.IsLeaving || r.isMissing || isCrowded && !r.isUsable()
-		return isUnneeded && !o.record.Log.HasMember(r.Host)
+		return isUnneeded && !o.record.Log.HasMember(r.Host) && (!r.isNoticeRecent || o.isAtFullStrength())
 	}))
 }
 
@@ -257,14 +342,20 @@ func (o observation) listDeletionsByInventory(hosts []ids.HostID) (commands []di
 func (o observation) planCommand() (command diskrecord.Command, isNeeded bool) {
 	record, version, copies := o.record, o.record.GetVersion(), o.listCopyReports()
 	complete, backed, leaving := listHosts(o.selectReplicas(o.isComplete)), listHosts(o.selectReplicas(o.isBacked)), o.listLeavingHosts()
-	recordedLeaving := listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.IsLeaving }))
-	if !slices.Equal(complete, record.ListCompleteHosts()) || !slices.Equal(backed, record.ListBackedHosts()) || !slices.Equal(leaving, recordedLeaving) {
-		return diskrecord.ReportReplicas(version, complete, leaving, backed...), true
+	isReported := slices.Equal(complete, record.ListCompleteHosts()) && slices.Equal(backed, record.ListBackedHosts()) && slices.Equal(leaving, record.ListLeavingHosts())
+	if !isReported || o.isAtFullStrength() && len(record.FormerHosts) > 0 {
+		command = diskrecord.ReportReplicas(version, complete, leaving, backed...)
+		command.Log.IsAtFullStrength = o.isAtFullStrength()
+		return command, true
 	}
 	for _, command := range o.listDeletions(o.listDeletableHosts()) {
 		if trial := record; diskrecord.Apply(&trial, command) == nil {
+			command.Log.IsAtFullStrength = o.isAtFullStrength()
 			return command, true
 		}
+	}
+	if host, isFound := o.findAbandonedHost(); isFound {
+		return diskrecord.ForgetReplica(version, host), true
 	}
 	if len(record.Ends) >= minTrimmedEndCount && record.HasCopiesThrough(record.Ends[0], copies) {
 		return diskrecord.TrimEnds(version, copies), true
@@ -285,8 +376,7 @@ func (o observation) needsMemberChange() bool {
 
 // isSettled reports whether only a change of the record or of a host can give the controller work.
 func (o observation) isSettled() bool {
-	isAtFullStrength := len(o.replicas) == diskrecord.TargetReplicaCount && len(o.listLastingCopies()) == len(o.replicas)
-	return isAtFullStrength && !o.record.Lost && !o.needsMemberChange()
+	return o.isAtFullStrength() && len(o.replicas) == diskrecord.TargetReplicaCount && !o.record.Lost && !o.needsMemberChange()
 }
 
 // hasNoFiles reports whether every host has denied having its replica.

@@ -3,6 +3,7 @@ package diskpeers
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,6 +65,9 @@ func (n Node) PollReplicas(ctx context.Context, record diskrecord.Record, reques
 	})
 }
 
+// ListHosts returns the hosts that have answered, in ascending order.
+func (s Statuses) ListHosts() []ids.HostID { return slices.Sorted(maps.Keys(s)) }
+
 // FindError returns an element of errs that matches target, or nil.
 func FindError(errs map[ids.HostID]error, target error) error {
 	for _, err := range errs {
@@ -101,10 +105,11 @@ func hasReachedCommitLimit(status diskprotocol.Status, log diskrecord.Log) bool 
 	return log.HasCommitLimit && !head.IsBefore(log.CommitLimit)
 }
 
-// IsHistoryMissing reports whether some committed writes can only be on replicas of record that have not answered.
+// IsHistoryMissing reports whether some committed writes can only be on replicas of record that have not answered. The loss
+// of single blocks does not count: their reads fail alone.
 func (s Statuses) IsHistoryMissing(record diskrecord.Record) bool {
 	return len(s) < len(record.Replicas) && !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
 		status, hasAnswered := s[replica.Host]
-		return hasAnswered && !status.IsFillBlocked
+		return hasAnswered && (!status.IsFillBlocked || status.HasOnlyBlockHoles)
 	})
 }

@@ -46,6 +46,8 @@ type PrepareRequest struct {
 	Demand copyrank.Demand `cbor:"5,keyasint,omitzero"`
 	// MinLifetime, if positive, lets a leaving host with that remaining lifetime accept the replica; see placement.RetainHost.
 	MinLifetime time.Duration `cbor:"6,keyasint,omitempty"`
+	// IsMember reports that the log names the host, whose files were lost. A new replica then has Status.MayLackEntries.
+	IsMember bool `cbor:"50,keyasint,omitempty"`
 }
 
 // DeleteRequest deletes a replica.

@@ -3,13 +3,10 @@ package diskservice
 import (
 	"context"
 	"fmt"
-	"slices"
-	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/conversion"
@@ -51,7 +48,7 @@ func openLogService(config blockstore.Config) (*logService, error) {
 	s.Recoverer = diskrecovery.New(node, s.checkpointClient)
 	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
 	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)
-	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts})
+	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts, HasObjectStore: s.HasObjectStore})
 	s.converter = conversion.Start(conversion.Config{
 		Node: node, Engine: server.GetEngine(), Removals: config.Removals, HighWaterMarks: server.GetInitialHighWaterMarks(), TrackReplica: server.TrackReplica,
 	})
@@ -84,31 +81,6 @@ func (s *logService) ValidateNotLost(ctx context.Context, disk ids.VMID) error {
 }
 
 func (s *logService) GetUsage() blockstore.Usage { return blockstore.Usage(s.Server.GetUsage()) }
-
-// ListLastCopies counts each disk at its full size. It knows only the disks in whose groups the host votes.
-func (s *logService) ListLastCopies(revokedHosts []ids.HostID) (disks []diskrisk.Disk) {
-	isStaying := func(host ids.HostID) bool {
-		return s.node.Hosts.GetState(host).IsStable() && !slices.Contains(revokedHosts, host)
-	}
-	for _, disk := range s.Server.GetUsage().Replicas {
-		record, _, _ := diskrecord.Type.GetLocal(s.node.Groups, disk)
-		if hosts := record.ListCompleteHosts(); slices.Contains(hosts, s.node.Transport.GetHost()) && !slices.ContainsFunc(hosts, isStaying) {
-			disks = append(disks, diskrisk.Disk{ID: disk, Hosts: hosts, Bytes: record.SizeBytes})
-		}
-	}
-	return disks
-}
-
-// EstimateLastCopyTime assumes that the local link alone carries every disk.
-func (s *logService) EstimateLastCopyTime(disks []diskrisk.Disk) (uplinkTime, completionTime time.Duration) {
-	for _, disk := range disks {
-		uplinkTime += s.node.EstimateLinkTime(disk.Bytes)
-	}
-	return uplinkTime, uplinkTime
-}
-
-// ExpectReturn has no effect: a host that restarts after its drain receives whole new replicas.
-func (s *logService) ExpectReturn() {}
 
 func (s *logService) handleGroupChange(group ids.GroupID) {
 	if record, _, exists := diskrecord.Type.GetLocal(s.node.Groups, ids.VMID(group.Key)); exists {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
 	"evac/internal/network/linksched"
 )
 
@@ -50,6 +52,24 @@ func (r *Receiver) CountFillsUpTo(rank copyrank.Rank) (fillCount int) {
 		}
 	}
 	return fillCount
+}
+
+// DescribeFill returns the current job of disk, or nil.
+func (r *Receiver) DescribeFill(disk ids.VMID) *diskprotocol.QueuedFill {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fill, exists := r.fills[disk]
+	if !exists {
+		return nil
+	}
+	queued := &diskprotocol.QueuedFill{Rank: fill.Rank, TimeToDeadline: fill.TimeToDeadline, RemainingBytes: fill.RemainingBytes, Age: time.Since(fill.StartTime)}
+	order := copyrank.SelectPriority(fill).Order
+	for otherDisk, other := range r.fills {
+		if cmp.Or(cmp.Compare(copyrank.SelectPriority(other).Order, order), cmp.Compare(otherDisk, disk)) < 0 {
+			queued.PrecedingCount, queued.PrecedingTime = queued.PrecedingCount+1, queued.PrecedingTime+other.NeededTime
+		}
+	}
+	return queued
 }
 
 // updateFill records the state of the job of disk, and returns it with NeededTime and IsLate.

@@ -25,6 +25,8 @@ const (
 	// A replica waits this long for reservations to end, which is a part of the leader's timeout.
 	reservationWaitTime     = 300 * time.Millisecond
 	reservationPollInterval = 20 * time.Millisecond
+	// secondCopyWaitTime replaces reservationWaitTime before a second copy yields, and spans several requests.
+	secondCopyWaitTime = 2 * time.Second
 )
 
 // spaceClaim is the size that the replica of a disk is about to have.
@@ -33,6 +35,10 @@ type spaceClaim struct {
 	sizeBytes int64
 	// expiryTime is zero for a creation that is in progress.
 	expiryTime time.Time
+	// isWaiting is set while space is being freed for a replica of rank. demandTime is when that first waited for reservations.
+	isWaiting  bool
+	rank       copyrank.Rank
+	demandTime time.Time
 }
 
 // capacity admits replicas, growths and reservations.
@@ -57,6 +63,8 @@ func (c *capacity) registerAdmissionHandlers() {
 	diskprotocol.ReserveGrowthMethod.Handle(t, c.handleReserveGrowth)
 	placement.DiskLoadMethod.Handle(t, c.handleDiskLoad)
 	placement.SharedDisksMethod.Handle(t, c.replicas.handleSharedDisks)
+	diskprotocol.BacklogMethod.Handle(t, c.replicas.handleBacklog)
+	diskprotocol.ClaimMethod.Handle(t, c.replicas.handleClaim)
 }
 
 func (c *capacity) getReserveBytes() int64 {
@@ -133,41 +141,99 @@ func (c *capacity) removeClaims(isRemoved func(*spaceClaim) bool) {
 	c.claims = slices.DeleteFunc(c.claims, isRemoved)
 }
 
-// demandSpace asks the owners of reservations to release them, and reports whether claim would fit then.
-func (c *capacity) demandSpace(claim spaceClaim) bool {
+// demandSpace asks the owners of reservations to release them for claim. It returns for how long its disk has waited.
+func (c *capacity) demandSpace(claim spaceClaim) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.validateSpaceLocked(c.getMissingBytes(claim), -c.replicas.engine.GetReservedBytes()) != nil {
-		return false
+	now := time.Now()
+	claim.expiryTime, claim.demandTime = now.Add(demandLifetime), now
+	if previous := c.demands[claim.disk]; now.Before(previous.expiryTime) {
+		claim.demandTime = previous.demandTime
 	}
-	claim.expiryTime = time.Now().Add(demandLifetime)
 	c.demands[claim.disk] = claim
 	c.demanded.Notify()
-	return true
+	return now.Sub(claim.demandTime)
+}
+
+// tryGrant returns the bytes that the waiting claim lacks beside the granted ones and those of earlier ranks, or grants it and returns zero.
+func (c *capacity) tryGrant(claim *spaceClaim) (missingBytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	missingBytes = c.getUsedBytesLocked() - c.replicas.config.CapacityBytes
+	for _, other := range c.claims {
+		if other != claim && other.isWaiting && other.rank >= claim.rank {
+			missingBytes -= c.getMissingBytes(*other)
+		}
+	}
+	if claim.isWaiting = missingBytes > 0 && c.getMissingBytes(*claim) > 0; !claim.isWaiting {
+		return 0
+	}
+	return missingBytes
+}
+
+// claimByRank is claimSpace for a replica that may displace others. It counts claim even if it fails, so that no later rank takes
+// the space that is being freed.
+func (c *capacity) claimByRank(ctx context.Context, claim *spaceClaim, demand copyrank.Demand) error {
+	if err := replicastore.ValidateSize(claim.sizeBytes); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	claim.rank, claim.isWaiting, c.claims = demand.Rank, true, append(c.claims, claim)
+	c.mu.Unlock()
+	for missingBytes := c.tryGrant(claim); missingBytes > 0; missingBytes = c.tryGrant(claim) {
+		if !c.freeSpace(ctx, *claim, demand, missingBytes) {
+			return fmt.Errorf("%d bytes requested, %d bytes missing beside the copies of earlier ranks: %w", claim.sizeBytes, missingBytes, replicastore.ErrNoCapacity)
+		}
+	}
+	return nil
+}
+
+// freeSpace waits for reservations to end, or displaces one copy, provided that missingBytes can be freed. It reports whether it has done so.
+func (c *capacity) freeSpace(ctx context.Context, claim spaceClaim, demand copyrank.Demand, missingBytes int64) bool {
+	copies := c.replicas.listLocalCopies(claim.disk)
+	occupancy := c.replicas.computeOccupancy(copies)
+	victim, isFeasible := demand.FindVictimRank(occupancy, missingBytes)
+	if isFeasible && occupancy[copyrank.Standby] > 0 {
+		waitTime := c.demandSpace(claim)
+		if waitTime < reservationWaitTime {
+			return workqueue.SleepWhileActive(ctx, reservationPollInterval)
+		}
+		// Reservations that are slow to end must not cost a deadline.
+		occupancy[copyrank.Standby] = 0
+		victim, isFeasible = demand.FindVictimRank(occupancy, missingBytes)
+		isFeasible = isFeasible && (victim > copyrank.Second || waitTime >= secondCopyWaitTime)
+	}
+	return isFeasible && slices.ContainsFunc(copies, func(listed localCopy) bool {
+		return listed.rank >= min(victim, copyrank.Third) && demand.MayDisplace(listed.rank) && listed.yieldSpace(ctx, claim.disk)
+	})
+}
+
+// admitReplica claims the space of request, if the host takes such a replica.
+func (c *capacity) admitReplica(ctx context.Context, claim *spaceClaim, request diskprotocol.PrepareRequest) error {
+	r := c.replicas
+	state := r.config.Node.Hosts.GetState(r.host)
+	switch demand := request.Demand.AdjustToHost(state.GetRemainingLifetime(time.Now())); {
+	case request.Version == (diskrecord.Version{}):
+		return c.claimSpace(claim, c.getReserveBytes())
+	case state.IsLeaving() && (request.MinLifetime == 0 || placement.RetainHost(ctx, r.config.Node.Transport, r.host, request.MinLifetime) != nil):
+		return fmt.Errorf("host %s is leaving: %w", r.host, replicastore.ErrNoCapacity)
+	case !demand.Rank.IsUrgent() && r.storageBackoff.isActive():
+		return fmt.Errorf("host %s takes no third copy during the backoff after a failure of its storage: %w", r.host, replicastore.ErrNoCapacity)
+	case demand.MayDisplace(copyrank.Standby):
+		return c.claimByRank(ctx, claim, demand)
+	}
+	return c.claimSpace(claim, 0)
 }
 
 func (c *capacity) handlePrepare(ctx context.Context, _ ids.HostID, request diskprotocol.PrepareRequest) (struct{}, error) {
-	r, isNewDisk, reserveBytes := c.replicas, request.Version == (diskrecord.Version{}), int64(0)
-	state := r.config.Node.Hosts.GetState(r.host)
-	if isNewDisk {
-		reserveBytes = c.getReserveBytes()
-	} else if state.IsLeaving() && (request.MinLifetime == 0 || placement.RetainHost(ctx, r.config.Node.Transport, r.host, request.MinLifetime) != nil) {
-		return struct{}{}, fmt.Errorf("host %s is leaving: %w", r.host, replicastore.ErrNoCapacity)
-	}
-	mayDemand := !isNewDisk && request.Demand.AdjustToHost(state.GetRemainingLifetime(time.Now())).MayDisplace(copyrank.Standby)
 	claim := &spaceClaim{disk: request.Disk, sizeBytes: request.SizeBytes}
-	err := c.claimSpace(claim, reserveBytes)
-	for deadline := time.Now().Add(reservationWaitTime); mayDemand && errors.Is(err, replicastore.ErrNoCapacity); {
-		if !c.demandSpace(*claim) || time.Now().After(deadline) || !workqueue.SleepWhileActive(ctx, reservationPollInterval) {
-			break
-		}
-		err = c.claimSpace(claim, reserveBytes)
-	}
-	if err != nil {
-		return struct{}{}, err
-	}
 	defer c.removeClaims(func(other *spaceClaim) bool { return other == claim })
-	return struct{}{}, r.prepareCopy(ctx, request)
+	err := c.admitReplica(ctx, claim, request)
+	if err == nil {
+		err = c.replicas.prepareCopy(ctx, request)
+		c.replicas.storageBackoff.observeError(err)
+	}
+	return struct{}{}, err
 }
 
 // prepareCopy creates the copy of an admitted request, or keeps the existing one.
@@ -188,7 +254,11 @@ func (r *replicaSet) prepareCopy(ctx context.Context, request diskprotocol.Prepa
 		}
 	}
 	isNew := errors.Is(err, replicastore.ErrNotFound)
-	local, err := r.engine.CreateCopy(ctx, request.Disk, request.SizeBytes)
+	createCopy := r.engine.CreateCopy
+	if request.IsMember {
+		createCopy = r.engine.RecreateCopy
+	}
+	local, err := createCopy(ctx, request.Disk, request.SizeBytes)
 	if err == nil && isNew {
 		t.verification.markVerified(local.GetIncarnation())
 		r.marks.exposeRollback(local)
@@ -214,14 +284,14 @@ func (c *capacity) handleDiskLoad(_ context.Context, _ ids.HostID, request place
 	r := c.replicas
 	_, err := r.engine.GetCopy(request.Disk)
 	load := placement.DiskLoad{
-		CapacityBytes: r.config.CapacityBytes, ReserveBytes: c.getReserveBytes(), HasReplica: err == nil, HasStorageFailed: r.engine.GetWriteError() != nil,
+		CapacityBytes: r.config.CapacityBytes, ReserveBytes: c.getReserveBytes(), HasReplica: err == nil,
+		HasStorageFailed: r.engine.GetWriteError() != nil || r.storageBackoff.isActive(), Occupancy: r.computeOccupancy(r.listLocalCopies(request.Disk)),
 		Host: r.config.Node.Hosts.GetState(r.host).BuildReport(time.Now()), PrecedingCopyCount: r.receiver.CountFillsUpTo(copyrank.ComputeRank(len(request.Keep))),
 	}
 	if len(request.Keep) == diskrecord.TargetReplicaCount-1 {
 		subject := placement.SharedDisk{Disk: diskrisk.Disk{ID: request.Disk, Hosts: append(request.Keep, r.host)}}
 		load.SharedDisks = r.announcements.AnswerRequest(placement.SharedDisksRequest{Subject: subject}, r.listRecordedDisks)
 	}
-	load.Occupancy[copyrank.Standby] = r.engine.GetReservedBytes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	load.UsedBytes = c.getUsedBytesLocked()

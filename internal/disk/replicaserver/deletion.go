@@ -41,18 +41,31 @@ func (t *tracker) deleteCopy(ctx context.Context, local *replicastore.Copy, evid
 	if err != nil {
 		return err
 	}
+	if err := t.beginDeletion(validateLocked); err != nil {
+		return err
+	}
+	return t.finishDeletion(ctx, local, permit, nil)
+}
+
+// beginDeletion makes the copy reject all requests until finishDeletion, if validateLocked returns nil.
+func (t *tracker) beginDeletion(validateLocked func() error) error {
 	t.stateMu.Lock()
-	if err = validateLocked(); err == nil && t.isDeleting {
+	defer t.stateMu.Unlock()
+	err := validateLocked()
+	if err == nil && t.isDeleting {
 		err = fmt.Errorf("disk %s: %w", t.disk, errDeleting)
 	}
 	t.isDeleting = t.isDeleting || err == nil
-	t.stateMu.Unlock()
-	if err != nil {
-		return err
+	return err
+}
+
+// finishDeletion deletes local unless err, the failure to obtain permit, is set.
+func (t *tracker) finishDeletion(ctx context.Context, local *replicastore.Copy, permit removal.Permit, err error) error {
+	if err == nil {
+		// A submitted deletion rejects all later changes of the copy, also if it times out here.
+		err = local.Delete(context.WithoutCancel(ctx), permit)
+		t.isUndeletable.Store(errors.Is(err, replicastore.ErrStorageFailed))
 	}
-	// A submitted deletion rejects all later changes of the copy, also if it times out here.
-	err = local.Delete(context.WithoutCancel(ctx), permit)
-	t.isUndeletable.Store(errors.Is(err, replicastore.ErrStorageFailed))
 	t.stateMu.Lock()
 	defer t.stateMu.Unlock()
 	if t.isDeleting = false; err == nil {
@@ -139,10 +152,19 @@ func (t *tracker) collectUnlistedCopy(ctx context.Context, local *replicastore.C
 	if !content.HasProgress {
 		return t.deleteCopy(ctx, local, content, validateLocked)
 	}
+	if t.mayReturn(record) {
+		return nil
+	}
 	if err = t.deleteCopy(ctx, local, t.collectEvidence(ctx, local, record), validateLocked); err != nil && !t.isUndeletable.Load() {
 		t.quarantineCopy()
 	}
 	return err
+}
+
+// mayReturn reports whether the leader may list the copy again, which then needs only the writes that it has missed.
+func (t *tracker) mayReturn(record diskrecord.Record) bool {
+	isStaying := !t.config.Node.Hosts.GetState(t.host).IsLeaving() || t.isReturning.Load()
+	return isStaying && slices.Contains(record.FormerHosts, t.host) && t.engine.GetWriteError() == nil
 }
 
 // validateUnneededLocked returns nil unless a request may rely on a later record than that of version, which does not list the copy.

@@ -14,10 +14,41 @@ func (h *testHost) hasFiles(disk ids.VMID) bool {
 	return slices.Contains(h.server.GetUsage().Replicas, disk)
 }
 
-// deleteReplica removes host from the record on the evidence of hosts[1] and hosts[2].
-func (c *testCluster) deleteReplica(host *testHost) {
+// buildDeletion removes host from the record on the evidence of hosts[1] and hosts[2].
+func (c *testCluster) buildDeletion(host *testHost) diskrecord.Command {
 	copies := []diskrecord.CopyReport{{Host: c.hosts[1].id, CompleteThrough: c.committed}, {Host: c.hosts[2].id, CompleteThrough: c.committed}}
-	c.propose(diskrecord.DeleteReplicas(c.record.GetVersion(), copies, host.id))
+	return diskrecord.DeleteReplicas(c.record.GetVersion(), copies, host.id)
+}
+
+// deleteReplica leaves host no reason to expect that it is listed again.
+func (c *testCluster) deleteReplica(host *testHost) {
+	deletion := c.buildDeletion(host)
+	deletion.Log.IsAtFullStrength = true
+	c.propose(deletion)
+}
+
+func TestFormerHostKeepsItsCopyUnlessItLeavesForGood(t *testing.T) {
+	for name, isReturning := range map[string]bool{"restart": true, "departure": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, func(c *testCluster) {
+				former := c.hosts[0]
+				c.writeBlocks(0, 10)
+				if c.closeLog(); isReturning {
+					former.server.ExpectReturn()
+				}
+				former.setNotice(time.Hour)
+				c.propose(c.buildDeletion(former))
+				time.Sleep(time.Minute)
+				if usage := former.server.GetUsage(); former.hasFiles(testDisk) != isReturning || len(usage.Quarantined) > 0 {
+					c.Fatalf("usage is %+v, expected the copy only before a restart, and no quarantine", usage)
+				}
+				report := diskrecord.ReportReplicas(c.record.GetVersion(), c.record.ListHosts(), nil)
+				report.Log.IsAtFullStrength = true
+				c.propose(report)
+				c.waitUntil("the copy is deleted", func() bool { return !former.hasFiles(testDisk) })
+			})
+		})
+	}
 }
 
 func TestUnlistedCopyIsDeletedOnlyBesideTwoCompleteReplicas(t *testing.T) {

@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"evac/internal/base/workqueue"
@@ -46,6 +47,7 @@ func (t *tracker) fillCopy(ctx context.Context) {
 		}
 		switch {
 		case err != nil:
+			t.storageBackoff.observeError(err)
 			t.config.Node.Logger.Debug("disk fill is delayed", "disk", t.disk, "error", err)
 			// The delay ignores wake-ups, and is random so that the receivers of one source do not retry together.
 			workqueue.SleepWhileActive(ctx, retryInterval/2+rand.N(retryInterval))
@@ -63,7 +65,9 @@ func (t *tracker) fillCopy(ctx context.Context) {
 	}
 }
 
+// getFillableCopy excludes a leaving copy outside the log whose first fill has not ended: other replicas need that link time.
 func (t *tracker) getFillableCopy() (*replicastore.Copy, replicastore.CopyStatus, bool) {
-	local, status, _, isListed := t.getListedCopy()
-	return local, status, isListed && !status.IsReadOnly
+	local, status, record, isListed := t.getListedCopy()
+	isAbandoned := slices.Contains(record.ListLeavingHosts(), t.host) && !record.Log.HasMember(t.host) && lacksEarliestWrites(status)
+	return local, status, isListed && !status.IsReadOnly && !isAbandoned
 }

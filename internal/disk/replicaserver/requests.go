@@ -75,7 +75,7 @@ func (h *requestHandler) appendPart(ctx context.Context, from ids.HostID, part d
 	if err = local.MarkImporting(ctx, part.Version, part.IsImporting, part.Committed); err == nil {
 		err = local.Append(ctx, part.Version.GetWriter(), part.Committed, part.Entry)
 	}
-	if errors.Is(err, diskrecord.ErrStaleEpoch) {
+	if h.replicas.storageBackoff.observeError(err); errors.Is(err, diskrecord.ErrStaleEpoch) {
 		h.staleWriteCount.Add(int64(len(part.Entry.Blocks) + len(part.Entry.Discards)))
 	}
 	// A remote writer has a window, so a late answer slows it while bulk transfers need the downlink. At other times its own host paces it.
@@ -113,7 +113,7 @@ func describeCopy(local replicastore.CopyStatus, isVerified, isFillBlocked bool)
 	status := diskprotocol.Status{
 		Incarnation: local.Incarnation, Applied: held.Applied, HoleCount: held.CountHoles(), MayLackEntries: local.MayLackEntries,
 		IsReadOnly: local.IsReadOnly, IsFillBlocked: isFillBlocked && len(held.Holes) > 0, StoredBytes: local.StoredBytes,
-		IsDamaged: local.DamagedExtentCount > 0,
+		IsDamaged: local.DamagedExtentCount > 0, HasOnlyBlockHoles: len(held.Holes) > 0 && held.Holes[len(held.Holes)-1].End != coverage.EndOfDisk,
 	}
 	switch {
 	case !isVerified, local.DamagedExtentCount > 0:

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -91,6 +92,10 @@ type replicaSet struct {
 	ctx           context.Context
 	announcements placement.DiskAnnouncements
 
+	storageBackoff storageBackoff
+	// isReturning is set by ExpectReturn.
+	isReturning atomic.Bool
+
 	checkpointClient *checkpointer.Client
 	scheduler        *checkpointer.Scheduler
 
@@ -153,6 +158,10 @@ func (s *Server) ObserveRecord(disk ids.VMID, record diskrecord.Record) {
 		t.observeRecord(record)
 	}
 }
+
+// ExpectReturn makes the host keep the files of the replicas that leave their records although it is leaving, so that they
+// need only the missed writes after its restart.
+func (s *Server) ExpectReturn() { s.replicas.isReturning.Store(true) }
 
 // GetSyncLatency returns how long the local replicas currently wait for a sync.
 func (s *Server) GetSyncLatency() time.Duration { return s.engine.GetSyncLatency() }

@@ -27,6 +27,8 @@ const (
 	auditInterval = 30 * time.Second
 	// localAuditInterval replaces it for reads on a host that has a replica of the disk's group, because a read wakes an idle group.
 	localAuditInterval = 5 * time.Minute
+	// formerCopyInterval is the period at which a copy that may be listed again checks that.
+	formerCopyInterval = 2 * time.Second
 	// additionTimeout is the time for which a prepared replica waits to be added to the record.
 	additionTimeout = 15 * time.Second
 	// creationTimeout is the time for which an empty replica waits for its group to exist.
@@ -179,6 +181,7 @@ func (t *tracker) followRecord(ctx context.Context) {
 		if err == nil {
 			failureDelay = retryInterval
 		} else {
+			t.storageBackoff.observeError(err)
 			t.config.Node.Logger.Debug("disk replica does not follow its record yet", "disk", t.disk, "error", err)
 			delay, failureDelay = failureDelay, min(2*failureDelay, maxRetryInterval)
 		}
@@ -223,6 +226,8 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 	t.readTime = time.Now()
 	if err := t.followBranch(ctx, local, record); err != nil {
 		return 0, err
+	} else if t.mayReturn(record) {
+		return formerCopyInterval, t.collectUnlistedCopy(ctx, local, record)
 	} else if !record.HasReplica(t.host) {
 		return max(additionTimeout-t.getTimeSincePrepare(), retryInterval), t.collectUnlistedCopy(ctx, local, record)
 	}

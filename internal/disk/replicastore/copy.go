@@ -47,6 +47,15 @@ type Copy struct {
 
 // CreateCopy returns the copy of disk, which it creates empty if there is none, and grows to at least sizeBytes.
 func (e *Engine) CreateCopy(ctx context.Context, disk ids.VMID, sizeBytes int64) (*Copy, error) {
+	return e.createCopy(ctx, disk, sizeBytes, copyChange{})
+}
+
+// RecreateCopy is CreateCopy for a member of the log that has lost its files. A new copy has CopyStatus.MayLackEntries.
+func (e *Engine) RecreateCopy(ctx context.Context, disk ids.VMID, sizeBytes int64) (*Copy, error) {
+	return e.createCopy(ctx, disk, sizeBytes, copyChange{IsRolledBack: true})
+}
+
+func (e *Engine) createCopy(ctx context.Context, disk ids.VMID, sizeBytes int64, creation copyChange) (*Copy, error) {
 	if err := ValidateSize(sizeBytes); err != nil {
 		return nil, err
 	}
@@ -54,7 +63,7 @@ func (e *Engine) CreateCopy(ctx context.Context, disk ids.VMID, sizeBytes int64)
 		existing.Grow(sizeBytes)
 		return existing, e.GetWriteError()
 	}
-	replica, err := e.createReplica(ctx, disk, sizeBytes, State{}, record{Copy: &copyChange{}})
+	replica, err := e.createReplica(ctx, disk, sizeBytes, State{}, record{Copy: &creation})
 	if err != nil {
 		return nil, err
 	}

@@ -118,6 +118,8 @@ var operationVersions = map[Operation]version.Number{
 	operationReportLagging:    version.V4,
 	operationRaiseCommitLimit: version.V4,
 	operationSetImporting:     version.V4,
+	operationOrderReplicas:    version.V4,
+	operationForgetReplica:    version.V4,
 	operationConvertRecord:    version.V4,
 }
 

@@ -53,6 +53,8 @@ type LogArguments struct {
 	// HasCommitLimit is the value of Log.HasCommitLimit after OpenLog and SetLog.
 	HasCommitLimit bool         `cbor:"15,keyasint,omitempty"`
 	BackedHosts    []ids.HostID `cbor:"50,keyasint,omitempty"`
+	// IsAtFullStrength makes ReportReplicas and DeleteReplicas clear FormerHosts.
+	IsAtFullStrength bool `cbor:"51,keyasint,omitempty"`
 }
 
 // AttachWriter registers the device attachID as the only writer, and so freezes the members until it opens the log. It
@@ -167,9 +169,15 @@ func (r *Record) applyLogCommand(command Command) error {
 	case operationAddReplicas:
 		return r.addReplicas(command.Hosts)
 	case operationDeleteReplicas:
+		defer r.clearFormerHosts(arguments)
 		return r.deleteReplicas(command.Hosts, arguments.Copies)
+	case operationOrderReplicas:
+		return r.orderReplicas(command.Hosts)
+	case operationForgetReplica:
+		return r.unlistReplicas(command.Hosts)
 	case operationReportReplicas:
 		r.reportReplicas(command.Hosts, arguments)
+		r.clearFormerHosts(arguments)
 	case operationReportLagging:
 		r.setLaggingHosts(command.Hosts)
 	case operationSetImporting:
@@ -184,6 +192,12 @@ func (r *Record) applyLogCommand(command Command) error {
 		return fmt.Errorf("operation %d is not defined for a disk with a log: %w", command.Operation, ErrInvalidCommand)
 	}
 	return nil
+}
+
+func (r *Record) clearFormerHosts(arguments LogArguments) {
+	if arguments.IsAtFullStrength {
+		r.FormerHosts = nil
+	}
 }
 
 func (r *Record) reportReplicas(completeHosts []ids.HostID, arguments LogArguments) {
@@ -314,16 +328,9 @@ func (r *Record) setMembers(members []Member, hasCommitLimit bool) error {
 }
 
 func (r *Record) deleteReplicas(hosts []ids.HostID, copies []CopyReport) error {
-	for _, host := range hosts {
-		if !r.HasReplica(host) {
-			return fmt.Errorf("host %s holds no replica: %w", host, ErrInvalidCommand)
-		}
-		if r.Log.HasMember(host) {
-			return fmt.Errorf("host %s is a member of the log: %w", host, ErrTooFewCopies)
-		}
-		r.Replicas = slices.DeleteFunc(r.Replicas, func(replica Replica) bool { return replica.Host == host })
+	if err := r.unlistReplicas(hosts); err != nil {
+		return err
 	}
-	r.RemovalVersion = r.SetVersion
 	if !r.hasTwoCopies(copies, func(report CopyReport) bool {
 		return report.IncludesDeleted || !report.CompleteThrough.IsBefore(r.Log.Start) || r.Checkpoints.CanReplaceWritesThrough(report.Backing)
 	}) {
