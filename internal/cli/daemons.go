@@ -192,6 +192,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
 	flags.StringVar(&guestUser, "guest-user", "nobody", "`name` of the user as which guests run; it needs no access to any file")
 	addQEMUFlags(command, &config.QEMU)
+	flags.StringVar(&config.QEMU.UEFIFirmwarePath, "qemu-uefi-firmware", "/usr/share/ovmf/OVMF.fd", "OVMF `file` for VMs with the option firmware=uefi")
 	flags.StringVar(&config.QEMU.ImageDirectory, "qemu-image-dir", "/usr/local/share/evac/images", "`directory` of the kernels and initramfs archives that VMs may name")
 	addDurationFlag(command, &config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
 	flags.BoolVar(&config.StandbyOptions.Disabled, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")

@@ -102,7 +102,7 @@ var Definitions = []Definition{
 	{KindStartBlocked, SeverityCritical, "check the storage and the links of the hosts with the copies, and bring back any that is missing"},
 	{KindVMPending, SeverityCritical, "add or uncordon hosts, or stop other VMs; the VM then starts by itself"},
 	{KindVMFailing, SeverityCritical, "evac events --vm VM gives each failure"},
-	{KindVMNotBooted, SeverityCritical, "evac vm console VM shows where the boot has stopped; the image must boot with a BIOS and configure its network by DHCP"},
+	{KindVMNotBooted, SeverityCritical, "evac vm console VM shows where the boot has stopped; the image must boot with a BIOS, or have the option firmware=uefi, and configure its network by DHCP"},
 	{KindCapacityNeeded, SeverityCritical, "add or uncordon hosts, or stop other VMs"},
 	{KindDeadlineAtRisk, SeverityCritical, "nothing helps within the notice; afterwards check the other hosts with evac host plan"},
 	{KindDiskAtLastCopy, SeverityCritical, "add hosts, and do not restart or drain the remaining holders"},

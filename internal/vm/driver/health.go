@@ -30,7 +30,7 @@ type HealthChecker interface {
 
 // The failures of BootChecker.CheckBoot.
 var (
-	ErrNoBootSector = errors.New("its disk has no boot sector for a BIOS")
+	ErrNoBootSector = errors.New("its disk has no boot sector and no partition table")
 	ErrNoNetwork    = errors.New("its guest has neither sent an IPv4 packet nor answered an ARP request")
 )
 

@@ -5,7 +5,7 @@
 set -u
 if [ -z "${output_directory:-}" ]; then
 	repository=$(realpath "$(dirname "$0")/../../..")
-	"$repository/scripts/install-qemu" && "$repository/scripts/build-debian-13-image" "$repository/.tools/debian-13" || exit 2
+	"$repository/scripts/install-qemu" && "$repository/scripts/build-debian-cloud-image" trixie "$repository/.tools/debian-13" || exit 2
 	output_directory=$(mktemp -d) || exit 2
 	trap 'rm -rf "$output_directory"' EXIT
 	# The nodes end with the PID namespace.

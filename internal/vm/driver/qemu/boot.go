@@ -7,7 +7,7 @@ import (
 	"evac/internal/vm/driver"
 )
 
-// SeaBIOS starts the first sector of a disk only if it has bootSignature at bootSignatureOffset.
+// SeaBIOS starts the first sector of a disk only if it has bootSignature at bootSignatureOffset. A GUID partition table, which UEFI boots, has it too.
 const bootSignatureOffset = 510
 
 var bootSignature = []byte{0x55, 0xaa}

@@ -3,6 +3,7 @@
 // Options, all optional:
 //
 //	kernel     name of a bzImage in the image directory; without it the guest boots from its disk
+//	firmware   what boots the disk: bios or uefi (bios)
 //	initramfs  name of an initramfs in the image directory
 //	append     kernel command line (console=ttyS0)
 //	cpus       number of virtual CPUs (1)
@@ -73,7 +74,9 @@ type Settings struct {
 	BinaryPath string
 	// ImageDirectory holds the kernels and initramfs archives that options may name.
 	ImageDirectory string
-	Accelerator    string
+	// UEFIFirmwarePath is an OVMF image with its code and variables in one file.
+	UEFIFirmwarePath string
+	Accelerator      string
 	// User is nil if QEMU runs as the agent's user.
 	User *driver.User
 }
@@ -89,7 +92,9 @@ func New(settings Settings) driver.Driver { return &qemuDriver{Settings: setting
 
 type options struct {
 	kernelPath, initramfsPath, commandLine, cpuModel string
-	cpuCount                                         int
+	// firmwarePath is empty for the BIOS.
+	firmwarePath string
+	cpuCount     int
 	// isStreamed is migration=qemu. It is off by default because it is slower and less safe, and
 	// exists for comparison and as a fallback; see journal/guests/qemu-migration.md.
 	isStreamed bool
@@ -130,6 +135,8 @@ func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (
 			parsed.kernelPath, err = d.findImage(value)
 		case "initramfs":
 			parsed.initramfsPath, err = d.findImage(value)
+		case "firmware":
+			parsed.firmwarePath, err = d.findFirmware(value)
 		case "append":
 			if parsed.commandLine = value; strings.ContainsRune(value, 0) {
 				err = errors.New("it contains a NUL byte")
@@ -148,7 +155,7 @@ func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (
 				err = errors.New("expected agent or qemu")
 			}
 		default:
-			err = errors.New("the qemu driver has the options kernel, initramfs, append, cpus, cpu_model and migration")
+			err = errors.New("the qemu driver has the options firmware, kernel, initramfs, append, cpus, cpu_model and migration")
 		}
 		if err != nil {
 			return parsed, fmt.Errorf("option %.40s=%.80q: %w", key, value, err)
@@ -156,6 +163,9 @@ func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (
 	}
 	if _, hasCommandLine := values["append"]; parsed.kernelPath == "" && (hasCommandLine || parsed.initramfsPath != "") {
 		return parsed, errors.New("the options initramfs and append need the option kernel")
+	}
+	if parsed.firmwarePath != "" && parsed.kernelPath != "" {
+		return parsed, errors.New("the option firmware=uefi boots from the disk, and excludes the option kernel")
 	}
 	return parsed, nil
 }
@@ -208,6 +218,8 @@ const (
 	// The guest's user may be unable to enter the image directory.
 	kernelDescriptor
 	initramfsDescriptor
+	// A guest has either a kernel or a firmware file.
+	firmwareDescriptor = kernelDescriptor
 )
 
 func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSocketName string) []string {
@@ -238,11 +250,11 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSo
 		// The geometry is given because QEMU would otherwise read the disk, which a migration
 		// target cannot do yet.
 		"-device", fmt.Sprintf("virtio-blk-pci,drive=disk,num-queues=1,werror=enospc,rerror=enospc,write-cache=off,config-wce=off,"+
-			"discard=on,discard_granularity=%[1]d,physical_block_size=%[1]d,cyls=16383,heads=16,secs=63", driver.BlockSize),
+			"discard=on,discard_granularity=%[1]d,physical_block_size=%[1]d,cyls=16383,heads=16,secs=63%[2]s", driver.BlockSize, getBootProperty(parsed)),
 		"-netdev", fmt.Sprintf("dgram,id=network,local.type=fd,local.str=%d", networkDescriptor),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=network,romfile=,guest_announce=off,rx_queue_size=1024,host_mtu=%d,mac=%s", driver.MTU, getGuestMAC(config.Address)),
 	}
-	arguments = append(arguments, buildRevisionArguments(config, parsed)...)
+	arguments = slices.Concat(arguments, buildRevisionArguments(config, parsed), buildFirmwareArguments(parsed))
 	if config.InstanceID != "" {
 		arguments = append(arguments, "-device", "virtio-blk-pci,drive=cloud-init,num-queues=1,serial=cloud-init",
 			"-blockdev", fmt.Sprint("driver=file,node-name=cloud-init,read-only=on,locking=off,filename=/proc/self/fd/", cloudInitDescriptor))

@@ -27,7 +27,7 @@ func createDriver(t *testing.T, version string) driver.Driver {
 			t.Fatal(err)
 		}
 	}
-	return New(Settings{BinaryPath: filepath.Join(directory, "qemu"), ImageDirectory: filepath.Join(directory, "images"), Accelerator: AcceleratorTCG})
+	return New(Settings{BinaryPath: filepath.Join(directory, "qemu"), ImageDirectory: filepath.Join(directory, "images"), UEFIFirmwarePath: filepath.Join(directory, "images/vmlinuz"), Accelerator: AcceleratorTCG})
 }
 
 func TestOptionsNameOnlyImagesOfTheOperator(t *testing.T) {
@@ -39,6 +39,7 @@ func TestOptionsNameOnlyImagesOfTheOperator(t *testing.T) {
 		{"kernel": "../qemu"}, {"kernel": "/vmlinuz"}, {"kernel": "directory/file"}, {"kernel": "directory"}, {"kernel": "absent"}, {"kernel": ""},
 		{"kernel": "vmlinuz", "initramfs": "vmlinuz,vmlinuz"}, {"kernel": "vmlinuz", "append": "a\x00b"}, {"initramfs": "vmlinuz"}, {"append": "quiet"},
 		{"cpus": "0"}, {"cpus": "65"}, {"cpus": "1,maxcpus=2"}, {"migration": "other"}, {"device": "usb"},
+		{"firmware": "efi"}, {"firmware": "uefi", "kernel": "vmlinuz"},
 	} {
 		if d.ValidateOptions(minMemoryBytes, options) == nil {
 			t.Errorf("options %q were accepted", options)

@@ -154,7 +154,7 @@ func (i *instance) launchProcess(d *qemuDriver, parsed options) (err error) {
 	}
 	defer cloudInitDrive.Close()
 	qemu.ExtraFiles = append(qemu.ExtraFiles, cloudInitDrive)
-	for _, path := range []string{parsed.kernelPath, parsed.initramfsPath} {
+	for _, path := range []string{parsed.firmwarePath, parsed.kernelPath, parsed.initramfsPath} {
 		if path != "" {
 			image, err := os.Open(path)
 			if err != nil {
