@@ -32,7 +32,7 @@ const (
 
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vm", Short: "Create, inspect and move VMs"}
-	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
+	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMTopCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
 		newVMStopCommand(), newVMStartCommand(), newVMRestartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMDismissCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
 	return command
 }
@@ -216,7 +216,7 @@ func newVMListCommand() *cobra.Command {
 func newVMShowCommand() *cobra.Command {
 	return newSingleVMCommand(&cobra.Command{Use: "show NAME", Short: "Show a VM with its disk replicas and groups"},
 		func(ctx context.Context, s *session, name string) error {
-			response, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
+			response, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name, IncludeActivity: true})
 			if err != nil {
 				return err
 			}
@@ -248,6 +248,7 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Created:", vm.CreateTime.AsTime().Format(time.RFC3339))
 	printRow(table, "Epoch:", vm.Epoch)
 	printRow(table, "Boot ID:", vm.BootId)
+	printActivityTotals(table, vm.Activity)
 	printRow(table, "Standby holder:", vm.StandbyHolder)
 	for _, replica := range vm.DiskReplicas {
 		state := "rebuilding"

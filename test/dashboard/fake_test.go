@@ -49,6 +49,12 @@ func (f *fakeCluster) GetStatus(context.Context, *evacv1.GetStatusRequest) (*eva
 	return f.status, f.getError()
 }
 
+func (f *fakeCluster) ListVMActivity(_ context.Context, request *evacv1.ListVMActivityRequest) (*evacv1.ListVMActivityResponse, error) {
+	recent := &evacv1.VMCounters{CpuTime: durationpb.New(time.Second / 2), ReceivedBytes: 4096, DiskRequestCount: 4, DiskTime: durationpb.New(6 * time.Millisecond)}
+	activity := &evacv1.VMActivity{Name: request.Name, Recent: recent, Interval: durationpb.New(2 * time.Second), Probe: evacv1.ProbeState_PROBE_STATE_PASSING}
+	return &evacv1.ListVMActivityResponse{Vms: []*evacv1.VMActivity{activity}}, f.getError()
+}
+
 func (f *fakeCluster) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
 	return &evacv1.ListVMsResponse{Vms: f.vms[f.hiddenVMCount.Load():], UnavailableCatalogShards: f.unavailableShards}, f.getError()
 }

@@ -72,6 +72,9 @@ func TestMissedDeadlinesAndLongNamesAreReadable(t *testing.T) {
 	page.waitUntilCount("#vms tbody tr, .problem", 6)
 	page.evaluateScript(`document.querySelector("#problems a").click(); scrollTo(0, 0)`)
 	page.waitUntilContains("#vm-fields", "pending: no host has")
+	for _, text := range []string{"25.0% of a core", "2 KiB/s received", "1.50 ms", "passing"} {
+		page.waitUntilContains("#vm-fields", text)
+	}
 	for _, width := range []int{1440, 700, 390} {
 		page.setViewport(width, 900)
 		page.waitUntilEqual(countClippedElements, 0)

@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,7 +35,21 @@ func TestGuestGetsItsCPUsAndUserDataAtARestart(t *testing.T) {
 		requireNoError(t, err)
 		f.runEvac(0, "vm", "restart", "guest")
 		f.waitForConsole("guest", `(/ # )`)
+		readTotals := func() *evacv1.VMCounters {
+			response, err := f.api.GetVM(t.Context(), &evacv1.GetVMRequest{Name: "guest", IncludeActivity: true})
+			requireNoError(t, err)
+			return response.Vm.Activity.GetTotal()
+		}
+		connectRedis(t, f.waitForVM("guest", "runs", isRunning).Address)
+		before := readTotals()
 		f.runEvac(0, "vm", "migrate", "guest")
+		after, cpuTime := readTotals(), before.GetCpuTime().AsDuration()
+		if min(int64(cpuTime), before.GetSentBytes(), before.GetReceivedBytes()) == 0 || after.GetCpuTime().AsDuration() <= cpuTime || after.SentBytes < before.SentBytes || after.ReceivedBytes < before.ReceivedBytes {
+			t.Fatalf("the totals are %v before the move and %v after it, expected positive ones that continue", before, after)
+		}
+		if output := f.runEvac(0, "vm", "top", "--interval", "100ms"); !regexp.MustCompile(`guest .* [\d.]+% .*B/s .* none`).MatchString(output) {
+			t.Fatalf("evac vm top printed %q, expected the guest's rates", output)
+		}
 		requireReport("cpus=2 aes=2 avx2=2 marker-data")
 		if host := f.getHost(f.waitForVM("guest", "runs", isRunning).Host).Host; host.CpuUsedCount != 2 || host.Platform.GetAccelerator() != "tcg" {
 			t.Fatalf("host is %v, expected 2 used CPUs under tcg", host)

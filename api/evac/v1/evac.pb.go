@@ -281,6 +281,63 @@ func (MigrationPhase) EnumDescriptor() ([]byte, []int) {
 	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
 }
 
+// The result of the latest attempt of a VM's probe.
+type ProbeState int32
+
+const (
+	ProbeState_PROBE_STATE_UNSPECIFIED ProbeState = 0
+	// The VM has no probe.
+	ProbeState_PROBE_STATE_NONE    ProbeState = 1
+	ProbeState_PROBE_STATE_PENDING ProbeState = 2
+	ProbeState_PROBE_STATE_PASSING ProbeState = 3
+	ProbeState_PROBE_STATE_FAILING ProbeState = 4
+)
+
+// Enum value maps for ProbeState.
+var (
+	ProbeState_name = map[int32]string{
+		0: "PROBE_STATE_UNSPECIFIED",
+		1: "PROBE_STATE_NONE",
+		2: "PROBE_STATE_PENDING",
+		3: "PROBE_STATE_PASSING",
+		4: "PROBE_STATE_FAILING",
+	}
+	ProbeState_value = map[string]int32{
+		"PROBE_STATE_UNSPECIFIED": 0,
+		"PROBE_STATE_NONE":        1,
+		"PROBE_STATE_PENDING":     2,
+		"PROBE_STATE_PASSING":     3,
+		"PROBE_STATE_FAILING":     4,
+	}
+)
+
+func (x ProbeState) Enum() *ProbeState {
+	p := new(ProbeState)
+	*p = x
+	return p
+}
+
+func (x ProbeState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProbeState) Descriptor() protoreflect.EnumDescriptor {
+	return file_evac_v1_evac_proto_enumTypes[4].Descriptor()
+}
+
+func (ProbeState) Type() protoreflect.EnumType {
+	return &file_evac_v1_evac_proto_enumTypes[4]
+}
+
+func (x ProbeState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProbeState.Descriptor instead.
+func (ProbeState) EnumDescriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+}
+
 type SnapshotState int32
 
 const (
@@ -319,11 +376,11 @@ func (x SnapshotState) String() string {
 }
 
 func (SnapshotState) Descriptor() protoreflect.EnumDescriptor {
-	return file_evac_v1_evac_proto_enumTypes[4].Descriptor()
+	return file_evac_v1_evac_proto_enumTypes[5].Descriptor()
 }
 
 func (SnapshotState) Type() protoreflect.EnumType {
-	return &file_evac_v1_evac_proto_enumTypes[4]
+	return &file_evac_v1_evac_proto_enumTypes[5]
 }
 
 func (x SnapshotState) Number() protoreflect.EnumNumber {
@@ -332,7 +389,7 @@ func (x SnapshotState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotState.Descriptor instead.
 func (SnapshotState) EnumDescriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
 }
 
 type RetentionReason int32
@@ -378,11 +435,11 @@ func (x RetentionReason) String() string {
 }
 
 func (RetentionReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_evac_v1_evac_proto_enumTypes[5].Descriptor()
+	return file_evac_v1_evac_proto_enumTypes[6].Descriptor()
 }
 
 func (RetentionReason) Type() protoreflect.EnumType {
-	return &file_evac_v1_evac_proto_enumTypes[5]
+	return &file_evac_v1_evac_proto_enumTypes[6]
 }
 
 func (x RetentionReason) Number() protoreflect.EnumNumber {
@@ -391,7 +448,7 @@ func (x RetentionReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RetentionReason.Descriptor instead.
 func (RetentionReason) EnumDescriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
 }
 
 type VMSpec struct {
@@ -714,6 +771,8 @@ type VM struct {
 	// That of the address's pool, if the VM can use it.
 	PublicAddress string      `protobuf:"bytes,422,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	Endpoints     []*Endpoint `protobuf:"bytes,423,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// Only for GetVMRequest.include_activity, if the guest runs and its host answers.
+	Activity      *VMActivity `protobuf:"bytes,450,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +957,13 @@ func (x *VM) GetPublicAddress() string {
 func (x *VM) GetEndpoints() []*Endpoint {
 	if x != nil {
 		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *VM) GetActivity() *VMActivity {
+	if x != nil {
+		return x.Activity
 	}
 	return nil
 }
@@ -3149,16 +3215,338 @@ func (x *CreateVMResponse) GetCreated() bool {
 	return false
 }
 
-type GetVMRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+type ListVMActivityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Filters, combined with AND.
+	Name   string            `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Host   string            `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Labels map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// At most 10 s. Without it, the response has only totals.
+	Interval      *durationpb.Duration `protobuf:"bytes,4,opt,name=interval,proto3" json:"interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *ListVMActivityRequest) Reset() {
+	*x = ListVMActivityRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVMActivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVMActivityRequest) ProtoMessage() {}
+
+func (x *ListVMActivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVMActivityRequest.ProtoReflect.Descriptor instead.
+func (*ListVMActivityRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListVMActivityRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListVMActivityRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ListVMActivityRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ListVMActivityRequest) GetInterval() *durationpb.Duration {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+type ListVMActivityResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their names.
+	Vms []*VMActivity `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// The guests of these hosts are missing from vms.
+	SilentHosts   []string `protobuf:"bytes,2,rep,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVMActivityResponse) Reset() {
+	*x = ListVMActivityResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVMActivityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVMActivityResponse) ProtoMessage() {}
+
+func (x *ListVMActivityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVMActivityResponse.ProtoReflect.Descriptor instead.
+func (*ListVMActivityResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListVMActivityResponse) GetVms() []*VMActivity {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
+func (x *ListVMActivityResponse) GetSilentHosts() []string {
+	if x != nil {
+		return x.SilentHosts
+	}
+	return nil
+}
+
+type VMActivity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// These continue across migrations, and start again when the guest or its agent restarts.
+	Total *VMCounters `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	// The increase during interval. Both are absent for a guest that has started or arrived meanwhile.
+	Recent        *VMCounters          `protobuf:"bytes,4,opt,name=recent,proto3" json:"recent,omitempty"`
+	Interval      *durationpb.Duration `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
+	Probe         ProbeState           `protobuf:"varint,6,opt,name=probe,proto3,enum=evac.v1.ProbeState" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VMActivity) Reset() {
+	*x = VMActivity{}
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VMActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VMActivity) ProtoMessage() {}
+
+func (x *VMActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VMActivity.ProtoReflect.Descriptor instead.
+func (*VMActivity) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *VMActivity) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VMActivity) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *VMActivity) GetTotal() *VMCounters {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *VMActivity) GetRecent() *VMCounters {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *VMActivity) GetInterval() *durationpb.Duration {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *VMActivity) GetProbe() ProbeState {
+	if x != nil {
+		return x.Probe
+	}
+	return ProbeState_PROBE_STATE_UNSPECIFIED
+}
+
+type VMCounters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the guest's process on its host, including any emulation.
+	CpuTime *durationpb.Duration `protobuf:"bytes,1,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	// IP packets. The received ones include those that the ingress rules drop.
+	SentPacketCount     int64 `protobuf:"varint,2,opt,name=sent_packet_count,json=sentPacketCount,proto3" json:"sent_packet_count,omitempty"`
+	SentBytes           int64 `protobuf:"varint,3,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	ReceivedPacketCount int64 `protobuf:"varint,4,opt,name=received_packet_count,json=receivedPacketCount,proto3" json:"received_packet_count,omitempty"`
+	ReceivedBytes       int64 `protobuf:"varint,5,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	DiskReadBytes       int64 `protobuf:"varint,6,opt,name=disk_read_bytes,json=diskReadBytes,proto3" json:"disk_read_bytes,omitempty"`
+	DiskWrittenBytes    int64 `protobuf:"varint,7,opt,name=disk_written_bytes,json=diskWrittenBytes,proto3" json:"disk_written_bytes,omitempty"`
+	// The completed disk requests, and the sum of their latencies.
+	DiskRequestCount int64                `protobuf:"varint,8,opt,name=disk_request_count,json=diskRequestCount,proto3" json:"disk_request_count,omitempty"`
+	DiskTime         *durationpb.Duration `protobuf:"bytes,9,opt,name=disk_time,json=diskTime,proto3" json:"disk_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *VMCounters) Reset() {
+	*x = VMCounters{}
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VMCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VMCounters) ProtoMessage() {}
+
+func (x *VMCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VMCounters.ProtoReflect.Descriptor instead.
+func (*VMCounters) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *VMCounters) GetCpuTime() *durationpb.Duration {
+	if x != nil {
+		return x.CpuTime
+	}
+	return nil
+}
+
+func (x *VMCounters) GetSentPacketCount() int64 {
+	if x != nil {
+		return x.SentPacketCount
+	}
+	return 0
+}
+
+func (x *VMCounters) GetSentBytes() int64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *VMCounters) GetReceivedPacketCount() int64 {
+	if x != nil {
+		return x.ReceivedPacketCount
+	}
+	return 0
+}
+
+func (x *VMCounters) GetReceivedBytes() int64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *VMCounters) GetDiskReadBytes() int64 {
+	if x != nil {
+		return x.DiskReadBytes
+	}
+	return 0
+}
+
+func (x *VMCounters) GetDiskWrittenBytes() int64 {
+	if x != nil {
+		return x.DiskWrittenBytes
+	}
+	return 0
+}
+
+func (x *VMCounters) GetDiskRequestCount() int64 {
+	if x != nil {
+		return x.DiskRequestCount
+	}
+	return 0
+}
+
+func (x *VMCounters) GetDiskTime() *durationpb.Duration {
+	if x != nil {
+		return x.DiskTime
+	}
+	return nil
+}
+
+type GetVMRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IncludeActivity bool                   `protobuf:"varint,2,opt,name=include_activity,json=includeActivity,proto3" json:"include_activity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3558,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3571,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -3191,6 +3579,13 @@ func (x *GetVMRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *GetVMRequest) GetIncludeActivity() bool {
+	if x != nil {
+		return x.IncludeActivity
+	}
+	return false
 }
 
 type GetVMResponse struct {
@@ -3202,7 +3597,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3609,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3622,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -3253,7 +3648,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3660,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3673,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -3327,7 +3722,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3734,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3747,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -3380,7 +3775,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3787,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3800,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -3438,7 +3833,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3845,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3858,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -3487,7 +3882,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3894,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3907,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -3560,7 +3955,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3967,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3980,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -3613,7 +4008,7 @@ type ValidateVMSpecRequest struct {
 
 func (x *ValidateVMSpecRequest) Reset() {
 	*x = ValidateVMSpecRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +4020,7 @@ func (x *ValidateVMSpecRequest) String() string {
 func (*ValidateVMSpecRequest) ProtoMessage() {}
 
 func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +4033,7 @@ func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecRequest.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ValidateVMSpecRequest) GetSpec() *VMSpec {
@@ -3663,7 +4058,7 @@ type ValidateVMSpecResponse struct {
 
 func (x *ValidateVMSpecResponse) Reset() {
 	*x = ValidateVMSpecResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +4070,7 @@ func (x *ValidateVMSpecResponse) String() string {
 func (*ValidateVMSpecResponse) ProtoMessage() {}
 
 func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +4083,7 @@ func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecResponse.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 type DeleteVMRequest struct {
@@ -3704,7 +4099,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +4111,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +4124,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -3769,7 +4164,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +4176,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +4189,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DeleteVMResponse) GetDeletion() *DeletionOutcome {
@@ -3817,7 +4212,7 @@ type DeletionOutcome struct {
 
 func (x *DeletionOutcome) Reset() {
 	*x = DeletionOutcome{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +4224,7 @@ func (x *DeletionOutcome) String() string {
 func (*DeletionOutcome) ProtoMessage() {}
 
 func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +4237,7 @@ func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionOutcome.ProtoReflect.Descriptor instead.
 func (*DeletionOutcome) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeletionOutcome) GetObjectStoreError() string {
@@ -3870,7 +4265,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +4277,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +4290,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -3928,7 +4323,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4335,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4348,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -3978,7 +4373,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4385,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4398,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -4054,7 +4449,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4461,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4474,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -4117,7 +4512,7 @@ type RestartVMRequest struct {
 
 func (x *RestartVMRequest) Reset() {
 	*x = RestartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4524,7 @@ func (x *RestartVMRequest) String() string {
 func (*RestartVMRequest) ProtoMessage() {}
 
 func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4537,7 @@ func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMRequest.ProtoReflect.Descriptor instead.
 func (*RestartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RestartVMRequest) GetName() string {
@@ -4192,7 +4587,7 @@ type RestartVMResponse struct {
 
 func (x *RestartVMResponse) Reset() {
 	*x = RestartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4599,7 @@ func (x *RestartVMResponse) String() string {
 func (*RestartVMResponse) ProtoMessage() {}
 
 func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4612,7 @@ func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMResponse.ProtoReflect.Descriptor instead.
 func (*RestartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RestartVMResponse) GetVm() *VM {
@@ -4254,7 +4649,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4661,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4674,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -4323,7 +4718,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4730,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4743,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -4390,7 +4785,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4797,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4810,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -4447,7 +4842,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4854,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4867,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 type RecoverGroupsRequest struct {
@@ -4497,7 +4892,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4904,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4522,7 +4917,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -4596,7 +4991,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +5003,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +5016,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -4698,7 +5093,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4710,7 +5105,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4723,7 +5118,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RecoveryPlan) GetVm() string {
@@ -4779,7 +5174,7 @@ type RecoveryCopy struct {
 
 func (x *RecoveryCopy) Reset() {
 	*x = RecoveryCopy{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +5186,7 @@ func (x *RecoveryCopy) String() string {
 func (*RecoveryCopy) ProtoMessage() {}
 
 func (x *RecoveryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +5199,7 @@ func (x *RecoveryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCopy.ProtoReflect.Descriptor instead.
 func (*RecoveryCopy) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RecoveryCopy) GetName() string {
@@ -4831,7 +5226,7 @@ type DismissMissingVMRequest struct {
 
 func (x *DismissMissingVMRequest) Reset() {
 	*x = DismissMissingVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +5238,7 @@ func (x *DismissMissingVMRequest) String() string {
 func (*DismissMissingVMRequest) ProtoMessage() {}
 
 func (x *DismissMissingVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +5251,7 @@ func (x *DismissMissingVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMissingVMRequest.ProtoReflect.Descriptor instead.
 func (*DismissMissingVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DismissMissingVMRequest) GetName() string {
@@ -4875,7 +5270,7 @@ type DismissMissingVMResponse struct {
 
 func (x *DismissMissingVMResponse) Reset() {
 	*x = DismissMissingVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +5282,7 @@ func (x *DismissMissingVMResponse) String() string {
 func (*DismissMissingVMResponse) ProtoMessage() {}
 
 func (x *DismissMissingVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +5295,7 @@ func (x *DismissMissingVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMissingVMResponse.ProtoReflect.Descriptor instead.
 func (*DismissMissingVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DismissMissingVMResponse) GetVmId() string {
@@ -4922,7 +5317,7 @@ type DeleteForkedCopyRequest struct {
 
 func (x *DeleteForkedCopyRequest) Reset() {
 	*x = DeleteForkedCopyRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4934,7 +5329,7 @@ func (x *DeleteForkedCopyRequest) String() string {
 func (*DeleteForkedCopyRequest) ProtoMessage() {}
 
 func (x *DeleteForkedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4947,7 +5342,7 @@ func (x *DeleteForkedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteForkedCopyRequest.ProtoReflect.Descriptor instead.
 func (*DeleteForkedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DeleteForkedCopyRequest) GetName() string {
@@ -4979,7 +5374,7 @@ type DeleteForkedCopyResponse struct {
 
 func (x *DeleteForkedCopyResponse) Reset() {
 	*x = DeleteForkedCopyResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5386,7 @@ func (x *DeleteForkedCopyResponse) String() string {
 func (*DeleteForkedCopyResponse) ProtoMessage() {}
 
 func (x *DeleteForkedCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5399,7 @@ func (x *DeleteForkedCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteForkedCopyResponse.ProtoReflect.Descriptor instead.
 func (*DeleteForkedCopyResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 type ImportDiskRequest struct {
@@ -5024,7 +5419,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5036,7 +5431,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5049,7 +5444,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -5102,7 +5497,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5509,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5127,7 +5522,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 type ExportDiskRequest struct {
@@ -5142,7 +5537,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5549,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5562,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -5202,7 +5597,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5609,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5622,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -5256,7 +5651,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5268,7 +5663,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5281,7 +5676,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -5317,7 +5712,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5724,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5737,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -5378,7 +5773,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5785,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5798,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -5435,7 +5830,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +5842,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +5855,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 // A /26 or one address of the VM network, whose VMs prefer the hosts and the gateways of one zone.
@@ -5482,7 +5877,7 @@ type AddressPool struct {
 
 func (x *AddressPool) Reset() {
 	*x = AddressPool{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5889,7 @@ func (x *AddressPool) String() string {
 func (*AddressPool) ProtoMessage() {}
 
 func (x *AddressPool) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5902,7 @@ func (x *AddressPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPool.ProtoReflect.Descriptor instead.
 func (*AddressPool) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AddressPool) GetPrefix() string {
@@ -5571,7 +5966,7 @@ type CreateAddressPoolsRequest struct {
 
 func (x *CreateAddressPoolsRequest) Reset() {
 	*x = CreateAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5583,7 +5978,7 @@ func (x *CreateAddressPoolsRequest) String() string {
 func (*CreateAddressPoolsRequest) ProtoMessage() {}
 
 func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,7 +5991,7 @@ func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *CreateAddressPoolsRequest) GetPrefix() string {
@@ -5631,7 +6026,7 @@ type CreateAddressPoolsResponse struct {
 
 func (x *CreateAddressPoolsResponse) Reset() {
 	*x = CreateAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5643,7 +6038,7 @@ func (x *CreateAddressPoolsResponse) String() string {
 func (*CreateAddressPoolsResponse) ProtoMessage() {}
 
 func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5656,7 +6051,7 @@ func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *CreateAddressPoolsResponse) GetPools() []*AddressPool {
@@ -5681,7 +6076,7 @@ type ListAddressPoolsRequest struct {
 
 func (x *ListAddressPoolsRequest) Reset() {
 	*x = ListAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +6088,7 @@ func (x *ListAddressPoolsRequest) String() string {
 func (*ListAddressPoolsRequest) ProtoMessage() {}
 
 func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +6101,7 @@ func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 type ListAddressPoolsResponse struct {
@@ -5718,7 +6113,7 @@ type ListAddressPoolsResponse struct {
 
 func (x *ListAddressPoolsResponse) Reset() {
 	*x = ListAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +6125,7 @@ func (x *ListAddressPoolsResponse) String() string {
 func (*ListAddressPoolsResponse) ProtoMessage() {}
 
 func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5743,7 +6138,7 @@ func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListAddressPoolsResponse) GetPools() []*AddressPool {
@@ -5762,7 +6157,7 @@ type DeleteAddressPoolsRequest struct {
 
 func (x *DeleteAddressPoolsRequest) Reset() {
 	*x = DeleteAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5774,7 +6169,7 @@ func (x *DeleteAddressPoolsRequest) String() string {
 func (*DeleteAddressPoolsRequest) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5787,7 +6182,7 @@ func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *DeleteAddressPoolsRequest) GetPrefix() string {
@@ -5806,7 +6201,7 @@ type DeleteAddressPoolsResponse struct {
 
 func (x *DeleteAddressPoolsResponse) Reset() {
 	*x = DeleteAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5818,7 +6213,7 @@ func (x *DeleteAddressPoolsResponse) String() string {
 func (*DeleteAddressPoolsResponse) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5831,7 +6226,7 @@ func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DeleteAddressPoolsResponse) GetPools() []*AddressPool {
@@ -5849,7 +6244,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5861,7 +6256,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5874,7 +6269,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 type ListHostsResponse struct {
@@ -5886,7 +6281,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +6293,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +6306,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -5931,7 +6326,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5943,7 +6338,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5956,7 +6351,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -5976,7 +6371,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6383,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6396,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -6032,7 +6427,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6044,7 +6439,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6057,7 +6452,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -6104,7 +6499,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6116,7 +6511,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6129,7 +6524,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -6150,7 +6545,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6162,7 +6557,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6175,7 +6570,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -6208,7 +6603,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6220,7 +6615,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6233,7 +6628,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -6255,7 +6650,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6267,7 +6662,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6280,7 +6675,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -6320,7 +6715,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6332,7 +6727,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6345,7 +6740,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -6367,7 +6762,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6379,7 +6774,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6392,7 +6787,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -6434,7 +6829,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6446,7 +6841,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6459,7 +6854,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -6519,7 +6914,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6531,7 +6926,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6544,7 +6939,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -6614,7 +7009,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6626,7 +7021,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6639,7 +7034,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -6715,7 +7110,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6727,7 +7122,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6740,7 +7135,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -6786,7 +7181,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6798,7 +7193,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6811,7 +7206,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 type GetSettingsResponse struct {
@@ -6823,7 +7218,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6835,7 +7230,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6848,7 +7243,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -6879,7 +7274,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6891,7 +7286,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6904,7 +7299,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -6972,7 +7367,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6984,7 +7379,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6997,7 +7392,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -7015,7 +7410,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7027,7 +7422,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7040,7 +7435,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 type GetStatusResponse struct {
@@ -7091,7 +7486,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7103,7 +7498,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7116,7 +7511,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -7306,7 +7701,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7318,7 +7713,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7331,7 +7726,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Problem) GetKind() string {
@@ -7395,7 +7790,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7407,7 +7802,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7420,7 +7815,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -7478,7 +7873,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7490,7 +7885,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7503,7 +7898,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -7542,7 +7937,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7554,7 +7949,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7567,7 +7962,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -7616,7 +8011,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7628,7 +8023,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7641,7 +8036,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -7687,7 +8082,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7699,7 +8094,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7712,7 +8107,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -7728,7 +8123,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7740,7 +8135,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7753,7 +8148,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -7789,7 +8184,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7801,7 +8196,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7814,7 +8209,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Snapshot) GetName() string {
@@ -7871,7 +8266,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7883,7 +8278,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7896,7 +8291,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -7929,7 +8324,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7941,7 +8336,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7954,7 +8349,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -7973,7 +8368,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7985,7 +8380,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7998,7 +8393,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -8019,7 +8414,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8031,7 +8426,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8044,7 +8439,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -8075,7 +8470,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8087,7 +8482,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8100,7 +8495,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -8147,7 +8542,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8159,7 +8554,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8172,7 +8567,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -8195,7 +8590,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8207,7 +8602,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8220,7 +8615,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -8259,7 +8654,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8271,7 +8666,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8284,7 +8679,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
 }
 
 type Image struct {
@@ -8301,7 +8696,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8313,7 +8708,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8326,7 +8721,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Image) GetId() string {
@@ -8380,7 +8775,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8392,7 +8787,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8405,7 +8800,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -8459,7 +8854,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8471,7 +8866,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8484,7 +8879,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -8502,7 +8897,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8514,7 +8909,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8527,7 +8922,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
 }
 
 type ListImagesResponse struct {
@@ -8539,7 +8934,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8551,7 +8946,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8564,7 +8959,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -8585,7 +8980,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8597,7 +8992,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8610,7 +9005,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -8635,7 +9030,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8647,7 +9042,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8660,7 +9055,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
 }
 
 type ListBackupsRequest struct {
@@ -8672,7 +9067,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8684,7 +9079,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8697,7 +9092,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -8728,7 +9123,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8740,7 +9135,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8753,7 +9148,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -8820,7 +9215,7 @@ type RetainedObjects struct {
 
 func (x *RetainedObjects) Reset() {
 	*x = RetainedObjects{}
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8832,7 +9227,7 @@ func (x *RetainedObjects) String() string {
 func (*RetainedObjects) ProtoMessage() {}
 
 func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8845,7 +9240,7 @@ func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedObjects.ProtoReflect.Descriptor instead.
 func (*RetainedObjects) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *RetainedObjects) GetVmId() string {
@@ -8891,7 +9286,7 @@ type ListRetainedObjectsRequest struct {
 
 func (x *ListRetainedObjectsRequest) Reset() {
 	*x = ListRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8903,7 +9298,7 @@ func (x *ListRetainedObjectsRequest) String() string {
 func (*ListRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8916,7 +9311,7 @@ func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{128}
 }
 
 type ListRetainedObjectsResponse struct {
@@ -8928,7 +9323,7 @@ type ListRetainedObjectsResponse struct {
 
 func (x *ListRetainedObjectsResponse) Reset() {
 	*x = ListRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8940,7 +9335,7 @@ func (x *ListRetainedObjectsResponse) String() string {
 func (*ListRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8953,7 +9348,7 @@ func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ListRetainedObjectsResponse) GetRetained() []*RetainedObjects {
@@ -8974,7 +9369,7 @@ type DeleteRetainedObjectsRequest struct {
 
 func (x *DeleteRetainedObjectsRequest) Reset() {
 	*x = DeleteRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8986,7 +9381,7 @@ func (x *DeleteRetainedObjectsRequest) String() string {
 func (*DeleteRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8999,7 +9394,7 @@ func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *DeleteRetainedObjectsRequest) GetVmId() string {
@@ -9024,7 +9419,7 @@ type DeleteRetainedObjectsResponse struct {
 
 func (x *DeleteRetainedObjectsResponse) Reset() {
 	*x = DeleteRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[127]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9036,7 +9431,7 @@ func (x *DeleteRetainedObjectsResponse) String() string {
 func (*DeleteRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[127]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9049,7 +9444,7 @@ func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{127}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{131}
 }
 
 type RestoreBackupRequest struct {
@@ -9068,7 +9463,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[128]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9080,7 +9475,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[128]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9093,7 +9488,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{128}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -9147,7 +9542,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[129]
+	mi := &file_evac_v1_evac_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9159,7 +9554,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[129]
+	mi := &file_evac_v1_evac_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9172,7 +9567,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{129}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -9211,7 +9606,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[130]
+	mi := &file_evac_v1_evac_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9223,7 +9618,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[130]
+	mi := &file_evac_v1_evac_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9236,7 +9631,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{130}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{134}
 }
 
 type GetUsageResponse struct {
@@ -9257,7 +9652,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[131]
+	mi := &file_evac_v1_evac_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9269,7 +9664,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[131]
+	mi := &file_evac_v1_evac_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9282,7 +9677,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{131}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -9348,7 +9743,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[132]
+	mi := &file_evac_v1_evac_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9360,7 +9755,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[132]
+	mi := &file_evac_v1_evac_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9373,7 +9768,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{132}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -9435,7 +9830,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xeb\x06\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\x9d\a\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -9463,7 +9858,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\thome_zone\x18\xa4\x03 \x01(\tR\bhomeZone\x12\x1c\n" +
 	"\thost_zone\x18\xa5\x03 \x01(\tR\bhostZone\x12&\n" +
 	"\x0epublic_address\x18\xa6\x03 \x01(\tR\rpublicAddress\x120\n" +
-	"\tendpoints\x18\xa7\x03 \x03(\v2\x11.evac.v1.EndpointR\tendpoints\"s\n" +
+	"\tendpoints\x18\xa7\x03 \x03(\v2\x11.evac.v1.EndpointR\tendpoints\x120\n" +
+	"\bactivity\x18\xc2\x03 \x01(\v2\x13.evac.v1.VMActivityR\bactivity\"s\n" +
 	"\bEndpoint\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -9661,9 +10057,41 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\rawaits_import\x18\x03 \x01(\bR\fawaitsImport\"I\n" +
 	"\x10CreateVMResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"\"\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\"\xf5\x01\n" +
+	"\x15ListVMActivityRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12B\n" +
+	"\x06labels\x18\x03 \x03(\v2*.evac.v1.ListVMActivityRequest.LabelsEntryR\x06labels\x125\n" +
+	"\binterval\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\binterval\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x16ListVMActivityResponse\x12%\n" +
+	"\x03vms\x18\x01 \x03(\v2\x13.evac.v1.VMActivityR\x03vms\x12!\n" +
+	"\fsilent_hosts\x18\x02 \x03(\tR\vsilentHosts\"\xee\x01\n" +
+	"\n" +
+	"VMActivity\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12)\n" +
+	"\x05total\x18\x03 \x01(\v2\x13.evac.v1.VMCountersR\x05total\x12+\n" +
+	"\x06recent\x18\x04 \x01(\v2\x13.evac.v1.VMCountersR\x06recent\x125\n" +
+	"\binterval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12)\n" +
+	"\x05probe\x18\x06 \x01(\x0e2\x13.evac.v1.ProbeStateR\x05probe\"\xa4\x03\n" +
+	"\n" +
+	"VMCounters\x124\n" +
+	"\bcpu_time\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\acpuTime\x12*\n" +
+	"\x11sent_packet_count\x18\x02 \x01(\x03R\x0fsentPacketCount\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x03 \x01(\x03R\tsentBytes\x122\n" +
+	"\x15received_packet_count\x18\x04 \x01(\x03R\x13receivedPacketCount\x12%\n" +
+	"\x0ereceived_bytes\x18\x05 \x01(\x03R\rreceivedBytes\x12&\n" +
+	"\x0fdisk_read_bytes\x18\x06 \x01(\x03R\rdiskReadBytes\x12,\n" +
+	"\x12disk_written_bytes\x18\a \x01(\x03R\x10diskWrittenBytes\x12,\n" +
+	"\x12disk_request_count\x18\b \x01(\x03R\x10diskRequestCount\x126\n" +
+	"\tdisk_time\x18\t \x01(\v2\x19.google.protobuf.DurationR\bdiskTime\"M\n" +
 	"\fGetVMRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\",\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10include_activity\x18\x02 \x01(\bR\x0fincludeActivity\",\n" +
 	"\rGetVMResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xfd\x01\n" +
 	"\x0eListVMsRequest\x12\x12\n" +
@@ -10150,7 +10578,14 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x05*\x87\x01\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x05*\x8a\x01\n" +
+	"\n" +
+	"ProbeState\x12\x1b\n" +
+	"\x17PROBE_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10PROBE_STATE_NONE\x10\x01\x12\x17\n" +
+	"\x13PROBE_STATE_PENDING\x10\x02\x12\x17\n" +
+	"\x13PROBE_STATE_PASSING\x10\x03\x12\x17\n" +
+	"\x13PROBE_STATE_FAILING\x10\x04*\x87\x01\n" +
 	"\rSnapshotState\x12\x1e\n" +
 	"\x1aSNAPSHOT_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19SNAPSHOT_STATE_UNVERIFIED\x10\x01\x12\x1b\n" +
@@ -10161,10 +10596,11 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	" RETENTION_REASON_BEFORE_RECOVERY\x10\x01\x12\x1e\n" +
 	"\x1aRETENTION_REASON_LOST_DISK\x10\x02\x12\x1e\n" +
 	"\x1aRETENTION_REASON_SNAPSHOTS\x10\x03\x12 \n" +
-	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xa1\x1f\n" +
+	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xf9\x1f\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
-	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
+	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12V\n" +
+	"\x0eListVMActivity\x12\x1e.evac.v1.ListVMActivityRequest\x1a\x1f.evac.v1.ListVMActivityResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\aListVMs\x12\x17.evac.v1.ListVMsRequest\x1a\x18.evac.v1.ListVMsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\bUpdateVM\x12\x18.evac.v1.UpdateVMRequest\x1a\x19.evac.v1.UpdateVMResponse\x12B\n" +
 	"\tReplaceVM\x12\x19.evac.v1.ReplaceVMRequest\x1a\x1a.evac.v1.ReplaceVMResponse\x12V\n" +
@@ -10238,390 +10674,408 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 	return file_evac_v1_evac_proto_rawDescData
 }
 
-var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 144)
+var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 149)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                          // 0: evac.v1.VMState
 	(ImportState)(0),                      // 1: evac.v1.ImportState
 	(HostState)(0),                        // 2: evac.v1.HostState
 	(MigrationPhase)(0),                   // 3: evac.v1.MigrationPhase
-	(SnapshotState)(0),                    // 4: evac.v1.SnapshotState
-	(RetentionReason)(0),                  // 5: evac.v1.RetentionReason
-	(*VMSpec)(nil),                        // 6: evac.v1.VMSpec
-	(*Probe)(nil),                         // 7: evac.v1.Probe
-	(*VM)(nil),                            // 8: evac.v1.VM
-	(*Endpoint)(nil),                      // 9: evac.v1.Endpoint
-	(*DiskReplica)(nil),                   // 10: evac.v1.DiskReplica
-	(*Group)(nil),                         // 11: evac.v1.Group
-	(*HostCondition)(nil),                 // 12: evac.v1.HostCondition
-	(*Host)(nil),                          // 13: evac.v1.Host
-	(*Platform)(nil),                      // 14: evac.v1.Platform
-	(*Migration)(nil),                     // 15: evac.v1.Migration
-	(*HostDetail)(nil),                    // 16: evac.v1.HostDetail
-	(*Instance)(nil),                      // 17: evac.v1.Instance
-	(*Event)(nil),                         // 18: evac.v1.Event
-	(*Token)(nil),                         // 19: evac.v1.Token
-	(*CreateTokenRequest)(nil),            // 20: evac.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),           // 21: evac.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),             // 22: evac.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),            // 23: evac.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),            // 24: evac.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),           // 25: evac.v1.RevokeTokenResponse
-	(*Key)(nil),                           // 26: evac.v1.Key
-	(*ListKeysRequest)(nil),               // 27: evac.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),              // 28: evac.v1.ListKeysResponse
-	(*RotateKeysRequest)(nil),             // 29: evac.v1.RotateKeysRequest
-	(*RotateKeysResponse)(nil),            // 30: evac.v1.RotateKeysResponse
-	(*RetireKeysRequest)(nil),             // 31: evac.v1.RetireKeysRequest
-	(*RetireKeysResponse)(nil),            // 32: evac.v1.RetireKeysResponse
-	(*RemoveHostRequest)(nil),             // 33: evac.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),            // 34: evac.v1.RemoveHostResponse
-	(*CreateVMRequest)(nil),               // 35: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),              // 36: evac.v1.CreateVMResponse
-	(*GetVMRequest)(nil),                  // 37: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),                 // 38: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),                // 39: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),               // 40: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),               // 41: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),              // 42: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),              // 43: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),             // 44: evac.v1.ReplaceVMResponse
-	(*ValidateVMSpecRequest)(nil),         // 45: evac.v1.ValidateVMSpecRequest
-	(*ValidateVMSpecResponse)(nil),        // 46: evac.v1.ValidateVMSpecResponse
-	(*DeleteVMRequest)(nil),               // 47: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),              // 48: evac.v1.DeleteVMResponse
-	(*DeletionOutcome)(nil),               // 49: evac.v1.DeletionOutcome
-	(*StartVMRequest)(nil),                // 50: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),               // 51: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),                 // 52: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),                // 53: evac.v1.StopVMResponse
-	(*RestartVMRequest)(nil),              // 54: evac.v1.RestartVMRequest
-	(*RestartVMResponse)(nil),             // 55: evac.v1.RestartVMResponse
-	(*MigrateVMRequest)(nil),              // 56: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),             // 57: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),        // 58: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil),       // 59: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),          // 60: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),         // 61: evac.v1.RecoverGroupsResponse
-	(*RecoveryPlan)(nil),                  // 62: evac.v1.RecoveryPlan
-	(*RecoveryCopy)(nil),                  // 63: evac.v1.RecoveryCopy
-	(*DismissMissingVMRequest)(nil),       // 64: evac.v1.DismissMissingVMRequest
-	(*DismissMissingVMResponse)(nil),      // 65: evac.v1.DismissMissingVMResponse
-	(*DeleteForkedCopyRequest)(nil),       // 66: evac.v1.DeleteForkedCopyRequest
-	(*DeleteForkedCopyResponse)(nil),      // 67: evac.v1.DeleteForkedCopyResponse
-	(*ImportDiskRequest)(nil),             // 68: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),            // 69: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),             // 70: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),            // 71: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),            // 72: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),           // 73: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),           // 74: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),          // 75: evac.v1.WriteConsoleResponse
-	(*AddressPool)(nil),                   // 76: evac.v1.AddressPool
-	(*CreateAddressPoolsRequest)(nil),     // 77: evac.v1.CreateAddressPoolsRequest
-	(*CreateAddressPoolsResponse)(nil),    // 78: evac.v1.CreateAddressPoolsResponse
-	(*ListAddressPoolsRequest)(nil),       // 79: evac.v1.ListAddressPoolsRequest
-	(*ListAddressPoolsResponse)(nil),      // 80: evac.v1.ListAddressPoolsResponse
-	(*DeleteAddressPoolsRequest)(nil),     // 81: evac.v1.DeleteAddressPoolsRequest
-	(*DeleteAddressPoolsResponse)(nil),    // 82: evac.v1.DeleteAddressPoolsResponse
-	(*ListHostsRequest)(nil),              // 83: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),             // 84: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),                // 85: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),               // 86: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),             // 87: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),            // 88: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),              // 89: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),             // 90: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),             // 91: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),            // 92: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),         // 93: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),        // 94: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                      // 95: evac.v1.HostPlan
-	(*Settings)(nil),                      // 96: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),             // 97: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),            // 98: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),           // 99: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),         // 100: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),        // 101: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),              // 102: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),             // 103: evac.v1.GetStatusResponse
-	(*Problem)(nil),                       // 104: evac.v1.Problem
-	(*VersionStatus)(nil),                 // 105: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),             // 106: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 107: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),           // 108: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),          // 109: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),              // 110: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                      // 111: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),         // 112: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),        // 113: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),          // 114: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),         // 115: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),        // 116: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil),       // 117: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),         // 118: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),        // 119: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                         // 120: evac.v1.Image
-	(*ImportImageRequest)(nil),            // 121: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),           // 122: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),             // 123: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),            // 124: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),            // 125: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),           // 126: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),            // 127: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),           // 128: evac.v1.ListBackupsResponse
-	(*RetainedObjects)(nil),               // 129: evac.v1.RetainedObjects
-	(*ListRetainedObjectsRequest)(nil),    // 130: evac.v1.ListRetainedObjectsRequest
-	(*ListRetainedObjectsResponse)(nil),   // 131: evac.v1.ListRetainedObjectsResponse
-	(*DeleteRetainedObjectsRequest)(nil),  // 132: evac.v1.DeleteRetainedObjectsRequest
-	(*DeleteRetainedObjectsResponse)(nil), // 133: evac.v1.DeleteRetainedObjectsResponse
-	(*RestoreBackupRequest)(nil),          // 134: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),         // 135: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),               // 136: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),              // 137: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                       // 138: evac.v1.Traffic
-	nil,                                   // 139: evac.v1.VMSpec.LabelsEntry
-	nil,                                   // 140: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                                   // 141: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                                   // 142: evac.v1.Event.LabelsEntry
-	nil,                                   // 143: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                                   // 144: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                                   // 145: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                                   // 146: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                                   // 147: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                                   // 148: evac.v1.ListBackupsResponse.VmErrorsEntry
-	nil,                                   // 149: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),           // 150: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),         // 151: google.protobuf.Timestamp
+	(ProbeState)(0),                       // 4: evac.v1.ProbeState
+	(SnapshotState)(0),                    // 5: evac.v1.SnapshotState
+	(RetentionReason)(0),                  // 6: evac.v1.RetentionReason
+	(*VMSpec)(nil),                        // 7: evac.v1.VMSpec
+	(*Probe)(nil),                         // 8: evac.v1.Probe
+	(*VM)(nil),                            // 9: evac.v1.VM
+	(*Endpoint)(nil),                      // 10: evac.v1.Endpoint
+	(*DiskReplica)(nil),                   // 11: evac.v1.DiskReplica
+	(*Group)(nil),                         // 12: evac.v1.Group
+	(*HostCondition)(nil),                 // 13: evac.v1.HostCondition
+	(*Host)(nil),                          // 14: evac.v1.Host
+	(*Platform)(nil),                      // 15: evac.v1.Platform
+	(*Migration)(nil),                     // 16: evac.v1.Migration
+	(*HostDetail)(nil),                    // 17: evac.v1.HostDetail
+	(*Instance)(nil),                      // 18: evac.v1.Instance
+	(*Event)(nil),                         // 19: evac.v1.Event
+	(*Token)(nil),                         // 20: evac.v1.Token
+	(*CreateTokenRequest)(nil),            // 21: evac.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),           // 22: evac.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),             // 23: evac.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),            // 24: evac.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),            // 25: evac.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),           // 26: evac.v1.RevokeTokenResponse
+	(*Key)(nil),                           // 27: evac.v1.Key
+	(*ListKeysRequest)(nil),               // 28: evac.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),              // 29: evac.v1.ListKeysResponse
+	(*RotateKeysRequest)(nil),             // 30: evac.v1.RotateKeysRequest
+	(*RotateKeysResponse)(nil),            // 31: evac.v1.RotateKeysResponse
+	(*RetireKeysRequest)(nil),             // 32: evac.v1.RetireKeysRequest
+	(*RetireKeysResponse)(nil),            // 33: evac.v1.RetireKeysResponse
+	(*RemoveHostRequest)(nil),             // 34: evac.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),            // 35: evac.v1.RemoveHostResponse
+	(*CreateVMRequest)(nil),               // 36: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),              // 37: evac.v1.CreateVMResponse
+	(*ListVMActivityRequest)(nil),         // 38: evac.v1.ListVMActivityRequest
+	(*ListVMActivityResponse)(nil),        // 39: evac.v1.ListVMActivityResponse
+	(*VMActivity)(nil),                    // 40: evac.v1.VMActivity
+	(*VMCounters)(nil),                    // 41: evac.v1.VMCounters
+	(*GetVMRequest)(nil),                  // 42: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),                 // 43: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),                // 44: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),               // 45: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),               // 46: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),              // 47: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),              // 48: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),             // 49: evac.v1.ReplaceVMResponse
+	(*ValidateVMSpecRequest)(nil),         // 50: evac.v1.ValidateVMSpecRequest
+	(*ValidateVMSpecResponse)(nil),        // 51: evac.v1.ValidateVMSpecResponse
+	(*DeleteVMRequest)(nil),               // 52: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),              // 53: evac.v1.DeleteVMResponse
+	(*DeletionOutcome)(nil),               // 54: evac.v1.DeletionOutcome
+	(*StartVMRequest)(nil),                // 55: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),               // 56: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),                 // 57: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),                // 58: evac.v1.StopVMResponse
+	(*RestartVMRequest)(nil),              // 59: evac.v1.RestartVMRequest
+	(*RestartVMResponse)(nil),             // 60: evac.v1.RestartVMResponse
+	(*MigrateVMRequest)(nil),              // 61: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),             // 62: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),        // 63: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil),       // 64: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),          // 65: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),         // 66: evac.v1.RecoverGroupsResponse
+	(*RecoveryPlan)(nil),                  // 67: evac.v1.RecoveryPlan
+	(*RecoveryCopy)(nil),                  // 68: evac.v1.RecoveryCopy
+	(*DismissMissingVMRequest)(nil),       // 69: evac.v1.DismissMissingVMRequest
+	(*DismissMissingVMResponse)(nil),      // 70: evac.v1.DismissMissingVMResponse
+	(*DeleteForkedCopyRequest)(nil),       // 71: evac.v1.DeleteForkedCopyRequest
+	(*DeleteForkedCopyResponse)(nil),      // 72: evac.v1.DeleteForkedCopyResponse
+	(*ImportDiskRequest)(nil),             // 73: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),            // 74: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),             // 75: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),            // 76: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),            // 77: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),           // 78: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),           // 79: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),          // 80: evac.v1.WriteConsoleResponse
+	(*AddressPool)(nil),                   // 81: evac.v1.AddressPool
+	(*CreateAddressPoolsRequest)(nil),     // 82: evac.v1.CreateAddressPoolsRequest
+	(*CreateAddressPoolsResponse)(nil),    // 83: evac.v1.CreateAddressPoolsResponse
+	(*ListAddressPoolsRequest)(nil),       // 84: evac.v1.ListAddressPoolsRequest
+	(*ListAddressPoolsResponse)(nil),      // 85: evac.v1.ListAddressPoolsResponse
+	(*DeleteAddressPoolsRequest)(nil),     // 86: evac.v1.DeleteAddressPoolsRequest
+	(*DeleteAddressPoolsResponse)(nil),    // 87: evac.v1.DeleteAddressPoolsResponse
+	(*ListHostsRequest)(nil),              // 88: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 89: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),                // 90: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),               // 91: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),             // 92: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),            // 93: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),              // 94: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),             // 95: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),             // 96: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),            // 97: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),         // 98: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),        // 99: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                      // 100: evac.v1.HostPlan
+	(*Settings)(nil),                      // 101: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),             // 102: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),            // 103: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),           // 104: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),         // 105: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),        // 106: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),              // 107: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),             // 108: evac.v1.GetStatusResponse
+	(*Problem)(nil),                       // 109: evac.v1.Problem
+	(*VersionStatus)(nil),                 // 110: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),             // 111: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 112: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),           // 113: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),          // 114: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),              // 115: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                      // 116: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 117: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),        // 118: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),          // 119: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 120: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),        // 121: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil),       // 122: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),         // 123: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 124: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                         // 125: evac.v1.Image
+	(*ImportImageRequest)(nil),            // 126: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),           // 127: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),             // 128: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),            // 129: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),            // 130: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),           // 131: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),            // 132: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),           // 133: evac.v1.ListBackupsResponse
+	(*RetainedObjects)(nil),               // 134: evac.v1.RetainedObjects
+	(*ListRetainedObjectsRequest)(nil),    // 135: evac.v1.ListRetainedObjectsRequest
+	(*ListRetainedObjectsResponse)(nil),   // 136: evac.v1.ListRetainedObjectsResponse
+	(*DeleteRetainedObjectsRequest)(nil),  // 137: evac.v1.DeleteRetainedObjectsRequest
+	(*DeleteRetainedObjectsResponse)(nil), // 138: evac.v1.DeleteRetainedObjectsResponse
+	(*RestoreBackupRequest)(nil),          // 139: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),         // 140: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),               // 141: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),              // 142: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                       // 143: evac.v1.Traffic
+	nil,                                   // 144: evac.v1.VMSpec.LabelsEntry
+	nil,                                   // 145: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                                   // 146: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                                   // 147: evac.v1.Event.LabelsEntry
+	nil,                                   // 148: evac.v1.ListVMActivityRequest.LabelsEntry
+	nil,                                   // 149: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                                   // 150: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                                   // 151: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                                   // 152: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                                   // 153: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                                   // 154: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                                   // 155: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),           // 156: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 157: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	139, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	140, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
-	7,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	150, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	110, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	150, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	150, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
-	6,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	144, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	145, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	8,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
+	156, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	115, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	156, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	156, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	7,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
-	10,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	11,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	151, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	11,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	12,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
+	157, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	6,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	151, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
-	9,   // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
-	2,   // 16: evac.v1.Host.state:type_name -> evac.v1.HostState
-	150, // 17: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	150, // 18: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	150, // 19: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	15,  // 20: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	151, // 21: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	12,  // 22: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	14,  // 23: evac.v1.Host.platform:type_name -> evac.v1.Platform
-	3,   // 24: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	17,  // 25: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	150, // 26: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	141, // 27: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	151, // 28: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	142, // 29: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	151, // 30: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	151, // 31: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	151, // 32: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	151, // 33: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	150, // 34: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	19,  // 35: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	19,  // 36: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	151, // 37: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	26,  // 38: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	26,  // 39: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	26,  // 40: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	6,   // 41: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 42: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 43: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	143, // 44: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 45: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	8,   // 46: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	6,   // 47: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 48: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 49: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	8,   // 50: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	49,  // 51: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	6,   // 52: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	49,  // 53: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	151, // 54: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
-	8,   // 55: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	150, // 56: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	8,   // 57: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	150, // 58: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	8,   // 59: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 60: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	150, // 61: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	150, // 62: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	62,  // 63: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
-	63,  // 64: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
-	76,  // 65: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	76,  // 66: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	76,  // 67: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	13,  // 68: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	13,  // 69: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	16,  // 70: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	150, // 71: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	13,  // 72: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	13,  // 73: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	13,  // 74: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	150, // 75: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	95,  // 76: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	150, // 77: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	150, // 78: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	96,  // 79: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	97,  // 80: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	96,  // 81: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	144, // 82: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	145, // 83: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	146, // 84: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	105, // 85: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	104, // 86: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	147, // 87: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	12,  // 88: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	151, // 89: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	18,  // 90: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	150, // 91: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	150, // 92: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	151, // 93: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	4,   // 94: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	111, // 95: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	111, // 96: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	8,   // 97: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	151, // 98: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	120, // 99: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	120, // 100: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	97,  // 101: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 102: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	120, // 103: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	148, // 104: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	8,   // 105: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	8,   // 106: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	8,   // 107: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	5,   // 108: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	151, // 109: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	129, // 110: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	97,  // 111: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	8,   // 112: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	151, // 113: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	151, // 114: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	150, // 115: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	138, // 116: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	149, // 117: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	35,  // 118: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	37,  // 119: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	39,  // 120: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	41,  // 121: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	43,  // 122: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	45,  // 123: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	47,  // 124: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	50,  // 125: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	52,  // 126: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	54,  // 127: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	56,  // 128: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	58,  // 129: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	60,  // 130: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	64,  // 131: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
-	66,  // 132: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
-	68,  // 133: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	70,  // 134: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	72,  // 135: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	74,  // 136: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	112, // 137: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	114, // 138: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	116, // 139: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	118, // 140: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	121, // 141: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	123, // 142: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	125, // 143: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	127, // 144: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	134, // 145: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	130, // 146: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	132, // 147: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	77,  // 148: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	79,  // 149: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	81,  // 150: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	83,  // 151: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	85,  // 152: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	87,  // 153: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	89,  // 154: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	91,  // 155: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	93,  // 156: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	102, // 157: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	136, // 158: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	98,  // 159: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	100, // 160: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	106, // 161: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	20,  // 162: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	22,  // 163: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	24,  // 164: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	27,  // 165: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	29,  // 166: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	31,  // 167: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	33,  // 168: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	108, // 169: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	36,  // 170: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	38,  // 171: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	40,  // 172: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	42,  // 173: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	44,  // 174: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	46,  // 175: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	48,  // 176: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	51,  // 177: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	53,  // 178: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	55,  // 179: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	57,  // 180: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	59,  // 181: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	61,  // 182: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	65,  // 183: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
-	67,  // 184: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
-	69,  // 185: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	71,  // 186: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	73,  // 187: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	75,  // 188: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	113, // 189: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	115, // 190: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	117, // 191: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	119, // 192: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	122, // 193: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	124, // 194: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	126, // 195: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	128, // 196: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	135, // 197: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	131, // 198: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	133, // 199: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	78,  // 200: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	80,  // 201: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	82,  // 202: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	84,  // 203: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	86,  // 204: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	88,  // 205: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	90,  // 206: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	92,  // 207: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	94,  // 208: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	103, // 209: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	137, // 210: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	99,  // 211: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	101, // 212: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	107, // 213: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	21,  // 214: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	23,  // 215: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	25,  // 216: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	28,  // 217: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	30,  // 218: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	32,  // 219: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	34,  // 220: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	109, // 221: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	170, // [170:222] is the sub-list for method output_type
-	118, // [118:170] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	7,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
+	157, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
+	10,  // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
+	40,  // 16: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
+	2,   // 17: evac.v1.Host.state:type_name -> evac.v1.HostState
+	156, // 18: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	156, // 19: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	156, // 20: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	16,  // 21: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	157, // 22: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	13,  // 23: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	15,  // 24: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	3,   // 25: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	18,  // 26: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	156, // 27: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	146, // 28: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	157, // 29: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	147, // 30: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	157, // 31: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	157, // 32: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	157, // 33: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	157, // 34: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	156, // 35: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	20,  // 36: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	20,  // 37: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	157, // 38: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	27,  // 39: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	27,  // 40: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	27,  // 41: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	7,   // 42: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	9,   // 43: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	148, // 44: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
+	156, // 45: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
+	40,  // 46: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
+	41,  // 47: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
+	41,  // 48: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
+	156, // 49: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
+	4,   // 50: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
+	156, // 51: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
+	156, // 52: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
+	9,   // 53: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	149, // 54: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 55: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	9,   // 56: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	7,   // 57: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	9,   // 58: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	7,   // 59: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	9,   // 60: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	54,  // 61: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	7,   // 62: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	54,  // 63: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	157, // 64: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	9,   // 65: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	156, // 66: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	9,   // 67: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	156, // 68: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	9,   // 69: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	9,   // 70: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	156, // 71: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	156, // 72: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	67,  // 73: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
+	68,  // 74: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
+	81,  // 75: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	81,  // 76: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	81,  // 77: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	14,  // 78: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	14,  // 79: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	17,  // 80: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	156, // 81: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	14,  // 82: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	14,  // 83: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	14,  // 84: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	156, // 85: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	100, // 86: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	156, // 87: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	156, // 88: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	101, // 89: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	102, // 90: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	101, // 91: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	150, // 92: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	151, // 93: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	152, // 94: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	110, // 95: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	109, // 96: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	153, // 97: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	13,  // 98: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	157, // 99: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	19,  // 100: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	156, // 101: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	156, // 102: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	157, // 103: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	5,   // 104: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	116, // 105: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	116, // 106: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	9,   // 107: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	157, // 108: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	125, // 109: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	125, // 110: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	102, // 111: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	9,   // 112: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	125, // 113: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	154, // 114: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	9,   // 115: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	9,   // 116: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	9,   // 117: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	6,   // 118: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	157, // 119: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	134, // 120: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	102, // 121: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	9,   // 122: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	157, // 123: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	157, // 124: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	156, // 125: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	143, // 126: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	155, // 127: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	36,  // 128: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	42,  // 129: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	38,  // 130: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
+	44,  // 131: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	46,  // 132: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	48,  // 133: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	50,  // 134: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	52,  // 135: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	55,  // 136: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	57,  // 137: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	59,  // 138: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	61,  // 139: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	63,  // 140: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	65,  // 141: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	69,  // 142: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
+	71,  // 143: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
+	73,  // 144: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	75,  // 145: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	77,  // 146: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	79,  // 147: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	117, // 148: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	119, // 149: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	121, // 150: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	123, // 151: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	126, // 152: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	128, // 153: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	130, // 154: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	132, // 155: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	139, // 156: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	135, // 157: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	137, // 158: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	82,  // 159: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	84,  // 160: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	86,  // 161: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	88,  // 162: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	90,  // 163: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	92,  // 164: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	94,  // 165: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	96,  // 166: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	98,  // 167: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	107, // 168: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	141, // 169: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	103, // 170: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	105, // 171: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	111, // 172: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	21,  // 173: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	23,  // 174: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	25,  // 175: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	28,  // 176: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	30,  // 177: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	32,  // 178: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	34,  // 179: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	113, // 180: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	37,  // 181: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	43,  // 182: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	39,  // 183: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
+	45,  // 184: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	47,  // 185: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	49,  // 186: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	51,  // 187: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	53,  // 188: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	56,  // 189: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	58,  // 190: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	60,  // 191: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	62,  // 192: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	64,  // 193: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	66,  // 194: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	70,  // 195: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
+	72,  // 196: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
+	74,  // 197: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	76,  // 198: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	78,  // 199: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	80,  // 200: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	118, // 201: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	120, // 202: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	122, // 203: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	124, // 204: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	127, // 205: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	129, // 206: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	131, // 207: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	133, // 208: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	140, // 209: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	136, // 210: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	138, // 211: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	83,  // 212: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	85,  // 213: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	87,  // 214: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	89,  // 215: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	91,  // 216: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	93,  // 217: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	95,  // 218: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	97,  // 219: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	99,  // 220: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	108, // 221: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	142, // 222: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	104, // 223: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	106, // 224: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	112, // 225: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	22,  // 226: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	24,  // 227: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	26,  // 228: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	29,  // 229: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	31,  // 230: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	33,  // 231: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	35,  // 232: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	114, // 233: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	181, // [181:234] is the sub-list for method output_type
+	128, // [128:181] is the sub-list for method input_type
+	128, // [128:128] is the sub-list for extension type_name
+	128, // [128:128] is the sub-list for extension extendee
+	0,   // [0:128] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -10629,14 +11083,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[94].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[98].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   144,
+			NumEnums:      7,
+			NumMessages:   149,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

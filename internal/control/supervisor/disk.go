@@ -2,7 +2,7 @@ package supervisor
 
 import (
 	"context"
-	"sync/atomic"
+	"time"
 
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
@@ -24,12 +24,11 @@ type lazyDisk struct {
 	device   Disk
 	closed   bool
 	requests *guestcheck.RequestTracker
-
-	readBytes, writtenBytes atomic.Int64
+	activity *activity
 }
 
-func newLazyDisk(requests *guestcheck.RequestTracker) *lazyDisk {
-	return &lazyDisk{attached: make(chan struct{}), requests: requests}
+func newLazyDisk(requests *guestcheck.RequestTracker, activity *activity) *lazyDisk {
+	return &lazyDisk{attached: make(chan struct{}), requests: requests, activity: activity}
 }
 
 // setDevice is called at most once. It precedes close, whose calls do not overlap.
@@ -56,24 +55,27 @@ func (d *lazyDisk) waitUntilAttached(ctx context.Context) error {
 
 func (d *lazyDisk) ReadAt(ctx context.Context, data []byte, offset int64) error {
 	defer d.requests.EndRequest(d.requests.BeginRequest())
+	defer d.activity.countDiskRequest(time.Now())
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}
-	d.readBytes.Add(int64(len(data)))
+	d.activity.own[CounterDiskReadBytes].Add(int64(len(data)))
 	return d.device.ReadAt(ctx, data, offset)
 }
 
 func (d *lazyDisk) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	defer d.requests.EndRequest(d.requests.BeginRequest())
+	defer d.activity.countDiskRequest(time.Now())
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}
-	d.writtenBytes.Add(int64(len(data)))
+	d.activity.own[CounterDiskWrittenBytes].Add(int64(len(data)))
 	return d.device.WriteAt(ctx, data, offset)
 }
 
 func (d *lazyDisk) DiscardRange(ctx context.Context, offset, length int64) error {
 	defer d.requests.EndRequest(d.requests.BeginRequest())
+	defer d.activity.countDiskRequest(time.Now())
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}

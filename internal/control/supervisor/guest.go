@@ -101,6 +101,7 @@ func (i *instance) superviseGuest() {
 	i.pid = guest.GetMapping().PID
 	i.powerButton, _ = guest.(driver.PowerButton)
 	i.mu.Unlock()
+	i.activity.watchCPUTime(guest)
 	i.watchSignal(guest.Done(), i.handleGuestExit)
 	i.watchSignal(i.port.Stale(), i.markSuperseded)
 	if checker, ok := guest.(driver.HealthChecker); ok {

@@ -46,13 +46,14 @@ type instance struct {
 	// intentChanged wakes superviseShutdown.
 	intentChanged workqueue.Signal
 	// incoming is the migration that created the instance, or nil for an instance that boots.
-	incoming                     *incomingMigration
-	prober                       *guestcheck.Prober
-	firewall                     firewall.Firewall
-	translator                   nat.Translator
-	ingressChanged               workqueue.Signal
-	requests                     guestcheck.RequestTracker
-	sentPacketCount, packetBytes atomic.Int64
+	incoming       *incomingMigration
+	prober         *guestcheck.Prober
+	firewall       firewall.Firewall
+	translator     nat.Translator
+	ingressChanged workqueue.Signal
+	requests       guestcheck.RequestTracker
+	activity       activity
+	packetBytes    atomic.Int64
 	// zeroByteCount estimates the populated memory that is zero, for a streamed guest that has arrived.
 	zeroByteCount atomic.Int64
 	// bootFailure says why the guest counts as not booted, or is nil.
@@ -115,12 +116,13 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 		intentChanged: workqueue.NewSignal(), ingressChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
 		warningEndTime: time.Now(),
 	}
-	i.disk = newLazyDisk(&i.requests)
+	i.disk = newLazyDisk(&i.requests, &i.activity)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
 	if arrival != nil {
 		i.incoming = newIncomingMigration(i.ctx, record.Owner)
 		i.incoming.canAdopt = arrival.CanAdopt
 		i.startedProbeHash.Store(arrival.StartedProbeHash)
+		i.activity.inheritCounters(arrival.Counters)
 	}
 	return i
 }

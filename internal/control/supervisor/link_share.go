@@ -8,12 +8,9 @@ import (
 // packetOverheadBytes approximates the overlay's headers for one guest packet.
 const packetOverheadBytes = 100
 
-// countWireBytes adds packets to InstanceStatus.PacketBytes, and returns their part.
-func (i *instance) countWireBytes(packets [][]byte) int {
-	wireBytes := len(packets) * packetOverheadBytes
-	for _, packet := range packets {
-		wireBytes += len(packet)
-	}
+// countWireBytes adds packets to two counters and to InstanceStatus.PacketBytes, and returns their part of the latter.
+func (i *instance) countWireBytes(packetCounter, byteCounter Counter, packets [][]byte) int {
+	wireBytes := len(packets)*packetOverheadBytes + i.activity.countPackets(packetCounter, byteCounter, packets)
 	i.packetBytes.Add(int64(wireBytes))
 	return wireBytes
 }
@@ -21,8 +18,7 @@ func (i *instance) countWireBytes(packets [][]byte) int {
 // waitForPacketShare reports whether the guest's share of the link has room for packets. The output of a
 // guest that is parking is neither delayed nor dropped, because either would lengthen its pause.
 func (i *instance) waitForPacketShare(packets [][]byte) bool {
-	i.sentPacketCount.Add(int64(len(packets)))
-	delay, isAdmitted := i.Transport.GetScheduler().AdmitPackets(i.key.VM, i.countWireBytes(packets))
+	delay, isAdmitted := i.Transport.GetScheduler().AdmitPackets(i.key.VM, i.countWireBytes(CounterSentPackets, CounterSentBytes, packets))
 	return delay == 0 || i.getState().Guest != lifecycle.GuestRunning || isAdmitted && workqueue.Sleep(i.ctx, delay) == nil
 }
 

@@ -24,6 +24,7 @@ type networkState struct {
 	WarningRequests [][]byte                 `cbor:"3,keyasint,omitempty"`
 	// OutboundFlows is a result of nat.Translator.ExportFlows.
 	OutboundFlows []uint64 `cbor:"4,keyasint,omitempty"`
+	Counters      Counters `cbor:"5,keyasint,omitzero"`
 }
 
 var networkStateMethod = transport.Method[networkState, struct{}]{Name: "supervisor.network-state", Class: linksched.ClassControl}
@@ -38,7 +39,7 @@ type ingress struct {
 
 // deliverPackets passes on the overlay's packets that the VM's rules admit.
 func (i *instance) deliverPackets(packets [][]byte) {
-	i.countWireBytes(packets)
+	i.countWireBytes(CounterReceivedPackets, CounterReceivedBytes, packets)
 	if packets = i.firewall.FilterInput(i.translator.TranslateInput(packets)); len(packets) > 0 {
 		i.guest.DeliverPackets(packets)
 	}
@@ -118,7 +119,7 @@ func (i *instance) ensureFlowTableLocked() {
 	}
 }
 
-// sendNetworkState follows the guest's last packet. It sends nothing if there is no state. Flows outlast the rules, which may return.
+// sendNetworkState follows the guest's last packet. Flows outlast the rules, which may return.
 // The guest must not resume on the target unless waitForOutboundFlows has returned nil, or its connections would get other public ports.
 func (o *outgoingMigration) sendNetworkState() (waitForOutboundFlows func() error) {
 	state := networkState{Key: o.targetKey, WarningRequests: o.prober.Warnings.ExportRequests(), OutboundFlows: o.translator.ExportFlows()}
@@ -127,9 +128,7 @@ func (o *outgoingMigration) sendNetworkState() (waitForOutboundFlows func() erro
 		o.mu.Lock()
 		flows := o.firewall.Flows
 		o.mu.Unlock()
-		if state.Flows = flows.ExportFlows(); len(state.Flows)+len(state.WarningRequests) == 0 && !hasOutboundFlows {
-			return
-		}
+		state.Flows, state.Counters = flows.ExportFlows(), o.activity.readCounters()
 		// The call outlives the instance, which can end one round trip after the commit.
 		o.group.Go(func() {
 			ctx, cancel := context.WithTimeout(o.Supervisor.ctx, attemptTimeout)
@@ -156,6 +155,7 @@ func (s *Supervisor) handleNetworkState(_ context.Context, _ ids.HostID, state n
 	if err != nil {
 		return struct{}{}, err
 	}
+	i.activity.inheritCounters(state.Counters)
 	i.prober.Warnings.ImportRequests(state.WarningRequests)
 	// The table is unmapped only after the end of the instance's state.
 	i.mu.Lock()

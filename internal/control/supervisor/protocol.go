@@ -20,7 +20,8 @@ type prepareRequest struct {
 	// CanAdopt is set if the migration engine moves the memory, and thus verifies what the target has already.
 	CanAdopt bool `cbor:"1,keyasint,omitempty"`
 	// StartedProbeHash is the source's startedProbeHash.
-	StartedProbeHash uint64 `cbor:"2,keyasint,omitempty"`
+	StartedProbeHash uint64   `cbor:"2,keyasint,omitempty"`
+	Counters         Counters `cbor:"20,keyasint,omitzero"`
 }
 
 type prepareReply struct {

@@ -107,7 +107,7 @@ func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	o.updateRecord(record)
 	record.Events = nil
 	request := prepareRequest{Record: record, Voters: o.Groups.GetHints(o.key.VM.GetGroup(ids.KindVM)), CanAdopt: !o.isStreamed()}
-	request.StartedProbeHash = o.startedProbeHash.Load()
+	request.StartedProbeHash, request.Counters = o.startedProbeHash.Load(), o.activity.readCounters()
 	reply, err := prepareMethod.Call(ctx, o.Transport, target.Host, request)
 	if err != nil {
 		return fmt.Errorf("prepare the target: %w", err)

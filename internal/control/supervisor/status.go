@@ -80,9 +80,8 @@ type InstanceStatus struct {
 	// LastInterferenceTime is when one last did. A guest's silence until then is not its own failure.
 	Interference         lifecycle.Interference
 	LastInterferenceTime time.Time
-	SentPacketCount      int64
-	// The totals of the guest's disk requests count from the start of the instance, like SentPacketCount.
-	DiskReadBytes, DiskWrittenBytes int64
+	// SentPacketCount counts from the start of the instance.
+	SentPacketCount int64
 	// PacketBytes estimates the wire bytes of the guest's packets in both directions, since the start of the instance.
 	PacketBytes                    int64
 	HasProbePassed, HasProbeFailed bool
@@ -102,11 +101,10 @@ func (i *instance) getStatus() InstanceStatus {
 	i.updateLinkLimitLocked()
 	status := InstanceStatus{
 		Key: i.key, Record: i.record, Running: i.state.Guest == lifecycle.GuestRunning, Movable: i.isMovableLocked(),
-		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.sentPacketCount.Load(),
+		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.activity.own[CounterSentPackets].Load(),
 	}
 	status.IsShuttingDown, status.HasProbeFailed = i.isShuttingDownForRestartLocked(), i.hasProbeFailed.Load()
 	status.HasPowerButton, status.PacketBytes = i.powerButton != nil, i.packetBytes.Load()
-	status.DiskReadBytes, status.DiskWrittenBytes = i.disk.readBytes.Load(), i.disk.writtenBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath
 	}

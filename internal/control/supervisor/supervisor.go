@@ -131,6 +131,7 @@ func Start(config Config) *Supervisor {
 		s.registerOrphans()
 	}
 	syncMethod.Handle(s.Transport, s.handleSync)
+	ActivityMethod.Handle(s.Transport, s.handleActivity)
 	prepareMethod.Handle(s.Transport, s.handlePrepare)
 	awaitCommitMethod.Handle(s.Transport, s.handleAwaitCommit)
 	findLeaderMethod.Handle(s.Transport, s.handleFindLeader)

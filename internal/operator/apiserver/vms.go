@@ -23,6 +23,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/provision"
+	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 )
 
@@ -192,9 +193,13 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 			groups[index] = s.convertGroup(kind, info)
 		})
 	}
+	var activity *evacv1.VMActivity
+	if request.IncludeActivity && entry.Record.HasOwner() {
+		activity = cmp.Or(s.fetchActivity(ctx, []ids.HostID{entry.Record.Owner.Host}, supervisor.ActivityRequest{VM: vm}, nil).Vms...)
+	}
 	reads.Wait()
 	converted := s.convertVMWithOutage(entry.Summary, outage)
-	converted.Groups = groups
+	converted.Groups, converted.Activity = groups, activity
 	getArrival(ctx).connection.recordSpecRead(entry.Record)
 	return &evacv1.GetVMResponse{Vm: converted}, nil
 }
@@ -236,14 +241,18 @@ func (s *Server) listEntries(ctx context.Context, request *evacv1.ListVMsRequest
 	return []catalog.Entry{entry}, nil, err
 }
 
-// matchesFilter ignores filter.State.
-func matchesFilter(summary catalog.Summary, filter *evacv1.ListVMsRequest) bool {
-	for key, expected := range filter.Labels {
-		if value, ok := summary.Record.Spec.Labels[key]; !ok || value != expected {
+func hasLabels(labels, selector map[string]string) bool {
+	for key, expected := range selector {
+		if value, ok := labels[key]; !ok || value != expected {
 			return false
 		}
 	}
-	return filter.Host == "" || filter.Host == summary.Record.Owner.Name
+	return true
+}
+
+// matchesFilter ignores filter.State.
+func matchesFilter(summary catalog.Summary, filter *evacv1.ListVMsRequest) bool {
+	return hasLabels(summary.Record.Spec.Labels, filter.Labels) && (filter.Host == "" || filter.Host == summary.Record.Owner.Name)
 }
 
 // UpdateVM implements the API call of the same name.

@@ -41,6 +41,7 @@ type Cluster interface {
 	ListHosts(context.Context, *evacv1.ListHostsRequest) (*evacv1.ListHostsResponse, error)
 	GetStatus(context.Context, *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error)
 	ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error)
+	ListVMActivity(context.Context, *evacv1.ListVMActivityRequest) (*evacv1.ListVMActivityResponse, error)
 	ListEvents(context.Context, *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error)
 }
 

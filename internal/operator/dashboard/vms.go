@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
 )
@@ -19,6 +21,9 @@ type vmIndex struct {
 	rows    *document
 	byName  atomic.Pointer[map[string]*evacv1.VM]
 }
+
+// activityInterval is the time over which the detail of a VM averages its rates.
+const activityInterval = 500 * time.Millisecond
 
 // vmRow holds what the table shows of a VM.
 type vmRow struct {
@@ -78,9 +83,18 @@ func (i *vmIndex) serveDetail(w http.ResponseWriter, request *http.Request) {
 		if listed := (*i.byName.Load())[request.URL.Query().Get("name")]; listed.GetSpec() != nil {
 			vm = proto.CloneOf(listed)
 			vm.Spec.DriverOptions, vm.Spec.UserData, vm.ActiveSpec = nil, "", nil
+			vm.Activity = i.fetchActivity(request.Context(), vm.Spec.Name)
 		}
 		return encodeResponse(vm, nil)
 	})
+}
+
+// fetchActivity returns nil if the guest does not run or answer. The rest of the detail is then still shown.
+func (i *vmIndex) fetchActivity(ctx context.Context, name string) *evacv1.VMActivity {
+	ctx, cancel := context.WithTimeout(ctx, 2*activityInterval)
+	defer cancel()
+	response, _ := i.cluster.ListVMActivity(ctx, &evacv1.ListVMActivityRequest{Name: name, Interval: durationpb.New(activityInterval)})
+	return cmp.Or(response.GetVms()...)
 }
 
 // findMatches returns the set of the names of the VMs whose state, address or a label contains lowerText.

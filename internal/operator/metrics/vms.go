@@ -1,11 +1,14 @@
 package metrics
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/procfs"
+
+	"evac/internal/control/supervisor"
 )
 
-// collectVMs reports the guests that run here. Their counters start again after a migration.
+// collectVMs reports the guests that run here.
 func (a Agent) collectVMs(samples chan<- prometheus.Metric) {
 	// A VM can have an old instance beside a new one, and a deleted VM's name can be in use again.
 	isReported := map[string]bool{}
@@ -20,17 +23,26 @@ func (a Agent) collectVMs(samples chan<- prometheus.Metric) {
 		sendGauge(samples, "evac_vm_cpus", "Virtual CPUs of a qemu guest.", cpuCount, label...)
 		sendGauge(samples, "evac_vm_memory_bytes", "Memory of the guest.", spec.MemoryBytes, label...)
 		sendGauge(samples, "evac_vm_disk_size_bytes", "Size of the disk that the guest sees.", spec.DiskBytes, label...)
-		sendCounter(samples, "evac_vm_disk_read_bytes_total", "Bytes that the guest has requested.", instance.DiskReadBytes, label...)
-		sendCounter(samples, "evac_vm_disk_written_bytes_total", "Bytes that the guest has submitted.", instance.DiskWrittenBytes, label...)
-		sendCounter(samples, "evac_vm_sent_packets_total", "Packets from the guest.", instance.SentPacketCount, label...)
 		sendFlag(samples, "evac_vm_restart_required", "1 if a change waits for the next restart.", instance.Record.NextSpec != nil, label...)
 		if spec.Probe.Port != 0 {
 			sendFlag(samples, "evac_vm_probe_passing", "1 if the latest attempt of the probe passed.", instance.HasProbePassed, label...)
 		}
-		if process, err := procfs.NewProc(instance.PID); err == nil {
-			if status, err := process.Stat(); err == nil {
-				sendCounter(samples, "evac_vm_cpu_seconds_total", "CPU time of the guest process.", status.CPUTime(), label...)
+		for _, sample := range a.Host.Supervisor.SampleActivity(instance.Key.VM) {
+			if sample.Epoch == instance.Key.Epoch {
+				sendVMCounters(samples, sample.Total, label)
 			}
 		}
 	}
+}
+
+func sendVMCounters(samples chan<- prometheus.Metric, total supervisor.Counters, label []string) {
+	sendCounter(samples, "evac_vm_cpu_seconds_total", "CPU time of the guest process.", time.Duration(total[supervisor.CounterCPUNanoseconds]).Seconds(), label...)
+	sendCounter(samples, "evac_vm_sent_packets_total", "Packets from the guest.", total[supervisor.CounterSentPackets], label...)
+	sendCounter(samples, "evac_vm_sent_bytes_total", "Bytes of the IP packets from the guest.", total[supervisor.CounterSentBytes], label...)
+	sendCounter(samples, "evac_vm_received_packets_total", "Packets for the guest, before its ingress rules.", total[supervisor.CounterReceivedPackets], label...)
+	sendCounter(samples, "evac_vm_received_bytes_total", "Bytes of the IP packets for the guest, before its ingress rules.", total[supervisor.CounterReceivedBytes], label...)
+	sendCounter(samples, "evac_vm_disk_read_bytes_total", "Bytes that the guest has requested.", total[supervisor.CounterDiskReadBytes], label...)
+	sendCounter(samples, "evac_vm_disk_written_bytes_total", "Bytes that the guest has submitted.", total[supervisor.CounterDiskWrittenBytes], label...)
+	sendCounter(samples, "evac_vm_disk_requests_total", "Completed reads, writes and discards.", total[supervisor.CounterDiskRequests], label...)
+	sendCounter(samples, "evac_vm_disk_request_seconds_total", "Sum of the latencies of those requests.", time.Duration(total[supervisor.CounterDiskNanoseconds]).Seconds(), label...)
 }

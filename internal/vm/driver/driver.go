@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/netip"
 	"os"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -126,6 +127,12 @@ type Instance interface {
 	Err() error
 	// Close kills the guest and returns when it can no longer send packets or disk requests.
 	Close() error
+}
+
+// CPUClock is implemented by an Instance whose guest is a process of its own.
+type CPUClock interface {
+	// ReadCPUTime returns the CPU time of all threads of the process, or zero after its end.
+	ReadCPUTime() time.Duration
 }
 
 // PowerButton is implemented by an Instance whose guest has state to save before it ends.

@@ -45,6 +45,9 @@ const (
 	EvacServiceCreateVMProcedure = "/evac.v1.EvacService/CreateVM"
 	// EvacServiceGetVMProcedure is the fully-qualified name of the EvacService's GetVM RPC.
 	EvacServiceGetVMProcedure = "/evac.v1.EvacService/GetVM"
+	// EvacServiceListVMActivityProcedure is the fully-qualified name of the EvacService's
+	// ListVMActivity RPC.
+	EvacServiceListVMActivityProcedure = "/evac.v1.EvacService/ListVMActivity"
 	// EvacServiceListVMsProcedure is the fully-qualified name of the EvacService's ListVMs RPC.
 	EvacServiceListVMsProcedure = "/evac.v1.EvacService/ListVMs"
 	// EvacServiceUpdateVMProcedure is the fully-qualified name of the EvacService's UpdateVM RPC.
@@ -175,6 +178,8 @@ type EvacServiceClient interface {
 	// catalog's copy instead, with that in state and state_reason.
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
+	// Asks the hosts of the running guests, and returns after the interval.
+	ListVMActivity(context.Context, *v1.ListVMActivityRequest) (*v1.ListVMActivityResponse, error)
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
 	// Replaces the spec, except for its image and driver. The disk can only grow, and its space is allocated
 	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
@@ -299,6 +304,13 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+EvacServiceGetVMProcedure,
 			connect.WithSchema(evacServiceMethods.ByName("GetVM")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listVMActivity: connect.NewClient[v1.ListVMActivityRequest, v1.ListVMActivityResponse](
+			httpClient,
+			baseURL+EvacServiceListVMActivityProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListVMActivity")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -624,6 +636,7 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type evacServiceClient struct {
 	createVM              *connect.Client[v1.CreateVMRequest, v1.CreateVMResponse]
 	getVM                 *connect.Client[v1.GetVMRequest, v1.GetVMResponse]
+	listVMActivity        *connect.Client[v1.ListVMActivityRequest, v1.ListVMActivityResponse]
 	listVMs               *connect.Client[v1.ListVMsRequest, v1.ListVMsResponse]
 	updateVM              *connect.Client[v1.UpdateVMRequest, v1.UpdateVMResponse]
 	replaceVM             *connect.Client[v1.ReplaceVMRequest, v1.ReplaceVMResponse]
@@ -688,6 +701,15 @@ func (c *evacServiceClient) CreateVM(ctx context.Context, req *v1.CreateVMReques
 // GetVM calls evac.v1.EvacService.GetVM.
 func (c *evacServiceClient) GetVM(ctx context.Context, req *v1.GetVMRequest) (*v1.GetVMResponse, error) {
 	response, err := c.getVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListVMActivity calls evac.v1.EvacService.ListVMActivity.
+func (c *evacServiceClient) ListVMActivity(ctx context.Context, req *v1.ListVMActivityRequest) (*v1.ListVMActivityResponse, error) {
+	response, err := c.listVMActivity.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1141,6 +1163,8 @@ type EvacServiceHandler interface {
 	// catalog's copy instead, with that in state and state_reason.
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
+	// Asks the hosts of the running guests, and returns after the interval.
+	ListVMActivity(context.Context, *v1.ListVMActivityRequest) (*v1.ListVMActivityResponse, error)
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
 	// Replaces the spec, except for its image and driver. The disk can only grow, and its space is allocated
 	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
@@ -1261,6 +1285,13 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceGetVMProcedure,
 		svc.GetVM,
 		connect.WithSchema(evacServiceMethods.ByName("GetVM")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListVMActivityHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListVMActivityProcedure,
+		svc.ListVMActivity,
+		connect.WithSchema(evacServiceMethods.ByName("ListVMActivity")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1585,6 +1616,8 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceCreateVMHandler.ServeHTTP(w, r)
 		case EvacServiceGetVMProcedure:
 			evacServiceGetVMHandler.ServeHTTP(w, r)
+		case EvacServiceListVMActivityProcedure:
+			evacServiceListVMActivityHandler.ServeHTTP(w, r)
 		case EvacServiceListVMsProcedure:
 			evacServiceListVMsHandler.ServeHTTP(w, r)
 		case EvacServiceUpdateVMProcedure:
@@ -1700,6 +1733,10 @@ func (UnimplementedEvacServiceHandler) CreateVM(context.Context, *v1.CreateVMReq
 
 func (UnimplementedEvacServiceHandler) GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.GetVM is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListVMActivity(context.Context, *v1.ListVMActivityRequest) (*v1.ListVMActivityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListVMActivity is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error) {

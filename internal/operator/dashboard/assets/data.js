@@ -97,8 +97,10 @@
 
 /**
  * It has no spec if no VM has the requested name.
+ * @typedef {Record<"cpuTime" | "sentBytes" | "receivedBytes" | "diskReadBytes" | "diskWrittenBytes" | "diskRequestCount" | "diskTime", string>} VMCounters
+ * @typedef {{probe: string, recent?: VMCounters, interval?: string}} VMActivity
  * @typedef {Record<"id" | "address" | "state" | "stateReason" | "host" | "epoch" | "bootId" | "migrationTarget" | "standbyHolder" | "createTime", string>
- *   & {spec?: VMSpec, diskReplicas: {host: string, zone: string, complete: boolean}[], groups: {voters: string[]}[]}} VMDetail
+ *   & {spec?: VMSpec, activity?: VMActivity, diskReplicas: {host: string, zone: string, complete: boolean}[], groups: {voters: string[]}[]}} VMDetail
  */
 
 const POLL_INTERVAL_MS = 1000;

@@ -1,7 +1,7 @@
 // @ts-check
 // The sections about VMs and their disks.
-/** @import { Host, Status, VM, VMDetail } from "./data.js" */
-import { formatBytes, formatEnum, formatLabels, formatTime } from "./data.js";
+/** @import { Host, Status, VM, VMActivity, VMDetail } from "./data.js" */
+import { formatBytes, formatEnum, formatLabels, formatTime, parseSeconds } from "./data.js";
 import { createElement, getElement, patchChildren, renderTable } from "./dom.js";
 import { createHostLink, createVMLink, parseHostFilter } from "./selection.js";
 
@@ -38,6 +38,25 @@ export function renderVMs(vms, filter) {
 }
 
 /**
+ * @param {VMActivity | undefined} activity
+ * @returns {Record<string, string>}
+ */
+function listActivityFields(activity) {
+  if (!activity?.recent) return {};
+  const { recent } = activity;
+  const seconds = parseSeconds(activity.interval);
+  /** @type {(byteCount: string) => string} */
+  const formatRate = (byteCount) => `${formatBytes(Number(byteCount) / seconds)}/s`;
+  const requestCount = Number(recent.diskRequestCount);
+  return {
+    Probe: formatEnum(activity.probe), CPU: `${(100 * parseSeconds(recent.cpuTime) / seconds).toFixed(1)}% of a core`,
+    Network: `${formatRate(recent.receivedBytes)} received, ${formatRate(recent.sentBytes)} sent`,
+    "Disk traffic": `${formatRate(recent.diskReadBytes)} read, ${formatRate(recent.diskWrittenBytes)} written`,
+    "Disk latency": requestCount > 0 ? `${(1000 * parseSeconds(recent.diskTime) / requestCount).toFixed(2)} ms` : "no requests",
+  };
+}
+
+/**
  * @param {VMDetail | undefined} vm It is undefined until the first answer.
  * @returns {void}
  */
@@ -45,6 +64,7 @@ export function renderVMDetail(vm) {
   const fields = !vm?.spec ? { State: vm ? "not listed: it was deleted, or its catalog shard is unavailable" : "loading…" } : {
     State: createState(formatEnum(vm.state), vm.stateReason), Host: createHostLink(vm.host), "Migrating to": createHostLink(vm.migrationTarget),
     Address: vm.address, Memory: formatBytes(vm.spec.memoryBytes), Disk: formatBytes(vm.spec.diskBytes), Priority: String(vm.spec.priority), Driver: vm.spec.driver,
+    ...listActivityFields(vm.activity),
     "Disk copies": vm.diskReplicas.map((replica) => `${replica.host} (${replica.complete ? replica.zone || "zone unknown" : "rebuilding"})`).join(", "),
     Voters: vm.groups[0]?.voters.join(", "), "Standby holder": createHostLink(vm.standbyHolder), Labels: formatLabels(vm.spec.labels),
     "Anti-affinity group": vm.spec.antiAffinityGroup, Created: formatTime(vm.createTime), ID: vm.id, Epoch: vm.epoch, "Boot ID": vm.bootId,

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -100,6 +101,7 @@ func (i *instance) closeResources() {
 }
 
 func (i *instance) GetMapping() driver.Mapping      { return i.mapping }
+func (i *instance) ReadCPUTime() time.Duration      { return i.child.ReadCPUTime() }
 func (i *instance) DeliverPackets(packets [][]byte) { i.sender.sendPackets(packets) }
 func (i *instance) Done() <-chan struct{}           { return i.done }
 

@@ -259,6 +259,7 @@ func (i *instance) getShutdownReason() string {
 }
 
 func (i *instance) GetMapping() driver.Mapping      { return i.mapping }
+func (i *instance) ReadCPUTime() time.Duration      { return i.process.ReadCPUTime() }
 func (i *instance) DeliverPackets(packets [][]byte) { i.link.deliverPackets(packets) }
 func (i *instance) SetThrottle(fraction float64)    { i.throttle.setFraction(fraction) }
 func (i *instance) Done() <-chan struct{}           { return i.done }
