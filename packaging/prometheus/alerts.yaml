@@ -24,7 +24,7 @@ groups:
         annotations:
           summary: "{{ $value }} VMs have no host. evac status gives the reason."
       - alert: EvacDiskLost
-        expr: sum(cluster:evac_problems:median{kind="disk_lost"}) > 0
+        expr: sum(cluster:evac_problems:median{kind=~"disk_lost|disk_unreachable"}) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} disks have no current copy on a host that answers."
@@ -50,7 +50,7 @@ groups:
       - alert: EvacCriticalProblem
         expr: |
           cluster:evac_problems:median{severity="critical",
-            kind!~"deadline_at_risk|capacity_needed|vm_pending|disk_lost|disk_at_last_copy|vm_unavailable|catalog_unavailable|no_gateway"} > 0
+            kind!~"deadline_at_risk|capacity_needed|vm_pending|disk_lost|disk_unreachable|disk_at_last_copy|vm_unavailable|catalog_unavailable|no_gateway"} > 0
         for: 30s
         labels: {severity: critical}
         annotations:
