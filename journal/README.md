@@ -222,6 +222,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 
 ## Guests
 
+- [Counters that continue across moves](guests/activity-counters.md)
 - [A failed recovery hid that it had adopted a former copy](guests/adopted-host-in-late-failure.md)
 - [An adoption that applied the rules of placement](guests/adoption-and-placement.md)
 - [An adoption between QEMU's switchover and the commit](guests/adoption-in-a-switchover.md)
@@ -253,6 +254,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A start canceled a restart in progress](guests/start-during-restart.md)
 - [A VM that was started during its shutdown stayed stopped](guests/start-during-shutdown.md)
 - [One VM that no target could start blocked the others](guests/start-failure-of-one-vm.md)
+- [UEFI as a ROM](guests/uefi.md)
 - [A video device and a UUID for stock images](guests/video-device.md)
 
 ## Hosts
