@@ -160,7 +160,7 @@ func mergeSource(report diskcopy.Report, donors []diskcopy.Report) (_ sourceChoi
 	}
 	// A replica that has not received any of the disk's writes adds nothing to the others.
 	hasContent := diskrecord.OriginStamp.IsBefore(merge.End) || merge.End == report.Last
-	return sourceChoice{source: &report, merge: &merge}, hasContent && !report.IsUnreadable && (merge.IsExact() || !report.IsUnconverted)
+	return sourceChoice{source: &report, merge: &merge}, hasContent && !report.IsUnreadable
 }
 
 // isImporting reports whether the disk will have only a part of an import. One that is kept continues from its latest replica.
@@ -235,7 +235,7 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 		if choice.base = &named[1]; !choice.usesBase() {
 			return sourceChoice{}, fmt.Errorf("%w: %s does not read its older blocks from %s; name only one of them", ErrInvalidSource, e.getCopyName(named[0]), e.getCopyName(named[1]))
 		}
-	case isDiskIntact(e) && !named[0].IsStale && !named[0].IsCheckpoint():
+	case isDiskIntact(e) && !named[0].IsStale && !named[0].IsForked && !named[0].IsCheckpoint():
 		return sourceChoice{keepsDisk: true}, nil
 	case isDiskIntact(e):
 		return sourceChoice{}, fmt.Errorf("%w: the disk has a current replica, and %s is none; a recovery never replaces current data", ErrInvalidSource, e.getCopyName(named[0]))
@@ -246,7 +246,7 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 // usesBase reports whether the source can read its older blocks from the base, which is a checkpoint.
 func (c sourceChoice) usesBase() bool {
 	if c.merge != nil {
-		return len(c.source.Coverage.Holes) > 0 && c.merge.GetCheckpoint().Manifest != ""
+		return (c.source.NeedsCheckpoint || len(c.source.Coverage.Holes) > 0) && c.merge.GetCheckpoint().Manifest != ""
 	}
 	return c.source.NeedsCheckpoint && len(c.source.Holes) == 0 && !c.source.Last.IsBefore(c.base.Last) && !c.base.IsUnreadable
 }

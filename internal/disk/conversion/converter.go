@@ -28,8 +28,8 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// lossTimeout is how long a leader fails to decide before it reports the disk as lost.
 	lossTimeout = 30 * time.Second
-	// forkAuditInterval is the period at which a replica that stays unconverted looks for the deletion of its disk.
-	forkAuditInterval = 30 * time.Second
+	// forkAuditInterval is the period at which a replica that stays unconverted looks for the deletion or the recovery of its disk.
+	forkAuditInterval = 10 * time.Second
 	// maxConcurrentCount bounds the replicas that a host converts at a time.
 	maxConcurrentCount = 4
 )
@@ -193,16 +193,21 @@ func (c *Converter) convertReplica(disk ids.VMID) error {
 		})
 	case err != nil:
 		return err
-	case record.Log.Conversion == nil:
+	case !record.Log.IsEnabled, record.Log.History.IsUndecided:
 		return fmt.Errorf("the record of version %s has not been converted", record.GetVersion())
 	}
 	state, err := replica.GetUnconvertedState()
 	if err != nil {
 		return err
 	}
-	plan, isConvertible := PlanReplica(*record.Log.Conversion, state, record.HasReplica(host))
-	if !isConvertible || slices.Contains(record.ForkedHosts, host) && !record.HasReplica(host) {
-		return fmt.Errorf("progress is %s, and the history ends at %s: %w", state.Progress, record.Log.Conversion.End, errNotConvertible)
+	plan, isConvertible := planForRecord(record, host, state)
+	if !isConvertible {
+		if !slices.Contains(record.ForkedHosts, host) { // The operator can then see the copy, name it or delete it.
+			if _, err := c.config.Node.ProposeCommand(c.ctx, disk, diskrecord.SetForked(record.GetVersion(), host, true)); err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("progress is %s, and the log starts at %s: %w", state.Progress, record.Log.Start, errNotConvertible)
 	}
 	if err := c.slots.Acquire(c.ctx, 1); err != nil {
 		return err

@@ -39,7 +39,7 @@ func ComputeMerge(source Report, others []Report) Merge {
 		}
 	}
 	isInOtherBranch := func(other Report) bool {
-		return !other.IsCheckpoint() && (other.IsUnconverted || other.Lineage.BranchID != source.Lineage.BranchID)
+		return !other.IsCheckpoint() && !other.IsUnconverted && other.Lineage.BranchID != source.Lineage.BranchID
 	}
 	return mergeThrough(source, slices.DeleteFunc(slices.Clone(others), isInOtherBranch), source.Last)
 }
@@ -48,25 +48,36 @@ func mergeThrough(source Report, others []Report, end diskrecord.Stamp) Merge {
 	// The replicas that reach furthest come first, because a record cannot list any number. Of the checkpoints, the latest has all.
 	others = slices.Clone(others)
 	slices.SortStableFunc(others, func(a, b Report) int { return b.LastValue.Compare(a.LastValue) })
-	merge, covered, head := Merge{End: end, Copies: []Report{source}}, source.getCovered(end, end), source
+	merge, head := Merge{End: end, Copies: []Report{source}}, source
 	head.Last = end
 	for _, other := range others {
 		common, isProven := other.FindCommonStamp(head)
 		isInHistory := !common.IsBefore(other.LastValue) && (isProven || other.Defect == "")
 		isRedundant := other.Host == source.Host || other.IsCheckpoint() && merge.GetCheckpoint().Manifest != ""
 		if isInHistory && !isRedundant && !other.IsUnreadable && len(merge.Copies) < diskrecord.MaxReplicaCount-diskrecord.TargetReplicaCount {
-			merge.Copies, covered = append(merge.Copies, other), covered.Union(other.getCovered(common, end))
+			merge.Copies = append(merge.Copies, other)
 		}
 	}
-	merge.Lost = coverage.NewDiskSet(coverage.Interval{Through: end}).Subtract(covered)
+	merge.Lost = coverage.NewDiskSet(coverage.Interval{Through: end})
+	for index, report := range merge.Copies {
+		common, _ := report.FindCommonStamp(head)
+		if index == 0 {
+			common = end
+		}
+		if !report.NeedsCheckpoint || merge.GetCheckpoint().Manifest != "" {
+			merge.Lost = merge.Lost.Subtract(report.getCovered(common, head))
+		}
+	}
 	return merge
 }
 
-// getCovered returns the writes up to common that r has if end is committed.
-func (r Report) getCovered(common, end diskrecord.Stamp) coverage.Set {
-	held := r.Coverage
+// getCovered returns the writes up to common that r has in the history which ends with head.
+func (r Report) getCovered(common diskrecord.Stamp, head Report) coverage.Set {
+	held, end := r.Coverage, head.Last
 	for _, pending := range r.Pending {
-		if end.ProvesCommitOf(pending.Through) {
+		// A conversion also learns the commit of the batch at which the gap of head ends.
+		precedesGap := r.IsUnconverted && head.IsUnconverted && head.Coverage.Holes.GetBounds().Through.ProvesCommitOf(pending.Through)
+		if precedesGap || end.ProvesCommitOf(pending.Through) {
 			held = held.AddEntry(pending)
 		}
 	}

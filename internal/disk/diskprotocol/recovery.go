@@ -21,11 +21,13 @@ var (
 	DeleteForkMethod = transport.Method[ids.VMID, struct{}]{Name: "disk.v4.delete_fork", Class: linksched.ClassControl}
 )
 
-// SurveyRequest changes nothing unless one of its flags is set.
+// SurveyRequest changes nothing unless a field other than Disk is set.
 type SurveyRequest struct {
 	Disk ids.VMID `cbor:"1,keyasint"`
-	// MustSeal first rejects the latest writer, so that the answer has every entry which that writer can commit.
-	MustSeal bool `cbor:"2,keyasint,omitempty"`
+	// SealID, unless it is zero, first rejects the latest writer, so that the answer has every entry which that writer can
+	// commit. The copy then refuses takeovers until it enters another branch, a request has ReleasedSealID, or a minute passes.
+	SealID         uint64 `cbor:"2,keyasint,omitempty"`
+	ReleasedSealID uint64 `cbor:"4,keyasint,omitempty"`
 	// SalvageBytes, unless it is zero, first makes a copy of files that no manifest names. It is the size of the disk.
 	SalvageBytes int64 `cbor:"3,keyasint,omitempty"`
 }
@@ -42,14 +44,17 @@ type HostSurvey struct {
 	HighWaterMark  diskrecord.Stamp `cbor:"5,keyasint,omitzero"`
 	NeedsSalvage   bool             `cbor:"6,keyasint,omitempty"`
 	HasObjectStore bool             `cbor:"7,keyasint,omitempty"`
+	// NeedsCheckpoint reports that Unconverted has left its oldest blocks to a checkpoint.
+	NeedsCheckpoint bool `cbor:"8,keyasint,omitempty"`
 }
 
 // CopySurvey has the fields of replicastore.CopyStatus with the same names.
 type CopySurvey struct {
-	Lineage   replicastore.Lineage `cbor:"1,keyasint,omitzero"`
-	Coverage  coverage.Coverage    `cbor:"2,keyasint,omitzero"`
-	Pending   []coverage.Interval  `cbor:"3,keyasint,omitempty"`
-	LastValue diskrecord.Stamp     `cbor:"4,keyasint,omitzero"`
-	// FenceEpoch is that of the latest writer which has contacted the copy in its incarnation.
+	Lineage        replicastore.Lineage `cbor:"1,keyasint,omitzero"`
+	Coverage       coverage.Coverage    `cbor:"2,keyasint,omitzero"`
+	Pending        []coverage.Interval  `cbor:"3,keyasint,omitempty"`
+	LastValue      diskrecord.Stamp     `cbor:"4,keyasint,omitzero"`
+	MayLackEntries bool                 `cbor:"6,keyasint,omitempty"`
+	// FenceEpoch is the result of replicastore.Copy.GetLatestEpoch.
 	FenceEpoch ids.Epoch `cbor:"5,keyasint,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/conversion"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/replicastore"
 )
@@ -62,7 +63,7 @@ func (e evidence) listSources(selection diskcopy.Selection, replicas []diskcopy.
 func (e evidence) buildChange(selection diskcopy.Selection, merge *diskcopy.Merge, branchID uint64, now time.Time) diskrecord.RecoveryChange {
 	recovery := &diskrecord.LogRecovery{History: diskrecord.History{BranchID: branchID, IsUndecided: true}}
 	change := diskrecord.RecoveryChange{
-		Epoch: selection.Epoch, SizeBytes: selection.SizeBytes, DroppedPins: selection.DroppedPins, Log: recovery,
+		Epoch: selection.Epoch, Acknowledged: selection.Acknowledged, SizeBytes: selection.SizeBytes, DroppedPins: selection.DroppedPins, Log: recovery,
 		// The time keeps the versions after two recoveries from one state apart. The clock of an earlier one may have been ahead.
 		FirstVersion: max(uint64(max(now.UnixNano(), 0)), selection.LastCheckpointVersion+uint64(time.Second)),
 	}
@@ -72,6 +73,15 @@ func (e evidence) buildChange(selection diskcopy.Selection, merge *diskcopy.Merg
 	source, hosts := merge.Copies[0], listHosts(merge.Copies)
 	change.Acknowledged, change.Checkpoint = merge.End, merge.GetCheckpoint()
 	recovery.Hosts, recovery.IsImporting, recovery.Ends = hosts, source.IsImporting, e.listEnds(source, merge.End)
+	var states []replicastore.State
+	for _, host := range hosts {
+		if state := e.answers[host].Unconverted; state != nil {
+			states = append(states, *state)
+		}
+	}
+	if len(states) > 0 {
+		recovery.Conversion = new(conversion.ForceConversion(merge.End, merge.End.Epoch, source.Lineage.BranchID, states))
+	}
 	if recovery.History = source.Lineage.BeginBranch(branchID, merge.End); !merge.IsExact() {
 		// A copy that returns with one of the lost writes must count as forked.
 		lostAfter := merge.Lost.GetBounds().After

@@ -11,6 +11,7 @@
 // If the merge lacks some writes and the operator has named its source, the record lists only that source. It takes the
 // newest value of each block from the others, and gives up the rest; see diskrecord.PartialMerge.
 //
-// A group that is rebuilt without a usable copy gets an undecided history, because its log may be outdated.
+// A group that is rebuilt without a usable copy gets an undecided history, because its log may be outdated. Its
+// leader performs steps 2 and 3 once enough of the recorded replicas have returned.
 // journal/recovery/branches-of-a-log.md has the reasons.
 package diskrecovery

@@ -95,17 +95,13 @@ func (r *Recoverer) canOpenLog(ctx context.Context, disk ids.VMID, record diskre
 	return isSufficient(statuses)
 }
 
-// sealCopies returns a *diskcopy.SilenceError unless each required host of selection answers within requiredHostTimeout.
-// Without a source it salvages what it can.
-func (r *Recoverer) sealCopies(ctx context.Context, disk ids.VMID, selection diskcopy.Selection) (map[ids.HostID]diskprotocol.HostSurvey, error) {
-	request, answers := diskprotocol.SurveyRequest{Disk: disk, MustSeal: true}, map[ids.HostID]diskprotocol.HostSurvey{}
-	if selection.Source == nil {
-		r.collectAnswers(ctx, selection.RequiredHosts, diskprotocol.SurveyRequest{Disk: disk, SalvageBytes: selection.SizeBytes})
-	}
-	hosts := slices.Compact(slices.Sorted(slices.Values(append(membership.ListAgents(r.node.Hosts.Members), selection.RequiredHosts...))))
+// collectRequiredAnswers returns a *diskcopy.SilenceError unless each of requiredHosts answers within requiredHostTimeout.
+func (r *Recoverer) collectRequiredAnswers(ctx context.Context, hosts, requiredHosts []ids.HostID, request diskprotocol.SurveyRequest) (map[ids.HostID]diskprotocol.HostSurvey, error) {
+	answers := map[ids.HostID]diskprotocol.HostSurvey{}
+	hosts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts, requiredHosts))))
 	for startTime := time.Now(); ; {
 		maps.Copy(answers, r.collectAnswers(ctx, hosts, request))
-		hosts = slices.DeleteFunc(slices.Clone(selection.RequiredHosts), func(host ids.HostID) bool {
+		hosts = slices.DeleteFunc(slices.Clone(requiredHosts), func(host ids.HostID) bool {
 			_, hasAnswered := answers[host]
 			return hasAnswered
 		})
@@ -119,35 +115,45 @@ func (r *Recoverer) sealCopies(ctx context.Context, disk ids.VMID, selection dis
 	}
 }
 
-// planChange takes the outcome of a linearizable read.
-func (r *Recoverer) planChange(ctx context.Context, disk ids.VMID, selection diskcopy.Selection, record diskrecord.Record, readErr error) (diskrecord.RecoveryChange, error) {
-	answers, err := r.sealCopies(ctx, disk, selection)
+// commitChange seals the copies, and passes their recovery to commit. Without a source it first salvages what it can. It
+// takes the outcome of a linearizable read.
+func (r *Recoverer) commitChange(ctx context.Context, disk ids.VMID, selection diskcopy.Selection, record diskrecord.Record, readErr error,
+	commit func(diskrecord.RecoveryChange) error,
+) error {
+	if selection.Source == nil {
+		r.collectAnswers(ctx, selection.RequiredHosts, diskprotocol.SurveyRequest{Disk: disk, SalvageBytes: selection.SizeBytes})
+	}
+	sealID := ids.New[uint64]()
+	// A seal that is not released expires.
+	defer r.collectAnswers(context.WithoutCancel(ctx), selection.RequiredHosts, diskprotocol.SurveyRequest{Disk: disk, ReleasedSealID: sealID})
+	answers, err := r.collectRequiredAnswers(ctx, membership.ListAgents(r.node.Hosts.Members), selection.RequiredHosts, diskprotocol.SurveyRequest{Disk: disk, SealID: sealID})
 	if err != nil {
-		return diskrecord.RecoveryChange{}, err
+		return err
 	}
 	e := newEvidence(record, readErr, answers)
 	merge, err := e.selectMerge(selection)
-	return e.buildChange(selection, merge, ids.New[uint64](), time.Now()), err
+	if err != nil {
+		return err
+	}
+	return commit(e.buildChange(selection, merge, ids.New[uint64](), time.Now()))
 }
 
 // RebuildGroup implements recovery.Disks.
 func (r *Recoverer) RebuildGroup(ctx context.Context, disk ids.VMID, agents, voters []ids.HostID, selection diskcopy.Selection) error {
-	change, err := r.planChange(ctx, disk, selection, diskrecord.Record{}, multiraft.ErrGroupUnknown)
-	if err != nil {
-		return err
-	}
-	command := diskrecord.ApplyRecovery(change)
-	if err := r.node.Groups.ForceRecover(ctx, disk.GetGroup(ids.KindDisk), agents, wire.Encode(command)); !errors.Is(err, multiraft.ErrGroupUnknown) || len(voters) == 0 {
-		return err
-	}
-	if change.Log.History.IsUndecided {
-		return fmt.Errorf("no copy of disk %s has every acknowledged write: %w", disk, diskprotocol.ErrDiskLost)
-	}
-	var record diskrecord.Record
-	if err := diskrecord.Apply(&record, command); err != nil {
-		return err
-	}
-	return diskrecord.Type.Recreate(ctx, r.node.Groups, disk, agents, voters, record)
+	return r.commitChange(ctx, disk, selection, diskrecord.Record{}, multiraft.ErrGroupUnknown, func(change diskrecord.RecoveryChange) error {
+		command := diskrecord.ApplyRecovery(change)
+		if err := r.node.Groups.ForceRecover(ctx, disk.GetGroup(ids.KindDisk), agents, wire.Encode(command)); !errors.Is(err, multiraft.ErrGroupUnknown) || len(voters) == 0 {
+			return err
+		}
+		if change.Log.History.IsUndecided {
+			return fmt.Errorf("no copy of disk %s has every acknowledged write: %w", disk, diskprotocol.ErrDiskLost)
+		}
+		var record diskrecord.Record
+		if err := diskrecord.Apply(&record, command); err != nil {
+			return err
+		}
+		return diskrecord.Type.Recreate(ctx, r.node.Groups, disk, agents, voters, record)
+	})
 }
 
 // CommitSelection implements recovery.Disks. Without a source, a group with a majority keeps its log, which is not outdated.
@@ -157,14 +163,12 @@ func (r *Recoverer) CommitSelection(ctx context.Context, disk ids.VMID, selectio
 		if err != nil || record.Recovery.Epoch >= selection.Epoch {
 			return err
 		}
-		change, err := r.planChange(ctx, disk, selection, record, nil)
-		if err != nil || change.Log.History.IsUndecided {
+		return r.commitChange(ctx, disk, selection, record, nil, func(change diskrecord.RecoveryChange) (err error) {
+			if change.Log.Expected = record.GetVersion(); !change.Log.History.IsUndecided {
+				_, err = diskrecord.Type.Propose(ctx, r.node.Groups, disk, diskrecord.ApplyRecovery(change))
+			}
 			return err
-		}
-		// A sealed writer can attach again, and then changes the version.
-		change.Log.Expected = record.GetVersion()
-		_, err = diskrecord.Type.Propose(ctx, r.node.Groups, disk, diskrecord.ApplyRecovery(change))
-		return err
+		})
 	})
 }
 
@@ -172,12 +176,16 @@ func (r *Recoverer) CommitSelection(ctx context.Context, disk ids.VMID, selectio
 func (r *Recoverer) RestoreReplica(ctx context.Context, disk ids.VMID, selection diskcopy.Selection) error {
 	for {
 		record, err := diskrecord.Type.Read(ctx, r.node.Groups, disk)
-		switch {
-		case err != nil:
+		if err != nil {
 			return fmt.Errorf("read the record of disk %s: %w", disk, err)
+		}
+		answers, err := r.collectRequiredAnswers(ctx, record.ListHosts(), selection.RequiredHosts, diskprotocol.SurveyRequest{Disk: disk})
+		switch {
 		case record.Deleted:
 			return diskrecord.ErrDeleted
-		case r.canOpenLog(ctx, disk, record):
+		case err != nil:
+			return err
+		case newEvidence(record, nil, answers).hasRecordedHistory() && r.canOpenLog(ctx, disk, record):
 			return nil
 		case record.Lost, record.Recovery.Epoch < selection.Epoch:
 			return fmt.Errorf("none of the hosts %v has a current replica of disk %s: %w", record.ListHosts(), disk, diskprotocol.ErrDiskLost)

@@ -6,6 +6,8 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/conversion"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
@@ -25,16 +27,21 @@ func (e evidence) hasRecord() bool { return e.record.SetVersion > 0 }
 func (e evidence) listReports() (reports []diskcopy.Report) {
 	for _, host := range slices.Sorted(maps.Keys(e.answers)) {
 		answer := e.answers[host]
-		if answer.Copy == nil {
+		var report diskcopy.Report
+		switch {
+		case answer.Copy != nil:
+			report = describeCopy(*answer.Copy, e.record)
+		case answer.Unconverted != nil:
+			report = describeUnconverted(*answer.Unconverted, answer.NeedsCheckpoint)
+		default:
 			continue
 		}
-		report := describeCopy(*answer.Copy, e.record)
 		report.Host, report.SizeBytes, report.IsForked = host, answer.SizeBytes, slices.Contains(e.record.ForkedHosts, host)
 		report.Acknowledged = replicastore.GetLaterStamp(report.Acknowledged, answer.HighWaterMark)
 		reports = append(reports, report)
 	}
 	for index, report := range reports {
-		reports[index].IsStale = isStale(report, reports, e.record)
+		reports[index].IsStale = e.isStale(report, reports)
 	}
 	return reports
 }
@@ -64,13 +71,44 @@ func describeCopy(surveyed diskprotocol.CopySurvey, record diskrecord.Record) di
 	}
 }
 
-// isStale reports whether the open log of record may have committed writes that neither report nor any member among reports has.
-func isStale(report diskcopy.Report, reports []diskcopy.Report, record diskrecord.Record) bool {
-	log := record.Log
-	if !log.IsOpen() || log.HasMember(report.Host) || report.Last.GetWriter().Compare(log.Writer) > 0 {
+// describeUnconverted describes the batches that only the end of a recovery can prove as one pending entry. They have
+// overwritten blocks that may have no earlier value, so the replica belongs to no state before them.
+func describeUnconverted(state replicastore.State, needsCheckpoint bool) diskcopy.Report {
+	report := diskcopy.Report{
+		IsUnconverted: true, Lineage: state.Lineage, Last: state.Progress, LastValue: state.Progress, Acknowledged: state.Acknowledged,
+		FenceEpoch: state.Fence.Epoch, Coverage: conversion.ComputeProvenCoverage(state), IsImporting: state.Lineage.IsImporting, NeedsCheckpoint: needsCheckpoint,
+	}
+	if state.HasUnfilledGap() {
+		report.Coverage = report.Coverage.Advance(state.Base)
+	}
+	if unproven := (coverage.Interval{After: report.Coverage.Applied, Through: state.Progress}); !unproven.IsEmpty() {
+		report.Pending = []coverage.Interval{unproven}
+	}
+	return report
+}
+
+// listWrittenHosts returns the hosts whose replicas have received every write that the record's latest writer has committed.
+func (e evidence) listWrittenHosts() []ids.HostID {
+	record := e.record
+	return slices.DeleteFunc(record.ListHosts(), func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		state := e.answers[host].Unconverted
+		isFormerCopy := !record.Log.IsEnabled && !replica.Complete && !replica.HoldsTail && state != nil && state.Rebuilding && !state.IsFollowingChain
+		return isFormerCopy || record.Log.IsOpen() && !record.Log.HasMember(host)
+	})
+}
+
+// isStale reports whether the record's latest writer may have committed writes that neither report nor any member among reports has.
+func (e evidence) isStale(report diskcopy.Report, reports []diskcopy.Report) bool {
+	record, writer, memberHosts := e.record, e.record.Log.Writer, e.listWrittenHosts()
+	isEndKnown := !record.Log.IsOpen()
+	if !record.Log.IsEnabled {
+		writer, isEndKnown = record.GetWriter(), record.IsAcknowledgedFinal()
+	}
+	if !e.hasRecord() || isEndKnown || slices.Contains(memberHosts, report.Host) || report.Last.GetWriter().Compare(writer) > 0 {
 		return false
 	}
-	members := slices.DeleteFunc(slices.Clone(reports), func(other diskcopy.Report) bool { return !log.HasMember(other.Host) })
+	members := slices.DeleteFunc(slices.Clone(reports), func(other diskcopy.Report) bool { return !slices.Contains(memberHosts, other.Host) })
 	return len(members) == 0 || slices.ContainsFunc(members, func(member diskcopy.Report) bool { return report.Last.IsBefore(member.Last) })
 }
 
@@ -86,12 +124,13 @@ func (e evidence) listRecordedCheckpoint() []diskcopy.Report {
 // hasRecordedHistory reports whether the listed copies and the checkpoint together have every write up to Log.Start.
 func (e evidence) hasRecordedHistory() bool {
 	listed := slices.DeleteFunc(e.listReports(), func(report diskcopy.Report) bool { return !e.record.HasReplica(report.Host) })
-	start := diskcopy.Report{Host: ^ids.HostID(0), Lineage: replicastore.NewLineage(e.record.Log.History), Last: e.record.Log.Start}
-	for _, report := range listed {
-		start.Last = replicastore.GetLaterStamp(start.Last, report.Acknowledged)
+	var merged coverage.Coverage
+	for _, report := range append(listed, e.listRecordedCheckpoint()...) {
+		if !report.IsUnconverted && report.Lineage.BranchID == e.record.GetBranchID() {
+			merged = merged.Merge(report.Coverage)
+		}
 	}
-	start.LastValue = start.Last
-	return diskcopy.ComputeMerge(start, append(listed, e.listRecordedCheckpoint()...)).IsExact()
+	return merged.HasAllThrough(e.record.Log.Start)
 }
 
 // buildSurvey leaves IsUsable false.

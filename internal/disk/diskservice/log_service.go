@@ -28,6 +28,7 @@ type logService struct {
 	node        diskpeers.Node
 	leader      *diskleader.Leader
 	converter   *conversion.Converter
+	resolver    *diskrecovery.Resolver
 	unsubscribe func()
 }
 
@@ -45,7 +46,7 @@ func openLogService(config blockstore.Config) (*logService, error) {
 		return nil, err
 	}
 	s := &logService{Client: diskclient.New(node, config.Failpoints), Server: server, checkpointClient: checkpointer.NewClient(node, config.GetObjectStore), node: node}
-	s.Recoverer = diskrecovery.New(node, s.checkpointClient)
+	s.Recoverer, s.resolver = diskrecovery.New(node, s.checkpointClient), diskrecovery.StartResolver(node)
 	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
 	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)
 	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts, HasObjectStore: s.HasObjectStore})
@@ -58,6 +59,7 @@ func openLogService(config blockstore.Config) (*logService, error) {
 func (s *logService) Close() error {
 	s.unsubscribe()
 	s.converter.Close()
+	s.resolver.Close()
 	s.leader.Close()
 	s.Client.Close()
 	s.Server.Close()

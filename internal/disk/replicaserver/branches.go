@@ -153,12 +153,27 @@ func (r *replicaSet) handleDeleteFork(ctx context.Context, _ ids.HostID, disk id
 	} else if evidence, _ := r.confirmRedundancy(ctx, disk, record, 1); record.Lost || len(evidence.VerifiedHosts) == 0 {
 		return struct{}{}, fmt.Errorf("%w: the disk has no current replica, so it may be the last one", diskprotocol.ErrNoFork)
 	}
-	t, local, err := r.findCopy(disk, diskrecord.Version{})
-	if err == nil {
-		err = t.deleteCopy(ctx, local, removal.DiscardedFork{Disk: disk, ForkedHosts: record.ForkedHosts}, func() error { return nil })
-	}
-	if err == nil || errors.Is(err, replicastore.ErrNotFound) {
+	if err = r.deleteFork(ctx, removal.DiscardedFork{Disk: disk, ForkedHosts: record.ForkedHosts}); err == nil || errors.Is(err, replicastore.ErrNotFound) {
 		_, err = r.config.Node.ProposeCommand(ctx, disk, diskrecord.SetForked(record.GetVersion(), r.host, false))
 	}
 	return struct{}{}, err
+}
+
+func (r *replicaSet) deleteFork(ctx context.Context, evidence removal.DiscardedFork) error {
+	t, local, err := r.findCopy(evidence.Disk, diskrecord.Version{})
+	if err == nil {
+		return t.deleteCopy(ctx, local, evidence, func() error { return nil })
+	} else if !errors.Is(err, replicastore.ErrNotConverted) {
+		return err
+	}
+	replica, err := r.engine.GetReplica(evidence.Disk)
+	if err == nil {
+		err = replica.Delete(ctx, func(replicastore.Status) (removal.Permit, error) {
+			return r.config.Removals.Authorize(removal.NewDiskSubject(evidence.Disk, r.host), evidence)
+		})
+	}
+	if err == nil {
+		r.marks.resetMark(evidence.Disk)
+	}
+	return err
 }

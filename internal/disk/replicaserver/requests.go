@@ -101,6 +101,7 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	status, err := local.GetStatus()
 	if request.MustSeal {
 		status, err = local.Seal(ctx, request.Version.GetWriter())
+		err = errors.Join(err, t.validateTakeover(local))
 	}
 	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
 	described.Backing = t.describeBacking(status)

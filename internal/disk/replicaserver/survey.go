@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -32,24 +33,28 @@ func (r *replicaSet) handleSurvey(ctx context.Context, _ ids.HostID, request dis
 	}
 	if survey.SizeBytes = replica.GetSizeBytes(); replica.NeedsConversion() {
 		state, err := replica.GetUnconvertedState()
-		survey.Unconverted = &state
-		return survey, err
+		status, statusErr := replica.GetStatus()
+		survey.Unconverted, survey.NeedsCheckpoint = &state, status.AbsentExtentCount > 0
+		return survey, errors.Join(err, statusErr)
 	}
 	survey.Copy, err = r.surveyCopy(ctx, request)
 	return survey, err
 }
 
 func (r *replicaSet) surveyCopy(ctx context.Context, request diskprotocol.SurveyRequest) (*diskprotocol.CopySurvey, error) {
-	local, err := r.engine.GetCopy(request.Disk)
-	if err == nil && request.MustSeal {
+	t, local, err := r.findCopy(request.Disk, diskrecord.Version{})
+	if err == nil && request.SealID != 0 {
+		t.seal.Store(&recoverySeal{id: request.SealID, branchID: local.GetBranchID(), expiryTime: time.Now().Add(recoverySealTimeout)})
 		err = local.SealWriter(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
+	t.releaseSeal(request.ReleasedSealID)
 	status, err := local.GetStatus()
 	return &diskprotocol.CopySurvey{
-		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue, FenceEpoch: local.GetFence().Epoch,
+		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue,
+		MayLackEntries: status.MayLackEntries, FenceEpoch: local.GetLatestEpoch(),
 	}, err
 }
 

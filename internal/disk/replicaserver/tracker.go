@@ -54,6 +54,7 @@ type tracker struct {
 	isFillBlocked atomic.Bool
 	// branchLock is held while the copy enters a branch.
 	branchLock *semaphore.Weighted
+	seal       atomic.Pointer[recoverySeal]
 	// readTime is when the record was last read. Only followRecord uses it.
 	readTime time.Time
 

@@ -56,7 +56,7 @@ func (r *Replica) GetUnconvertedState() (State, error) {
 }
 
 // ConvertToCopy makes the replica available through Engine.GetCopy. Nothing else may change the replica meanwhile. After a
-// failure or a crash it must be called again, with the same plan.
+// failure or a crash it must be called again. A plan with a later Applied then leaves a hole.
 func (r *Replica) ConvertToCopy(ctx context.Context, plan ConversionPlan) error {
 	// A record of an earlier call may have outlasted its timeout.
 	if err := r.changeState(ctx, func(*Status) (bool, error) { return false, nil }); err != nil || !r.NeedsConversion() {
@@ -214,6 +214,7 @@ func (c *replicaConversion) commitRecord(ctx context.Context, isLast bool) error
 
 // applyConversionLocked applies a durable record of a conversion, whose data it decrypts in place. It requires r.mu.
 func (r *Replica) applyConversionLocked(content *record) error {
+	isResumed := r.copy.Load() != nil
 	c := r.enableCopy(true)
 	r.recordNumber = content.Number
 	r.files.applyKeystream(content.data, content.Nonce)
@@ -225,7 +226,11 @@ func (r *Replica) applyConversionLocked(content *record) error {
 	if err := r.applyBlockChangesLocked(content, false); err != nil {
 		return err
 	}
-	c.coverage = coverage.Coverage{Applied: content.Conversion.Applied, Holes: c.coverage.Holes.Union(content.Conversion.Holes)}
+	applied, holes := content.Conversion.Applied, content.Conversion.Holes
+	if isResumed { // After a forced recovery the plan may keep batches that an earlier record has reverted.
+		holes = holes.Union(c.coverage.GetMissing(applied))
+	}
+	c.coverage = coverage.Coverage{Applied: applied, Holes: holes}
 	if !content.Conversion.IsLast {
 		return nil
 	}

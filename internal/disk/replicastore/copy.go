@@ -41,8 +41,8 @@ type Copy struct {
 	// pending is in ascending order of stamp.
 	pending        []*pendingEntry
 	mayLackEntries bool
-	// importVersion is the version of the disk's record from which Lineage.IsImporting comes.
-	importVersion diskrecord.Version
+	// markedVersion is the version of the disk's record from which Lineage.IsImporting comes.
+	markedVersion diskrecord.Version
 }
 
 // CreateCopy returns the copy of disk, which it creates empty if there is none, and grows to at least sizeBytes.

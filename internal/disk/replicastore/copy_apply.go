@@ -23,7 +23,7 @@ type copyChange struct {
 	// IsRolledBack sets it.
 	IsRolledBack bool          `cbor:"30,keyasint,omitempty"`
 	Branch       *branchChange `cbor:"31,keyasint,omitempty"`
-	Import       *importMark   `cbor:"32,keyasint,omitempty"`
+	Mark         *recordMark   `cbor:"32,keyasint,omitempty"`
 }
 
 // validateChange accepts a nil receiver.
@@ -60,8 +60,8 @@ func (c *Copy) applyRecordLocked(content *record) error {
 	if change.Branch != nil {
 		c.applyBranchLocked(*change.Branch)
 	}
-	if mark := change.Import; mark != nil && mark.Version.Compare(c.importVersion) > 0 {
-		c.importVersion, r.state.Lineage.IsImporting = mark.Version, mark.IsImporting
+	if mark := change.Mark; mark != nil && mark.Version.Compare(c.markedVersion) > 0 {
+		c.markedVersion, r.state.Lineage.IsImporting = mark.Version, mark.IsImporting
 	}
 	c.updateStateLocked()
 	return nil

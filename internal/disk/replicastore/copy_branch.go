@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/coverage"
 	"evac/internal/format/wire"
@@ -29,8 +30,8 @@ type branchChange struct {
 	Abandoned coverage.Interval `cbor:"3,keyasint,omitzero"`
 }
 
-// importMark is Log.IsImporting of one version of the disk's record.
-type importMark struct {
+// recordMark is what a copy keeps of one version of the disk's record, for a recovery that finds no record.
+type recordMark struct {
 	Version     diskrecord.Version `cbor:"1,keyasint,omitzero"`
 	IsImporting bool               `cbor:"2,keyasint,omitempty"`
 }
@@ -38,7 +39,7 @@ type importMark struct {
 // NewLineage converts the history of a disk's record.
 func NewLineage(history diskrecord.History) Lineage {
 	lineage := Lineage{BranchID: history.BranchID}
-	for index, ancestor := range history.Ancestors[:min(len(history.Ancestors), maxAncestorCount)] {
+	for index, ancestor := range limitAncestors(history.Ancestors) {
 		lineage.Ancestors[index] = Branch{ID: ancestor.ID, End: ancestor.End}
 	}
 	return lineage
@@ -53,11 +54,15 @@ func (l Lineage) BeginBranch(branchID uint64, end diskrecord.Stamp) diskrecord.H
 			ancestors = append(ancestors, diskrecord.Ancestor{ID: ancestor.ID, End: GetEarlierStamp(ancestor.End, end)})
 		}
 	}
-	// The oldest one stays, because FindCommonStamp takes a missing first branch for one that has never been left.
-	if len(ancestors) > maxAncestorCount {
-		ancestors = slices.Delete(ancestors, maxAncestorCount-1, len(ancestors)-1)
+	return diskrecord.History{BranchID: branchID, Ancestors: limitAncestors(ancestors)}
+}
+
+// limitAncestors keeps the oldest one, because FindCommonStamp takes a missing first branch for one that has never been left.
+func limitAncestors(ancestors []diskrecord.Ancestor) []diskrecord.Ancestor {
+	if len(ancestors) <= maxAncestorCount {
+		return ancestors
 	}
-	return diskrecord.History{BranchID: branchID, Ancestors: ancestors}
+	return slices.Concat(ancestors[:maxAncestorCount-1], ancestors[len(ancestors)-1:])
 }
 
 // GetHead returns the last of the pending entries that follow Coverage.Applied without a gap, or else Coverage.Applied.
@@ -128,8 +133,8 @@ func (c *Copy) EnterBranch(ctx context.Context, record diskrecord.Record, merge 
 	case isForked:
 		err = fmt.Errorf("disk %s has values up to %s, and shares the history up to %s: %w", c.GetDisk(), status.LastValue, entered.Common, ErrForked)
 	default:
-		mark := importMark{Version: record.GetVersion(), IsImporting: record.Log.IsImporting}
-		if err := c.storeChange(ctx, copyChange{Branch: &entered, Import: &mark}); err != nil {
+		mark := recordMark{Version: record.GetVersion(), IsImporting: record.Log.IsImporting}
+		if err := c.storeChange(ctx, copyChange{Branch: &entered, Mark: &mark}); err != nil {
 			return err // The record may still be applied, so the copy takes no offers until the next call.
 		}
 	}
@@ -148,7 +153,7 @@ func (c *Copy) applyBranchLocked(entered branchChange) {
 	}
 	applied := GetEarlierStamp(c.coverage.Applied, entered.Common)
 	c.coverage = coverage.Coverage{Applied: applied, Holes: c.coverage.GetMissing(applied).Subtract(coverage.NewDiskSet(entered.Abandoned))}
-	c.replica.state.Lineage, c.replica.tail, c.importVersion = entered.Lineage, tailMeter{}, diskrecord.Version{}
+	c.replica.state.Lineage, c.replica.tail, c.markedVersion = entered.Lineage, tailMeter{}, diskrecord.Version{}
 }
 
 // SealWriter rejects the latest writer that has contacted the copy. That writer can attach again if its group has a majority.
@@ -159,32 +164,37 @@ func (c *Copy) SealWriter(ctx context.Context) error {
 	})
 }
 
-// GetFence returns the earliest writer that the copy accepts in this incarnation.
-func (c *Copy) GetFence() diskrecord.Writer {
+// GetLatestEpoch returns the latest epoch under which a writer has contacted the copy, or the copy has seen an opened log.
+func (c *Copy) GetLatestEpoch() ids.Epoch {
 	c.replica.submitMu.Lock()
-	defer c.replica.submitMu.Unlock()
-	return c.fence
-}
-
-// selectImportMark returns the mark to store for the given version of the record, or nil if that adds nothing.
-func (c *Copy) selectImportMark(version diskrecord.Version, isImporting bool) *importMark {
+	epoch := c.fence.Epoch
+	c.replica.submitMu.Unlock()
 	c.replica.mu.RLock()
 	defer c.replica.mu.RUnlock()
-	if version.Compare(c.importVersion) <= 0 || !isImporting && !c.replica.state.Lineage.IsImporting {
+	return max(epoch, c.markedVersion.Epoch)
+}
+
+// selectRecordMark returns the mark to store for the given version of the record, or nil if that adds nothing. logEpoch is
+// zero, or that of Log.Writer.
+func (c *Copy) selectRecordMark(version diskrecord.Version, isImporting bool, logEpoch ids.Epoch) *recordMark {
+	c.replica.mu.RLock()
+	defer c.replica.mu.RUnlock()
+	hasNewLog := logEpoch == version.Epoch && c.markedVersion.Epoch < logEpoch
+	if isRelevant := hasNewLog || isImporting || c.replica.state.Lineage.IsImporting; !isRelevant || version.Compare(c.markedVersion) <= 0 {
 		return nil
 	}
-	return &importMark{Version: version, IsImporting: isImporting}
+	return &recordMark{Version: version, IsImporting: isImporting}
 }
 
 // MarkImporting durably stores whether the disk has an unfinished import in the given version of its record, which has
 // committed commitPoint. It precedes every Append, and usually writes nothing.
 func (c *Copy) MarkImporting(ctx context.Context, version diskrecord.Version, isImporting bool, commitPoint diskrecord.Stamp) error {
-	mark := c.selectImportMark(version, isImporting)
+	mark := c.selectRecordMark(version, isImporting, 0)
 	if mark == nil {
 		return nil
 	}
 	// Without the commit point, a copy that has missed the end of an import would look like a whole image.
-	content := copyChange{Import: mark, CommitPoints: []diskrecord.Stamp{commitPoint}}
+	content := copyChange{Mark: mark, CommitPoints: []diskrecord.Stamp{commitPoint}}
 	return c.replica.commitChange(ctx, newChange(record{Copy: &content}), func(*Status) (bool, error) {
 		return true, c.raiseFenceLocked(version.GetWriter())
 	})

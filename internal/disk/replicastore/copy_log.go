@@ -148,7 +148,7 @@ func (c *Copy) ApplyRecord(ctx context.Context, diskRecord diskrecord.Record) er
 		return err
 	}
 	c.Grow(diskRecord.SizeBytes)
-	decided := copyChange{Import: c.selectImportMark(diskRecord.GetVersion(), diskRecord.Log.IsImporting)}
+	decided := copyChange{Mark: c.selectRecordMark(diskRecord.GetVersion(), diskRecord.Log.IsImporting, diskRecord.Log.Writer.Epoch)}
 	for _, pending := range status.Pending {
 		switch diskRecord.GetEntryOutcome(pending.Through) {
 		case diskrecord.EntryCommitted:
@@ -163,7 +163,7 @@ func (c *Copy) ApplyRecord(ctx context.Context, diskRecord diskrecord.Record) er
 	}
 	decided.HasJoinedLog = status.MayLackEntries &&
 		slices.ContainsFunc(diskRecord.Log.Members, func(member diskrecord.Member) bool { return member.Incarnation == c.incarnation })
-	if len(decided.CommitPoints)+len(decided.Dropped) == 0 && !decided.HasJoinedLog && decided.Import == nil {
+	if len(decided.CommitPoints)+len(decided.Dropped) == 0 && !decided.HasJoinedLog && decided.Mark == nil {
 		return nil
 	}
 	return c.commitInBranch(ctx, newChange(record{Copy: &decided}), diskRecord.GetBranchID())

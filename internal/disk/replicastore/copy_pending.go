@@ -30,7 +30,7 @@ type storedCopy struct {
 	Pending        []pendingEntry     `cbor:"2,keyasint,omitempty"`
 	MayLackEntries bool               `cbor:"3,keyasint,omitempty"`
 	IsConverting   bool               `cbor:"4,keyasint,omitempty"`
-	ImportVersion  diskrecord.Version `cbor:"30,keyasint,omitzero"`
+	MarkedVersion  diskrecord.Version `cbor:"30,keyasint,omitzero"`
 }
 
 func (p *pendingEntry) getRecord() *record {
@@ -108,7 +108,7 @@ func (c *Copy) takeSnapshotLocked() *storedCopy {
 	if c == nil {
 		return nil
 	}
-	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load(), ImportVersion: c.importVersion}
+	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load(), MarkedVersion: c.markedVersion}
 	for _, pending := range c.pending {
 		stored.Pending = append(stored.Pending, *pending)
 	}
@@ -143,7 +143,7 @@ func (r *Replica) loadCopy(stored *storedCopy) error {
 		return nil
 	}
 	c := r.enableCopy(stored.IsConverting)
-	c.coverage, c.mayLackEntries, c.importVersion = stored.Coverage, stored.MayLackEntries, stored.ImportVersion
+	c.coverage, c.mayLackEntries, c.markedVersion = stored.Coverage, stored.MayLackEntries, stored.MarkedVersion
 	c.branchID.Store(r.state.Lineage.BranchID)
 	for _, pending := range stored.Pending {
 		if err := pending.getRecord().validateRecord(r.getBlockCount()); err != nil {

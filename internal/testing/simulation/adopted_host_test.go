@@ -31,8 +31,8 @@ func TestRecoveryThatFailsAfterAdoptionNamesAdoptedHost(t *testing.T) {
 		b.AllowLostChanges()
 		survivor.SetStorageFault(StorageFault{IsFullAtWrite: true})
 		b.WaitUntil(time.Minute, func() error {
-			if getDisk().HasReplica(survivor.GetID()) {
-				return fmt.Errorf("host %s is in the replica set", survivor.Name)
+			if disk := getDisk(); disk.Log.HasMember(survivor.GetID()) || !disk.Log.IsOpen() && disk.HasReplica(survivor.GetID()) {
+				return fmt.Errorf("host %s receives the writes", survivor.Name)
 			}
 			return nil
 		})

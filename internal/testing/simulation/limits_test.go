@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/disk/diskservice"
+	"evac/internal/operator/apiserver"
 )
 
 // Without a revision, the update is the same request as one that means to reset the priority.
@@ -33,8 +33,8 @@ func TestOnlyRevisionProtectsUpdateOverTwoConnections(t *testing.T) {
 func TestOldMajorityWithGatewayIsFencedWhenPartitionEnds(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 3, HostCount: 9}, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
-		holders, vm := getVMHosts(c, subjectVM).replicas, getSubjectID(c)
-		lost, survivor := holders[:2], holders[2].GetNode()
+		holders := getVMHosts(c, subjectVM).replicas
+		lost := holders[:2]
 		moveVM(c, subjectVM, lost[0])
 		c.Partition(lost...)
 		time.Sleep(gossipTimeout)
@@ -42,10 +42,7 @@ func TestOldMajorityWithGatewayIsFencedWhenPartitionEnds(t *testing.T) {
 			c.members.SetAlive(host.GetID(), false)
 		}
 		requireViolations(c, func() {
-			for _, kind := range vmGroupKinds {
-				c.RequireNoError(survivor.Groups.ForceRecover(t.Context(), vm.GetGroup(kind), nil))
-			}
-			c.RequireNoError(survivor.Disks.(diskservice.StoreService).ForceRecoverDisk(t.Context(), vm))
+			c.RequireNoError(getError(CallAPI(holders[2], (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM})))
 			waitUntilBootCount(c, subjectVM, 2, time.Minute)
 			time.Sleep(restartLimit)
 		}, "expected at least the acknowledged or read value")

@@ -13,6 +13,7 @@ func TestStartRightAfterARecoveryDoesNotReportALostDisk(t *testing.T) {
 		createVMs(c, 1)
 		time.Sleep(time.Second) // The guest writes.
 		createSnapshot(c, subjectVM, "first")
+		time.Sleep(time.Second) // The checkpoint lacks these writes.
 		c.RequireNoError(getAPIHost(c).StopVM(subjectVM))
 		loseDisk(c)
 		time.Sleep(time.Minute)

@@ -2,6 +2,7 @@ package diskrecord
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -15,7 +16,7 @@ type History struct {
 	// Ancestors has the earlier branches, latest first.
 	Ancestors []Ancestor `cbor:"2,keyasint,omitempty"`
 	// IsUndecided reports that a recovery has rebuilt the group without a usable copy. The log may then be outdated, so
-	// no copy is served, changed or deleted until another recovery.
+	// no copy is served, changed or deleted until a further ApplyRecovery, which may have the same epoch.
 	IsUndecided bool `cbor:"3,keyasint,omitempty"`
 	// PartialMerge is nil unless the branch begins from copies that lack some writes.
 	PartialMerge *PartialMerge `cbor:"4,keyasint,omitempty"`
@@ -39,7 +40,7 @@ type PartialMerge struct {
 
 // LogRecovery is the part of a RecoveryChange for a disk with a log. With History.IsUndecided its other fields have no effect.
 type LogRecovery struct {
-	History History `cbor:"1,keyasint"`
+	History History `cbor:"1,keyasint,omitzero"`
 	// Hosts replace the replicas. Each has a copy without a value from outside History.
 	Hosts []ids.HostID `cbor:"2,keyasint,omitempty"`
 	// Ends replaces Record.Ends. The log is closed at RecoveryChange.Acknowledged.
@@ -69,18 +70,26 @@ func (r Record) GetPartialMerge(host ids.HostID) *PartialMerge {
 // applyLogRecovery follows the changes that applyRecovery makes to every record.
 func (r *Record) applyLogRecovery(change RecoveryChange) error {
 	recovery := change.Log
-	if err := r.setOwner(0, change.Epoch); err != nil {
-		return err
+	if recovery.History.IsUndecided && !r.Log.IsEnabled {
+		r.applyRecoveryReport(ReportAcknowledged(change.Acknowledged)) // The conversion compares the replicas that return.
+		return nil
+	}
+	// The attachments to an undecided disk have opened no log.
+	if !r.Log.History.IsUndecided || r.Epoch < change.Epoch {
+		if err := r.setOwner(0, change.Epoch); err != nil {
+			return err
+		}
 	}
 	if r.Lost = recovery.History.IsUndecided; r.Lost {
-		r.Log.IsEnabled, r.Log.History = true, recovery.History
+		r.raiseAcknowledged(change.Acknowledged)
+		r.Log.History = r.Log.History.suspendHistory(recovery.History.BranchID)
 		return nil
 	}
 	if recovery.Conversion != nil {
 		r.Log.Conversion = recovery.Conversion
 	}
 	r.Log = Log{
-		IsEnabled: true, Writer: r.GetWriter(), Start: change.Acknowledged, IsImporting: recovery.IsImporting,
+		IsEnabled: true, Writer: Writer{Epoch: change.Epoch}, Start: change.Acknowledged, IsImporting: recovery.IsImporting,
 		Conversion: r.Log.Conversion, History: recovery.History,
 	}
 	r.Ends, r.Recovery.End, r.Acknowledged, r.Detached = recovery.Ends, change.Acknowledged, change.Acknowledged, false
@@ -88,6 +97,21 @@ func (r *Record) applyLogRecovery(change RecoveryChange) error {
 	r.Checkpoints.Latest, r.Checkpoints.ProvenVersion = change.Checkpoint, change.Checkpoint.Version
 	r.ForkedHosts = slices.DeleteFunc(slices.Clone(r.ForkedHosts), func(host ids.HostID) bool { return slices.Contains(recovery.Hosts, host) })
 	return r.addReplicas(recovery.Hosts)
+}
+
+// suspendHistory returns an undecided history that descends from all of h.
+func (h History) suspendHistory(branchID uint64) History {
+	if h.IsUndecided {
+		return h
+	}
+	whole := Ancestor{ID: h.BranchID, End: Stamp{Epoch: math.MaxUint64}}
+	return History{BranchID: branchID, Ancestors: append([]Ancestor{whole}, h.Ancestors...), IsUndecided: true}
+}
+
+// isRecoveryApplied reports whether change repeats the latest recovery of r, or precedes it.
+func (r Record) isRecoveryApplied(change RecoveryChange) bool {
+	isResolution := r.Log.History.IsUndecided && change.Log != nil && change.Log.Expected == r.GetVersion()
+	return r.Recovery.Epoch > change.Epoch || r.Recovery.Epoch == change.Epoch && !isResolution
 }
 
 // setForkedInLog also removes a forked copy from the replicas, which it can be after a rollback of its host.

@@ -59,7 +59,7 @@ func (r *Record) applyRecovery(change *RecoveryChange) error {
 	case change == nil, change.Log == nil && r.Log.IsEnabled, change.Log != nil && change.FirstVersion == 0,
 		change.Replacement != nil && (change.FirstVersion == 0 || len(change.Replacement.Replicas) == 0):
 		return fmt.Errorf("the recovery %+v is incomplete: %w", change, ErrInvalidCommand)
-	case r.Deleted, r.Recovery.Epoch >= change.Epoch:
+	case r.Deleted, r.isRecoveryApplied(*change):
 		return nil
 	case change.Log != nil && change.Log.Expected != Version{} && change.Log.Expected != r.GetVersion():
 		return fmt.Errorf("expected version %s, record has %s: %w", change.Log.Expected, r.GetVersion(), ErrVersionMismatch)
@@ -69,6 +69,9 @@ func (r *Record) applyRecovery(change *RecoveryChange) error {
 	r.SetVersion++
 	c.Revision++
 	c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return slices.Contains(change.DroppedPins, pin.ID) })
+	if change.Log != nil && r.Log.IsEnabled && !c.IsSuspended() {
+		c.ProvenVersion = c.Latest.Version // An undecided history still descends from it.
+	}
 	if change.FirstVersion > 0 {
 		c.suspendCheckpoints(change.FirstVersion)
 	}
