@@ -101,6 +101,8 @@ type Summary struct {
 	GroupsConverged bool `cbor:"7,keyasint,omitempty" v1:"GroupsConverged"`
 	// BackedHosts have complete replicas that still fetch blocks from the object store.
 	BackedHosts []ids.HostID `cbor:"185,keyasint,omitempty"`
+	// LaggingHosts have replicas that the writer cannot keep up to date.
+	LaggingHosts []ids.HostID `cbor:"480,keyasint,omitempty"`
 	// ForkedHosts have quarantined copies with writes that a forced recovery has not kept.
 	ForkedHosts []ids.HostID `cbor:"430,keyasint,omitempty"`
 }
@@ -115,6 +117,7 @@ type DiskReplica struct {
 // SetDisk copies the replica set of disk.
 func (s *Summary) SetDisk(disk diskrecord.Record) {
 	s.DiskLost, s.DiskReplicas, s.BackedHosts, s.ForkedHosts = disk.Lost, nil, nil, disk.ForkedHosts
+	s.LaggingHosts = disk.ListLaggingHosts()
 	for _, replica := range disk.Replicas {
 		s.DiskReplicas = append(s.DiskReplicas, DiskReplica{Host: replica.Host, Complete: replica.Complete})
 		if replica.IsBacked() {

@@ -26,8 +26,9 @@ const (
 // replicaPlacer adds the replicas of one disk.
 type replicaPlacer struct {
 	Config
-	disk     ids.VMID
-	backoffs map[ids.HostID]diskpeers.Backoff
+	disk ids.VMID
+	// backoffs delays the next addition of a host, and formerBackoffs the next question whether it has kept its copy.
+	backoffs, formerBackoffs map[ids.HostID]diskpeers.Backoff
 	// search delays the next search for a better placement.
 	search diskpeers.Backoff
 	// sharedDisks has the latest complete answer about the disks that have no replica outside the hosts of this one.
@@ -35,7 +36,7 @@ type replicaPlacer struct {
 }
 
 func newReplicaPlacer(config Config, disk ids.VMID) replicaPlacer {
-	return replicaPlacer{Config: config, disk: disk, backoffs: make(map[ids.HostID]diskpeers.Backoff)}
+	return replicaPlacer{Config: config, disk: disk, backoffs: map[ids.HostID]diskpeers.Backoff{}, formerBackoffs: map[ids.HostID]diskpeers.Backoff{}}
 }
 
 // additions has the request for which each host was chosen.
@@ -65,24 +66,26 @@ func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters [
 func (p *replicaPlacer) restoreMissingReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
 	restored := additions{}
 	for _, r := range o.replicas {
-		if r.isMissing && o.mayRestoreReplica(r) && !p.backoffs[r.Host].IsActive(time.Now()) {
+		if r.isMissing && !p.backoffs[r.Host].IsActive(time.Now()) {
 			restored[r.Host] = o.buildDiskRequest(o.listKeptHosts())
 		}
 	}
-	return o.record.HasHadData() && !o.record.Lost && len(p.prepareHosts(ctx, o.record, voters, restored)) > 0
+	// Empty replicas beside none with the history would only hide that the disk is lost.
+	return o.record.HasHadData() && slices.ContainsFunc(o.replicas, o.hasHistory) && !o.record.Lost && len(p.prepareHosts(ctx, o.record, voters, restored)) > 0
 }
 
 // readmitFormerHost lists a former host again if it has kept its copy, which needs only the writes that it has missed, and may have
 // blocks that the others have lost. It reports whether it has changed the record.
 func (p *replicaPlacer) readmitFormerHost(ctx context.Context, o observation, voters []ids.HostID) bool {
+	maps.DeleteFunc(p.formerBackoffs, func(host ids.HostID, _ diskpeers.Backoff) bool { return !slices.Contains(o.record.FormerHosts, host) })
 	if o.isAtFullStrength() || len(o.replicas) >= diskrecord.MaxReplicaCount {
 		return false
 	}
 	for _, host := range slices.Backward(o.record.FormerHosts) {
-		if state := p.Node.Hosts.GetState(host); !state.CanHoldReplica() || state.IsSuspect() || p.backoffs[host].IsActive(time.Now()) {
+		if state := p.Node.Hosts.GetState(host); !state.CanHoldReplica() || state.IsSuspect() || p.formerBackoffs[host].IsActive(time.Now()) {
 			continue
 		}
-		p.backoffs[host] = p.backoffs[host].Extend(minAdditionBackoff, time.Now())
+		p.formerBackoffs[host] = p.formerBackoffs[host].Extend(minAdditionBackoff, time.Now())
 		statusContext, cancel := context.WithTimeout(ctx, prepareTimeout/2)
 		status, err := diskpeers.CallHost(statusContext, p.Node, diskprotocol.StatusMethod, host, diskprotocol.StatusRequest{Disk: p.disk, BranchID: o.record.GetBranchID()})
 		if cancel(); err != nil || status.IsReadOnly || status.CompleteThrough.IsZero() && status.HoleCount > 0 && !status.HasOnlyBlockHoles {

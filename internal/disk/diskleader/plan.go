@@ -176,12 +176,6 @@ func (o observation) listReceivers() []replicaObservation {
 	})
 }
 
-// mayRestoreReplica reports whether the missing replica r may be created again. An empty member would hide that the disk is lost,
-// unless another replica has the history.
-func (o observation) mayRestoreReplica(r replicaObservation) bool {
-	return !o.record.Log.HasMember(r.Host) || slices.ContainsFunc(o.replicas, o.hasHistory)
-}
-
 // hasHistory reports whether r has every write up to Log.Start, with the checkpoint, except in blocks that no answer has.
 func (o observation) hasHistory(r replicaObservation) bool {
 	return r.status.HasFullHistory(o.record) || r.status.HasBackedHistory(o.record) || o.lacksOnlyLostBlocks(r)

@@ -30,7 +30,7 @@ func makeObservation(t *testing.T, descriptions ...string) observation {
 	o.inventories, o.record.Checkpoints.Latest = diskpeers.Inventories{}, diskrecord.Checkpoint{Version: 1, Stamp: testStart}
 	for index, description := range descriptions {
 		r, isMember := replicaObservation{Replica: diskrecord.Replica{Host: ids.HostID(index + 1), Complete: true}}, true
-		r.zone, r.status = fmt.Sprint(index), diskprotocol.Status{Incarnation: 1, CompleteThrough: testStart}
+		r.zone, r.status = fmt.Sprint(index), diskprotocol.Status{Incarnation: 1, CompleteThrough: testStart, StoredBytes: 1 << 20}
 		loseBlock := func(block int64) {
 			held := coverage.Coverage{Applied: testStart, Holes: coverage.NewSet(block, block+1, coverage.Interval{Through: testStart})}
 			r.status.CompleteThrough, o.inventories[r.Host] = diskrecord.Stamp{}, diskprotocol.Inventory{Coverage: held, IsVerified: true}
@@ -43,6 +43,13 @@ func makeObservation(t *testing.T, descriptions ...string) observation {
 					r.status.HoleCount, r.status.CompleteThrough, r.status.Applied, r.Backing = 1, diskrecord.Stamp{}, testStart, testStart
 					r.status.Backing = diskprotocol.Backing{Stamp: testStart, IsConfirmed: true, FetchTime: time.Minute}
 				},
+				"lost-block": func() {
+					r.status.HoleCount, r.status.CompleteThrough, r.status.Applied = 1, diskrecord.Stamp{}, testStart
+					r.status.HasOnlyBlockHoles, r.status.IsFillBlocked = true, true
+				},
+				"abandoned":   func() { r.isAbandoned = true },
+				"recent":      func() { r.isNoticeRecent = true },
+				"empty":       func() { r.status.StoredBytes = 0 },
 				"unconfirmed": func() { r.status.Backing.IsConfirmed = false },
 				"deadline":    func() { r.state = makeNotice(10 * time.Second) },
 				"blocked":     func() { r.status.IsFillBlocked = true },
@@ -77,9 +84,9 @@ func TestPlans(t *testing.T) {
 	type hosts = []ids.HostID
 	type plan struct {
 		// complete and leaving are those of a report.
-		complete, leaving, deleted hosts
-		missingCount               int
-		isSettled                  bool
+		complete, leaving, deleted, forgotten hosts
+		missingCount                          int
+		isSettled                             bool
 	}
 	for replicas, expected := range map[string]plan{
 		",,":                                     {isSettled: true},
@@ -107,7 +114,17 @@ func TestPlans(t *testing.T) {
 		",backed,notice leaving outside":         {deleted: hosts{3}, missingCount: 1},
 		"backed,backed,notice leaving outside":   {missingCount: 1},
 		"backed,backed,deadline leaving outside": {deleted: hosts{3}, missingCount: 1},
-		"backed,backed unconfirmed,deadline leaving outside": {missingCount: 1},
+		"backed,backed unconfirmed,deadline leaving outside":                      {missingCount: 1},
+		",,notice leaving outside recent":                                         {missingCount: 1},
+		",,notice leaving outside recent,":                                        {deleted: hosts{3}},
+		",,filling,filling":                                                       {},
+		",,filling,filling empty":                                                 {complete: hosts{1, 2}, leaving: hosts{4}},
+		",suspect,filling,filling empty":                                          {},
+		"lost-block,lost-block,outside failed":                                    {missingCount: 1},
+		"lost-block,lost-block,outside failed abandoned":                          {forgotten: hosts{3}, missingCount: 1},
+		"lost-block,filling,outside failed abandoned":                             {missingCount: 1},
+		",filling,outside failed abandoned":                                       {missingCount: 1},
+		strings.Repeat(",outside failed abandoned", diskrecord.MaxReplicaCount-1): {forgotten: hosts{2}},
 		",,backed":             {},
 		",,backed unreported":  {complete: hosts{1, 2, 3}},
 		",,outside leaving":    {complete: hosts{1, 2}},
@@ -122,7 +139,9 @@ func TestPlans(t *testing.T) {
 	} {
 		o := makeObservation(t, strings.Split(replicas, ",")...)
 		actual := plan{missingCount: o.countMissingReplicas(), isSettled: o.isSettled()}
-		if command, isNeeded := o.planCommand(); isNeeded && command.Log.Copies == nil {
+		if command, isNeeded := o.planCommand(); isNeeded && command.Operation == diskrecord.ForgetReplica(diskrecord.Version{}, 0).Operation {
+			actual.forgotten = command.Hosts
+		} else if isNeeded && command.Log.Copies == nil {
 			actual.complete, actual.leaving = command.Hosts, command.Log.LeavingHosts
 		} else if isNeeded {
 			actual.deleted = command.Hosts
@@ -163,7 +182,8 @@ func TestUnavailability(t *testing.T) {
 		"failed,failed,failed":                  {true, true},
 		"filling blocked,filling,failed":        {false, false},
 		"filling blocked,missing,failed":        {true, true},
-		"filling blocked,filling blocked":       {false, false},
+		"filling blocked,filling blocked":       {true, true},
+		"lost-block,lost-block,failed":          {false, false},
 		"outside,outside,failed,failed,missing": {false, true},
 	} {
 		o := makeObservation(t, strings.Split(replicas, ",")...)

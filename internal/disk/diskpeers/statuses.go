@@ -105,10 +105,10 @@ func hasReachedCommitLimit(status diskprotocol.Status, log diskrecord.Log) bool 
 	return log.HasCommitLimit && !head.IsBefore(log.CommitLimit)
 }
 
-// IsHistoryMissing reports whether some committed writes can only be on replicas of record that have not answered. The loss
+// IsHistoryMissing reports whether some committed writes are on no replica of record that has answered, nor in its checkpoint. The loss
 // of single blocks does not count: their reads fail alone.
 func (s Statuses) IsHistoryMissing(record diskrecord.Record) bool {
-	return len(s) < len(record.Replicas) && !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+	return len(record.Replicas) > 0 && !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
 		status, hasAnswered := s[replica.Host]
 		return hasAnswered && (!status.IsFillBlocked || status.HasOnlyBlockHoles)
 	})

@@ -34,7 +34,7 @@ const (
 
 var errNoSlot = errors.New("host is receiving its maximum number of copies")
 
-// Filler fills the local copy of one disk. One goroutine calls RunPass and Close, and any may call FillBlocks and VerifyObjects.
+// Filler fills the local copy of one disk. One goroutine calls RunPass and Close, and any may call the other methods.
 type Filler struct {
 	receiver *Receiver
 	disk     ids.VMID

@@ -53,6 +53,7 @@ type sender struct {
 func ServeFills(ctx context.Context, node diskpeers.Node, engine *replicastore.Engine) {
 	s := &sender{ctx: ctx, node: node, engine: engine, slots: copyrank.NewOutgoingLimiter()}
 	describeMethod.Handle(node.Transport, s.handleDescribe)
+	digestsMethod.Handle(node.Transport, s.handleDigests)
 	offerMethod.Handle(node.Transport, s.handleOffer)
 	node.Transport.HandleStream(streamName, s.handleStream)
 }

@@ -123,7 +123,7 @@ func TestUploaderMustHaveEveryWriteAfterTheCheckpoint(t *testing.T) {
 			Replicas: []diskrecord.Replica{{Host: 1}, {Host: 2}}, Log: diskrecord.Log{IsEnabled: true, Members: test.members, Start: stampAt(20)},
 			Checkpoints: diskrecord.Checkpoints{Latest: diskrecord.Checkpoint{Version: 1, Stamp: stampAt(10)}, FirstVersion: test.firstVersion},
 		}
-		if err := validateUploader(record, 1, replicastore.CopyStatus{Incarnation: 7, Coverage: test.held}); (err == nil) != test.isAccepted {
+		if err := (&tracker{replicaSet: &replicaSet{host: 1}}).validateUploader(record, replicastore.CopyStatus{Incarnation: 7, Coverage: test.held}); (err == nil) != test.isAccepted {
 			t.Errorf("%s: error is %v, expected acceptance: %t", name, err, test.isAccepted)
 		}
 	}
@@ -341,5 +341,34 @@ func TestReadIsNotDeniedDuringAnOutageOfTheStore(t *testing.T) {
 		c.bucket.SetFaults(objectstoretest.Faults{})
 		c.waitUntilComplete(c.hosts[0])
 		c.requireCurrentDisk(c.hosts[0])
+	})
+}
+
+func TestUploadsContinueBesideABlockThatEveryCopyLacks(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.writeBlocks(0, 4*extentBlockCount)
+		c.setMembers(c.hosts[:3]...)
+		c.waitUntilComplete(c.hosts[:3]...)
+		for _, host := range c.hosts[:3] {
+			c.corruptBlock(host, 5)
+		}
+		successors := c.hosts[3:5]
+		c.addReplicas(successors...)
+		c.setMembers(successors...)
+		for _, host := range successors {
+			c.waitUntil("only block 5 is missing", func() bool { return c.getStatus(host).HasOnlyBlockHoles && c.getStatus(host).IsFillBlocked })
+		}
+		for _, host := range c.hosts[:3] {
+			c.crashHost(host)
+			c.propose(diskrecord.ForgetReplica(c.record.GetVersion(), host.id))
+		}
+		c.hasObjectStore.Store(true)
+		c.requireCurrentContent(c.waitUntilCheckpointed(), 5)
+		c.writeBlocks(6, 8)
+		c.setMembers(successors...)
+		c.requireCurrentContent(c.waitUntilCheckpointed(), 5)
+		c.writeBlocks(5, 6)
+		c.setMembers(successors...)
+		c.requireCurrentContent(c.waitUntilCheckpointed())
 	})
 }

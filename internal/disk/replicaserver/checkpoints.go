@@ -67,7 +67,7 @@ func (t *tracker) describeReplica() (state checkpointer.ReplicaState, isListed b
 	}
 	holes := status.Coverage.Holes
 	state = checkpointer.ReplicaState{
-		Disk: t.checkpoints, Record: record, StartTime: t.startTime, IsCurrent: validateUploader(record, t.host, status) == nil,
+		Disk: t.checkpoints, Record: record, StartTime: t.startTime, IsCurrent: t.validateUploader(record, status) == nil,
 		IsBacked: len(holes) > 0, AbsentBytes: holes.CountBlocks(status.SizeBytes/replicastore.BlockSize) * replicastore.BlockSize,
 	}
 	if state.IsBacked {
@@ -76,17 +76,31 @@ func (t *tracker) describeReplica() (state checkpointer.ReplicaState, isListed b
 	return state, true
 }
 
-// validateUploader returns replicastore.ErrIncomplete unless record shows that the copy on host has, applied or pending, every
+// validateUploader returns replicastore.ErrIncomplete unless record shows that the copy has, applied or pending, every
 // acknowledged write after the latest checkpoint. A member has those after Log.Start, and its coverage shows the earlier ones.
-func validateUploader(record diskrecord.Record, host ids.HostID, status replicastore.CopyStatus) error {
+// Single blocks that no source can supply are exempt, so that the other writes still reach the store.
+func (t *tracker) validateUploader(record diskrecord.Record, status replicastore.CopyStatus) error {
+	host := t.host
 	if !record.HasReplica(host) || !record.Log.ReachesReplica(host, status.Incarnation) {
 		return fmt.Errorf("the replica on host %s is not a member of the log in its incarnation: %w", host, replicastore.ErrIncomplete)
 	}
 	required := coverage.Interval{After: record.Checkpoints.GetUsableStamp(), Through: replicastore.GetLaterStamp(record.Log.Start, status.Coverage.Applied)}
-	if !status.Coverage.HasInterval(required) {
+	if !status.Coverage.Fill(t.getLostWrites(status.Coverage)).HasInterval(required) {
 		return fmt.Errorf("the replica on host %s lacks some of the writes %s: %w", host, required, replicastore.ErrIncomplete)
 	}
 	return nil
+}
+
+// getLostWrites returns the holes of held if they are single blocks that the last fill has found no source for.
+func (t *tracker) getLostWrites(held coverage.Coverage) coverage.Set {
+	if t.isFillBlocked.Load() && hasOnlyBlockHoles(held) {
+		return held.Holes
+	}
+	return nil
+}
+
+func hasOnlyBlockHoles(held coverage.Coverage) bool {
+	return len(held.Holes) > 0 && held.Holes[len(held.Holes)-1].End != coverage.EndOfDisk
 }
 
 // checkpointReplica implements checkpointer.Replica.

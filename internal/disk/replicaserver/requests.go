@@ -114,7 +114,7 @@ func describeCopy(local replicastore.CopyStatus, isVerified, isFillBlocked bool)
 	status := diskprotocol.Status{
 		Incarnation: local.Incarnation, Applied: held.Applied, HoleCount: held.CountHoles(), MayLackEntries: local.MayLackEntries,
 		IsReadOnly: local.IsReadOnly, IsFillBlocked: isFillBlocked && len(held.Holes) > 0, StoredBytes: local.StoredBytes,
-		IsDamaged: local.DamagedExtentCount > 0, HasOnlyBlockHoles: len(held.Holes) > 0 && held.Holes[len(held.Holes)-1].End != coverage.EndOfDisk,
+		IsDamaged: local.DamagedExtentCount > 0, HasOnlyBlockHoles: hasOnlyBlockHoles(held),
 	}
 	switch {
 	case !isVerified, local.DamagedExtentCount > 0:

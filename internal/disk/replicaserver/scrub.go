@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// firstComparisonDelay lets the peers of the copies that the host had at its start come up.
+	firstComparisonDelay = 15 * time.Second
 	// firstScrubDelay keeps the scrub away from the fills that follow a start.
 	firstScrubDelay      = 10 * time.Minute
 	defaultScrubInterval = 6 * time.Hour
@@ -24,10 +26,15 @@ const (
 	minScrubBytesPerSecond = 4 << 20
 )
 
-// runScrub finds the damage that no guest reads while an intact copy still exists.
+// runScrub finds the damage that no guest reads while an intact copy still exists. It compares the digests of each
+// copy with those of the other replicas, and then its blocks with its digests.
 func (r *replicaSet) runScrub() {
-	interval := cmp.Or(r.config.ScrubInterval, defaultScrubInterval)
-	for startTime := time.Now().Add(min(firstScrubDelay, interval)); workqueue.SleepWhileActive(r.ctx, time.Until(startTime)); {
+	interval, loaded := cmp.Or(r.config.ScrubInterval, defaultScrubInterval), r.listTrackers()
+	startTime := time.Now().Add(min(firstScrubDelay, interval))
+	if workqueue.SleepWhileActive(r.ctx, min(firstComparisonDelay, interval)) {
+		r.compareWithPeers(loaded)
+	}
+	for workqueue.SleepWhileActive(r.ctx, time.Until(startTime)) {
 		startTime = time.Now().Add(interval)
 		copies, storedBytes := r.engine.ListCopies(), int64(0)
 		for _, local := range copies {
@@ -37,10 +44,29 @@ func (r *replicaSet) runScrub() {
 		if len(copies) > 0 {
 			r.engine.RequestTableCommit()
 		}
+		r.compareWithPeers(r.listTrackers())
 		limit := rate.Limit(max(float64(storedBytes)/scrubDuration.Seconds(), minScrubBytesPerSecond))
 		// The position is not stored, so a fixed order could keep the last disks from being reached.
 		for _, index := range rand.Perm(len(copies)) {
 			_ = scrubCopy(r.ctx, copies[index], limit) // The copy has been deleted, or a replay will replace it.
+		}
+	}
+}
+
+func (r *replicaSet) compareWithPeers(trackers []*tracker) {
+	for _, t := range trackers {
+		local, _, record, isListed := t.getListedCopy()
+		for _, host := range record.ListCompleteHosts() {
+			if !isListed || host == r.host {
+				continue
+			}
+			repairedCount, err := t.filler.CompareWithPeer(r.ctx, local, host)
+			if err != nil {
+				r.config.Node.Logger.Debug("the comparison of two disk replicas has ended early", "disk", t.disk, "peer", host, "error", err)
+			}
+			if r.outdatedExtentCount.Add(repairedCount); repairedCount > 0 && r.config.ReportDamage != nil {
+				r.config.ReportDamage(r.ctx, t.disk, repairedCount)
+			}
 		}
 	}
 }

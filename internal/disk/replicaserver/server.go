@@ -95,6 +95,8 @@ type replicaSet struct {
 	storageBackoff storageBackoff
 	// isReturning is set by ExpectReturn.
 	isReturning atomic.Bool
+	// outdatedExtentCount counts the extents that a comparison with another replica has repaired.
+	outdatedExtentCount atomic.Int64
 
 	checkpointClient *checkpointer.Client
 	scheduler        *checkpointer.Scheduler
@@ -177,7 +179,7 @@ func (s *Server) GetUsage() Usage {
 		CapacityBytes: s.replicas.config.CapacityBytes, UsedBytes: s.engine.GetUsedBytes(), DemandedBytes: s.sumDemandedBytes(),
 		Quarantined: s.engine.ListUnservedDisks(), WriteError: s.engine.GetWriteError(), StaleWritesRejected: s.requests.staleWriteCount.Load(),
 		CorruptBlocksRepaired: s.replicas.receiver.GetRepairedBlockCount(), CopiedBytes: s.replicas.receiver.GetReceivedBytes(),
-		DamagedExtentsFound: s.engine.GetDetectedDamageCount(),
+		DamagedExtentsFound: s.engine.GetDetectedDamageCount() + s.replicas.outdatedExtentCount.Load(),
 	}
 	for _, replica := range s.engine.ListReplicas() {
 		t := s.replicas.getTracker(replica.GetDisk())

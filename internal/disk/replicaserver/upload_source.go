@@ -27,6 +27,7 @@ const (
 //  1. A linearizable read of the record shows a closed log, or the copy as a member in its incarnation. The copy then
 //     has every acknowledged entry after Log.Start, and the upload waits until those that were pending are decided.
 //  2. The copy has no hole after the stamp from which the upload takes blocks. Earlier holes are in the previous checkpoint.
+//     A block that no source has is uploaded as corrupt.
 //  3. No fill has brought a block from after the copy's applied stamp.
 type uploadSource struct {
 	tracker *tracker
@@ -47,7 +48,7 @@ func (s *uploadSource) applyRecord(ctx context.Context, record diskrecord.Record
 		status, err = s.local.GetStatus()
 	}
 	if err == nil {
-		err = validateUploader(record, s.tracker.host, status)
+		err = s.tracker.validateUploader(record, status)
 	}
 	return status, err
 }
@@ -63,7 +64,7 @@ func (s *uploadSource) PinChanges(ctx context.Context, plan checkpoint.Plan) (*r
 		return nil, err
 	}
 	earliest := slices.MinFunc(plan.Spans, func(a, b checkpoint.Span) int { return a.After.Compare(b.After) })
-	pin, err := s.local.PinChanges(earliest.After, plan.GetAfter)
+	pin, err := s.local.PinChangesBesideLoss(earliest.After, plan.GetAfter, s.tracker.getLostWrites(s.local.GetCoverage(diskrecord.Stamp{})))
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +114,7 @@ func (s *uploadSource) ConfirmLoss(ctx context.Context, blocks []replicastore.Bl
 		return false
 	}
 	lost, err := s.local.VerifyExtent(extent)
+	lost = lost.Union(s.local.GetCoverage(diskrecord.Stamp{}).Holes)
 	// An I/O error may pass, and a block that is intact by now belongs into the next attempt.
 	return err == nil && !slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return !block.Corrupt || len(lost.GetStamps(block.Index)) == 0 })
 }

@@ -167,14 +167,51 @@ func (c *Copy) ListAllocatedExtents(commitPoint diskrecord.Stamp, first, end int
 // are those of one state of the disk, which has every applied entry. It returns ErrIncomplete if the copy lacks a write after minAfter,
 // or if a fill has brought a block from after Applied. It ends an earlier pin.
 func (c *Copy) PinChanges(minAfter diskrecord.Stamp, getAfter func(extent int64) diskrecord.Stamp) (*Pin, error) {
+	return c.PinChangesBesideLoss(minAfter, getAfter, nil)
+}
+
+// PinChangesBesideLoss is PinChanges for a copy that may lack the writes of lost, which must end before the end of the disk.
+// The pin has a corrupt block for each that such a write may have changed last.
+func (c *Copy) PinChangesBesideLoss(minAfter diskrecord.Stamp, getAfter func(extent int64) diskrecord.Stamp, lost coverage.Set) (*Pin, error) {
 	r := c.replica
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	pin, applied := r.pinChangesLocked(getAfter), c.coverage.Applied
-	if applied.IsBefore(GetLaterStamp(pin.stamp, minAfter)) || !c.coverage.HasInterval(coverage.Interval{After: minAfter, Through: applied}) {
+	if applied.IsBefore(GetLaterStamp(pin.stamp, minAfter)) || !c.coverage.Fill(lost).HasInterval(coverage.Interval{After: minAfter, Through: applied}) {
 		pin.endPin()
 		return nil, fmt.Errorf("disk %s has blocks up to %s, has applied %s and has %d holes, expected every write after %s: %w",
 			c.GetDisk(), pin.stamp, applied, c.coverage.CountHoles(), minAfter, ErrIncomplete)
 	}
+	pin.addLostWrites(lost.Intersect(c.coverage.Holes).SelectBlocks(0, r.getBlockCount()))
 	return pin, r.getError()
+}
+
+func (p *Pin) addLostWrites(lost coverage.Set) {
+	p.lost = lost
+	for _, region := range lost {
+		bound := region.Stamps[len(region.Stamps)-1].Through
+		for extent := region.First / ExtentBlockCount; extent*ExtentBlockCount < region.End; extent++ {
+			if p.getAfter(extent).IsBefore(bound) {
+				p.listed, p.stamp = append(p.listed, extent), GetLaterStamp(p.stamp, bound)
+			}
+		}
+	}
+	slices.Sort(p.listed)
+	p.listed = slices.Compact(p.listed)
+}
+
+// markLostBlocks takes the pinned blocks of extent, and makes each block corrupt that is older than a lost write to it.
+func (p *Pin) markLostBlocks(extent int64, blocks []Block) []Block {
+	for _, region := range p.lost.SelectBlocks(extent*ExtentBlockCount, (extent+1)*ExtentBlockCount) {
+		bound := region.Stamps[len(region.Stamps)-1].Through
+		for index := region.First; index < region.End && p.getAfter(extent).IsBefore(bound); index++ {
+			lost := Block{Index: index, Stamp: bound, Corrupt: true}
+			if position, isPinned := slices.BinarySearchFunc(blocks, lost, compareIndexes); !isPinned {
+				blocks = slices.Insert(blocks, position, lost)
+			} else if blocks[position].Stamp.IsBefore(bound) {
+				blocks[position] = lost
+			}
+		}
+	}
+	return blocks
 }

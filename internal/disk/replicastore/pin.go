@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
 )
 
 // maxSavedBlockCount bounds the overwritten blocks and entry pages that a pin keeps in memory.
@@ -23,6 +24,8 @@ type Pin struct {
 	listed   []int64
 	getAfter func(extent int64) diskrecord.Stamp
 	isExact  bool
+	// lost has the writes that the copy lacks.
+	lost coverage.Set
 
 	// extents has those that have not been read.
 	extents       map[int64]*pinnedExtent
@@ -80,6 +83,11 @@ func (p *Pin) IsExact() bool { return p.isExact }
 
 // ReadExtent returns the pinned blocks of extent, once. A discarded block has no data. It reports no damage.
 func (p *Pin) ReadExtent(extent int64) ([]Block, error) {
+	blocks, err := p.readStoredBlocks(extent)
+	return p.markLostBlocks(extent, blocks), err
+}
+
+func (p *Pin) readStoredBlocks(extent int64) ([]Block, error) {
 	r, after, buffer := p.replica, p.getAfter(extent), acquireSlotBuffer()
 	defer buffer.releaseBuffer()
 	blocks, isPinned, err := p.readPinnedExtent(extent, buffer, func(block Block) blockSelection { return selectValueIf(after.IsBefore(block.Stamp)) })

@@ -31,10 +31,10 @@ var stateLabels = map[evacv1.VMState]string{
 // groupCounts is one agent's share of the cluster's VMs and disks: those whose groups it leads and, on the
 // coordinator of the problems, those whose groups have no leader.
 type groupCounts struct {
-	vms                                      map[string]int
-	restarts                                 map[vmrecord.Cause]int
-	shortDisks, singleCopyDisks, lostDisks   int
-	ledCatalogShards, leaderlessRaftReplicas int
+	vms                                                         map[string]int
+	restarts                                                    map[vmrecord.Cause]int
+	shortDisks, singleCopyDisks, laggingDiskReplicas, lostDisks int
+	ledCatalogShards, leaderlessRaftReplicas                    int
 }
 
 func (c *groupCounts) addVM(record vmrecord.Record, outageReason string) {
@@ -89,6 +89,7 @@ func (a Agent) countLedGroups() *groupCounts {
 			}
 		case info.Group.Kind == ids.KindDisk:
 			if record, _, exists := diskrecord.Type.GetLocal(a.Host.Groups, vm); exists && !record.Deleted {
+				counts.laggingDiskReplicas += len(record.ListLaggingHosts())
 				counts.addDisk(record.Lost, len(slices.DeleteFunc(record.ListCompleteHosts(), func(host ids.HostID) bool {
 					return !hoststate.GetGossipedState(a.Host.Members, host).IsStayingAgent()
 				})))
@@ -120,6 +121,7 @@ func (a Agent) collectCluster(samples chan<- prometheus.Metric) {
 	}
 	sendGauge(samples, "evac_disks_short_of_copies", "This agent's share of the disks with too few complete replicas on hosts that are not leaving.", counts.shortDisks)
 	sendGauge(samples, "evac_disks_at_last_copy", "Of those disks, the ones with at most one such replica.", counts.singleCopyDisks)
+	sendGauge(samples, "evac_disk_replicas_lagging", "This agent's share of the disk replicas that cannot keep up with the writes.", counts.laggingDiskReplicas)
 	sendGauge(samples, "evac_disks_lost", "This agent's share of the disks without a current replica.", counts.lostDisks)
 	sendGauge(samples, "evac_catalog_shards_led", "Catalog shards that this agent leads.", counts.ledCatalogShards)
 	sendGauge(samples, "evac_raft_leaderless_replicas", "Local replicas that know no leader.", counts.leaderlessRaftReplicas)

@@ -93,6 +93,9 @@ func (f *finder) checkCopies(vm *catalog.Summary, zoneCount int) {
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, "its disk copies are not known")
 	case len(holders) <= 1:
 		f.addProblem(KindDiskAtLastCopy, SubjectVM, name, shortage, len(holders), placement.DiskReplicaCount)
+	case f.IsDiskDegraded(vm) && len(f.SelectStaying(vm.LaggingHosts)) > 0:
+		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage+"; the copy on %s cannot keep up with the writes, and is replaced if a host has room",
+			len(holders), placement.DiskReplicaCount, clusterstate.FormatHostNames(f.Members, vm.LaggingHosts))
 	case f.IsDiskDegraded(vm) && len(vm.BackedHosts) > 0:
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage+"; %d are still fetching from the object store", len(holders), placement.DiskReplicaCount, len(vm.BackedHosts))
 	case f.IsDiskDegraded(vm):

@@ -210,16 +210,6 @@ func (r *Record) reportReplicas(completeHosts []ids.HostID, arguments LogArgumen
 	}
 }
 
-// ListBackedHosts returns the hosts of the replicas that lack only writes of a checkpoint.
-func (r Record) ListBackedHosts() (hosts []ids.HostID) {
-	for _, replica := range r.Replicas {
-		if replica.IsBacked() {
-			hosts = append(hosts, replica.Host)
-		}
-	}
-	return hosts
-}
-
 func (r *Record) setLaggingHosts(hosts []ids.HostID) {
 	for index, replica := range r.Replicas {
 		r.Replicas[index].IsLagging = slices.Contains(hosts, replica.Host)

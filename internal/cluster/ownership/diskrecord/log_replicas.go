@@ -26,9 +26,21 @@ func ForgetReplica(expected Version, host ids.HostID) Command {
 }
 
 // ListLeavingHosts returns the hosts of the replicas that have IsLeaving set.
-func (r Record) ListLeavingHosts() (hosts []ids.HostID) {
+func (r Record) ListLeavingHosts() []ids.HostID {
+	return r.selectHosts(func(replica Replica) bool { return replica.IsLeaving })
+}
+
+// ListLaggingHosts returns the hosts of the replicas that have IsLagging set.
+func (r Record) ListLaggingHosts() []ids.HostID {
+	return r.selectHosts(func(replica Replica) bool { return replica.IsLagging })
+}
+
+// ListBackedHosts returns the hosts of the replicas that lack only writes of a checkpoint.
+func (r Record) ListBackedHosts() []ids.HostID { return r.selectHosts(Replica.IsBacked) }
+
+func (r Record) selectHosts(isIncluded func(Replica) bool) (hosts []ids.HostID) {
 	for _, replica := range r.Replicas {
-		if replica.IsLeaving {
+		if isIncluded(replica) {
 			hosts = append(hosts, replica.Host)
 		}
 	}
