@@ -24,6 +24,7 @@ Each was found by comparing the logs of two runs, and the last ones by printing 
 | Preemption, mutex starvation, garbage collection | No monitor thread, a constant clock for mutexes, `GOGC=off`. A seed then needs about 1 GB. One that reaches the limit of 5 GiB collects, and repeats only up to there. |
 | The phase of memory scans, which comes from the process ID | A constant ID |
 | Maps with pointer keys, whose order follows heap addresses | Addresses depend on every earlier allocation: the caches of type switches, new threads, the environment and the arguments are all fixed. |
+| The checkout's directory, whose paths in the binary shift its addresses. Only 9 of 20 seeds had equal logs in two checkouts, so CI in effect drew new seeds | `-trimpath`. Two checkouts now build the same bytes. |
 
 One thread without preemption would never interleave two goroutines between their locks, so every `Mutex.Lock` yields with a
 probability of 1/32. That finds no data race; the race detector's runs and the tests on several threads remain.
