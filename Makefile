@@ -5,10 +5,11 @@ GOLANGCI_LINT := .tools/golangci-lint
 SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI,RAPID_SEED env "PATH=$$PATH")
 # The seed of the property tests. RAPID_SEED=0 selects a random one.
 export RAPID_SEED ?= 1
-SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
+list-importers = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*$(1)/ { print $$1 }')
+SINGLE_THREAD_PACKAGES = $(call list-importers,racetest)
 SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
 
-.PHONY: build demo check test lint unit-test simulation-test cluster-test known-bugs-test test-packages generate release clean
+.PHONY: build demo check test lint unit-test simulation-test cluster-test known-bugs-test aws-test test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -51,6 +52,13 @@ cluster-test: test-packages
 # Each script shows an open bug on a real cluster, and waits for minutes to do so. They also need python3 and loop devices.
 known-bugs-test: build test-packages
 	$(SUDO) go test -count 1 -parallel 4 -timeout 60m ./test/bugs -binary-directory $(CURDIR)/bin
+
+# Runs the AWS provider and the AWS hook against the emulator moto. Needs micromamba.
+aws-test: .tools/aws
+	EVAC_TEST_AWS=1 PATH="$(CURDIR)/.tools/aws/bin:$$PATH" go test -count 1 -run '^TestMoto' $(call list-importers,motoserver)
+
+.tools/aws:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge moto flask flask-cors awscli jq
 
 test-packages:
 	@$(SUDO) scripts/install-test-packages
