@@ -410,6 +410,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 
 ## Packets
 
+- [Moving a pool on AWS](packets/aws-hook.md)
 - [Packets of the old owner after the cutover](packets/delayed-packets.md)
 - [A ready gateway without DNS](packets/dns-address.md)
 - [One DNS name for two VMs](packets/dns-name-case.md)
