@@ -35,6 +35,21 @@ func (c *Client) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest
 	return sendChange(ctx, c, request, c.EvacServiceClient.RestartVM)
 }
 
+// DrainVM is the API call with its preconditions filled in.
+func (c *Client) DrainVM(ctx context.Context, request *evacv1.DrainVMRequest) (*evacv1.DrainVMResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.DrainVM)
+}
+
+// BeginRollout is the API call with its preconditions filled in.
+func (c *Client) BeginRollout(ctx context.Context, request *evacv1.BeginRolloutRequest) (*evacv1.BeginRolloutResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.BeginRollout)
+}
+
+// UndoRollout is the API call with its preconditions filled in.
+func (c *Client) UndoRollout(ctx context.Context, request *evacv1.UndoRolloutRequest) (*evacv1.UndoRolloutResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.UndoRollout)
+}
+
 // MigrateVM is the API call with its preconditions filled in.
 func (c *Client) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest) (*evacv1.MigrateVMResponse, error) {
 	return sendChange(ctx, c, request, c.EvacServiceClient.MigrateVM)

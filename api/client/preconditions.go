@@ -41,6 +41,12 @@ func getPreconditions(request any) preconditions {
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.RestartVMRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
+	case *evacv1.DrainVMRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
+	case *evacv1.BeginRolloutRequest:
+		return preconditions{name: r.Spec.GetName(), vmID: &r.VmId, revision: &r.Revision}
+	case *evacv1.UndoRolloutRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.StopVMRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.ImportDiskRequest:

@@ -38,6 +38,7 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/control/reconciler"
 	"evac/internal/control/recovery"
+	"evac/internal/control/rolloutstep"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskservice"
@@ -309,6 +310,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Keys = keysync.New(config.Keys)
 	backups := backup.Start(backup.Config{Transport: t, Liveness: monitor, Provisioner: provisioner, Objects: n.Objects, Logger: logger})
 	n.cleanup.pushCloser(backups.Close)
+	n.cleanup.pushCloser(rolloutstep.Start(backups, logger).Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
 		GetBackupFailure: backups.GetFailure, HasNoticeSource: config.HasNoticeSource,
 		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,

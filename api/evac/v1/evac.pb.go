@@ -156,6 +156,72 @@ func (ImportState) EnumDescriptor() ([]byte, []int) {
 	return file_evac_v1_evac_proto_rawDescGZIP(), []int{1}
 }
 
+type RolloutPhase int32
+
+const (
+	RolloutPhase_ROLLOUT_PHASE_UNSPECIFIED RolloutPhase = 0
+	// In these four the VM accepts no change but its deletion, UndoRollout, and a stop while it drains.
+	RolloutPhase_ROLLOUT_PHASE_DRAINING     RolloutPhase = 1
+	RolloutPhase_ROLLOUT_PHASE_WRITING      RolloutPhase = 2
+	RolloutPhase_ROLLOUT_PHASE_VERIFYING    RolloutPhase = 3
+	RolloutPhase_ROLLOUT_PHASE_ROLLING_BACK RolloutPhase = 4
+	RolloutPhase_ROLLOUT_PHASE_DONE         RolloutPhase = 5
+	RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK  RolloutPhase = 6
+	// The VM is as it was at the failure.
+	RolloutPhase_ROLLOUT_PHASE_FAILED RolloutPhase = 7
+)
+
+// Enum value maps for RolloutPhase.
+var (
+	RolloutPhase_name = map[int32]string{
+		0: "ROLLOUT_PHASE_UNSPECIFIED",
+		1: "ROLLOUT_PHASE_DRAINING",
+		2: "ROLLOUT_PHASE_WRITING",
+		3: "ROLLOUT_PHASE_VERIFYING",
+		4: "ROLLOUT_PHASE_ROLLING_BACK",
+		5: "ROLLOUT_PHASE_DONE",
+		6: "ROLLOUT_PHASE_ROLLED_BACK",
+		7: "ROLLOUT_PHASE_FAILED",
+	}
+	RolloutPhase_value = map[string]int32{
+		"ROLLOUT_PHASE_UNSPECIFIED":  0,
+		"ROLLOUT_PHASE_DRAINING":     1,
+		"ROLLOUT_PHASE_WRITING":      2,
+		"ROLLOUT_PHASE_VERIFYING":    3,
+		"ROLLOUT_PHASE_ROLLING_BACK": 4,
+		"ROLLOUT_PHASE_DONE":         5,
+		"ROLLOUT_PHASE_ROLLED_BACK":  6,
+		"ROLLOUT_PHASE_FAILED":       7,
+	}
+)
+
+func (x RolloutPhase) Enum() *RolloutPhase {
+	p := new(RolloutPhase)
+	*p = x
+	return p
+}
+
+func (x RolloutPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RolloutPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_evac_v1_evac_proto_enumTypes[2].Descriptor()
+}
+
+func (RolloutPhase) Type() protoreflect.EnumType {
+	return &file_evac_v1_evac_proto_enumTypes[2]
+}
+
+func (x RolloutPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RolloutPhase.Descriptor instead.
+func (RolloutPhase) EnumDescriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{2}
+}
+
 type HostState int32
 
 const (
@@ -206,11 +272,11 @@ func (x HostState) String() string {
 }
 
 func (HostState) Descriptor() protoreflect.EnumDescriptor {
-	return file_evac_v1_evac_proto_enumTypes[2].Descriptor()
+	return file_evac_v1_evac_proto_enumTypes[3].Descriptor()
 }
 
 func (HostState) Type() protoreflect.EnumType {
-	return &file_evac_v1_evac_proto_enumTypes[2]
+	return &file_evac_v1_evac_proto_enumTypes[3]
 }
 
 func (x HostState) Number() protoreflect.EnumNumber {
@@ -219,7 +285,7 @@ func (x HostState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HostState.Descriptor instead.
 func (HostState) EnumDescriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{2}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
 }
 
 type MigrationPhase int32
@@ -265,11 +331,11 @@ func (x MigrationPhase) String() string {
 }
 
 func (MigrationPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_evac_v1_evac_proto_enumTypes[3].Descriptor()
+	return file_evac_v1_evac_proto_enumTypes[4].Descriptor()
 }
 
 func (MigrationPhase) Type() protoreflect.EnumType {
-	return &file_evac_v1_evac_proto_enumTypes[3]
+	return &file_evac_v1_evac_proto_enumTypes[4]
 }
 
 func (x MigrationPhase) Number() protoreflect.EnumNumber {
@@ -278,7 +344,7 @@ func (x MigrationPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MigrationPhase.Descriptor instead.
 func (MigrationPhase) EnumDescriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
 }
 
 // The result of the latest attempt of a VM's probe.
@@ -322,11 +388,11 @@ func (x ProbeState) String() string {
 }
 
 func (ProbeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_evac_v1_evac_proto_enumTypes[4].Descriptor()
+	return file_evac_v1_evac_proto_enumTypes[5].Descriptor()
 }
 
 func (ProbeState) Type() protoreflect.EnumType {
-	return &file_evac_v1_evac_proto_enumTypes[4]
+	return &file_evac_v1_evac_proto_enumTypes[5]
 }
 
 func (x ProbeState) Number() protoreflect.EnumNumber {
@@ -335,7 +401,7 @@ func (x ProbeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ProbeState.Descriptor instead.
 func (ProbeState) EnumDescriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
 }
 
 type SnapshotState int32
@@ -376,11 +442,11 @@ func (x SnapshotState) String() string {
 }
 
 func (SnapshotState) Descriptor() protoreflect.EnumDescriptor {
-	return file_evac_v1_evac_proto_enumTypes[5].Descriptor()
+	return file_evac_v1_evac_proto_enumTypes[6].Descriptor()
 }
 
 func (SnapshotState) Type() protoreflect.EnumType {
-	return &file_evac_v1_evac_proto_enumTypes[5]
+	return &file_evac_v1_evac_proto_enumTypes[6]
 }
 
 func (x SnapshotState) Number() protoreflect.EnumNumber {
@@ -389,7 +455,7 @@ func (x SnapshotState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotState.Descriptor instead.
 func (SnapshotState) EnumDescriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
 }
 
 type RetentionReason int32
@@ -435,11 +501,11 @@ func (x RetentionReason) String() string {
 }
 
 func (RetentionReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_evac_v1_evac_proto_enumTypes[6].Descriptor()
+	return file_evac_v1_evac_proto_enumTypes[7].Descriptor()
 }
 
 func (RetentionReason) Type() protoreflect.EnumType {
-	return &file_evac_v1_evac_proto_enumTypes[6]
+	return &file_evac_v1_evac_proto_enumTypes[7]
 }
 
 func (x RetentionReason) Number() protoreflect.EnumNumber {
@@ -448,7 +514,7 @@ func (x RetentionReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RetentionReason.Descriptor instead.
 func (RetentionReason) EnumDescriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
 }
 
 type VMSpec struct {
@@ -482,7 +548,7 @@ type VMSpec struct {
 	Publish []string `protobuf:"bytes,421,rep,name=publish,proto3" json:"publish,omitempty"`
 	// "nat" gives the guest's connections to public networks that public address. Empty or "none" does not.
 	Outbound string `protobuf:"bytes,422,opt,name=outbound,proto3" json:"outbound,omitempty"`
-	// The image with which the disk starts. It cannot change. A VM that awaits an import only records the name.
+	// The image with which the disk starts. Only a rollout changes it. A VM that awaits an import only records the name.
 	Image            string            `protobuf:"bytes,180,opt,name=image,proto3" json:"image,omitempty"`
 	SnapshotSchedule *SnapshotSchedule `protobuf:"bytes,181,opt,name=snapshot_schedule,json=snapshotSchedule,proto3" json:"snapshot_schedule,omitempty"`
 	// For cloud-init in a qemu guest: lines of an authorized_keys file, and user data. Each has at most 16 KiB.
@@ -772,7 +838,11 @@ type VM struct {
 	PublicAddress string      `protobuf:"bytes,422,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	Endpoints     []*Endpoint `protobuf:"bytes,423,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// Only for GetVMRequest.include_activity, if the guest runs and its host answers.
-	Activity      *VMActivity `protobuf:"bytes,450,opt,name=activity,proto3" json:"activity,omitempty"`
+	Activity *VMActivity `protobuf:"bytes,450,opt,name=activity,proto3" json:"activity,omitempty"`
+	// Set while the guest drains. The VM stops at this time at the latest.
+	DrainEndTime *timestamppb.Timestamp `protobuf:"bytes,460,opt,name=drain_end_time,json=drainEndTime,proto3" json:"drain_end_time,omitempty"`
+	// The latest rollout, if there has been one.
+	Rollout       *Rollout `protobuf:"bytes,461,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +1038,489 @@ func (x *VM) GetActivity() *VMActivity {
 	return nil
 }
 
+func (x *VM) GetDrainEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DrainEndTime
+	}
+	return nil
+}
+
+func (x *VM) GetRollout() *Rollout {
+	if x != nil {
+		return x.Rollout
+	}
+	return nil
+}
+
+type Rollout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Shared by the VMs of one rolling update. undo is set if this rollout reverts that update.
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Undo        bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	Phase       RolloutPhase           `protobuf:"varint,3,opt,name=phase,proto3,enum=evac.v1.RolloutPhase" json:"phase,omitempty"`
+	StartTime   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	Image       string                 `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
+	FormerImage string                 `protobuf:"bytes,6,opt,name=former_image,json=formerImage,proto3" json:"former_image,omitempty"`
+	// The snapshot of the former disk. It exists from the phase WRITING on, and is empty if the disk is kept.
+	Snapshot      string `protobuf:"bytes,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Failure       string `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollout) Reset() {
+	*x = Rollout{}
+	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollout) ProtoMessage() {}
+
+func (x *Rollout) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
+func (*Rollout) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Rollout) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Rollout) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+func (x *Rollout) GetPhase() RolloutPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return RolloutPhase_ROLLOUT_PHASE_UNSPECIFIED
+}
+
+func (x *Rollout) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *Rollout) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *Rollout) GetFormerImage() string {
+	if x != nil {
+		return x.FormerImage
+	}
+	return ""
+}
+
+func (x *Rollout) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Rollout) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+type DrainVMRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// At most 7 days. Zero shuts the guest down at once.
+	Timeout       *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	VmId          string               `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision      uint64               `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainVMRequest) Reset() {
+	*x = DrainVMRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainVMRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainVMRequest) ProtoMessage() {}
+
+func (x *DrainVMRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainVMRequest.ProtoReflect.Descriptor instead.
+func (*DrainVMRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DrainVMRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DrainVMRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+func (x *DrainVMRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *DrainVMRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type DrainVMResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainVMResponse) Reset() {
+	*x = DrainVMResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainVMResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainVMResponse) ProtoMessage() {}
+
+func (x *DrainVMResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainVMResponse.ProtoReflect.Descriptor instead.
+func (*DrainVMResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DrainVMResponse) GetVm() *VM {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
+type BeginRolloutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in UpdateVMRequest, but it may name another image, which then replaces the content of the disk.
+	Spec *VMSpec `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Formed like a VM's name.
+	RolloutId string `protobuf:"bytes,2,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	// As in DrainVMRequest.
+	DrainTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=drain_timeout,json=drainTimeout,proto3" json:"drain_timeout,omitempty"`
+	// The VM stays stopped, so nothing verifies the new spec.
+	Stopped bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// A guest that does not become ready is not rolled back.
+	KeepFailed    bool   `protobuf:"varint,5,opt,name=keep_failed,json=keepFailed,proto3" json:"keep_failed,omitempty"`
+	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision      uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRolloutRequest) Reset() {
+	*x = BeginRolloutRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRolloutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRolloutRequest) ProtoMessage() {}
+
+func (x *BeginRolloutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRolloutRequest.ProtoReflect.Descriptor instead.
+func (*BeginRolloutRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BeginRolloutRequest) GetSpec() *VMSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *BeginRolloutRequest) GetRolloutId() string {
+	if x != nil {
+		return x.RolloutId
+	}
+	return ""
+}
+
+func (x *BeginRolloutRequest) GetDrainTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.DrainTimeout
+	}
+	return nil
+}
+
+func (x *BeginRolloutRequest) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *BeginRolloutRequest) GetKeepFailed() bool {
+	if x != nil {
+		return x.KeepFailed
+	}
+	return false
+}
+
+func (x *BeginRolloutRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *BeginRolloutRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type BeginRolloutResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRolloutResponse) Reset() {
+	*x = BeginRolloutResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRolloutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRolloutResponse) ProtoMessage() {}
+
+func (x *BeginRolloutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRolloutResponse.ProtoReflect.Descriptor instead.
+func (*BeginRolloutResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BeginRolloutResponse) GetVm() *VM {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
+type UndoRolloutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in DrainVMRequest.
+	DrainTimeout  *durationpb.Duration `protobuf:"bytes,2,opt,name=drain_timeout,json=drainTimeout,proto3" json:"drain_timeout,omitempty"`
+	VmId          string               `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision      uint64               `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoRolloutRequest) Reset() {
+	*x = UndoRolloutRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoRolloutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoRolloutRequest) ProtoMessage() {}
+
+func (x *UndoRolloutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoRolloutRequest.ProtoReflect.Descriptor instead.
+func (*UndoRolloutRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UndoRolloutRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UndoRolloutRequest) GetDrainTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.DrainTimeout
+	}
+	return nil
+}
+
+func (x *UndoRolloutRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *UndoRolloutRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type UndoRolloutResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoRolloutResponse) Reset() {
+	*x = UndoRolloutResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoRolloutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoRolloutResponse) ProtoMessage() {}
+
+func (x *UndoRolloutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoRolloutResponse.ProtoReflect.Descriptor instead.
+func (*UndoRolloutResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UndoRolloutResponse) GetVm() *VM {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
 // Where clients on public networks reach a published port. It lasts until that port is removed from the spec.
 type Endpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -982,7 +1535,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1547,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1560,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Endpoint) GetProtocol() string {
@@ -1052,7 +1605,7 @@ type DiskReplica struct {
 
 func (x *DiskReplica) Reset() {
 	*x = DiskReplica{}
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1617,7 @@ func (x *DiskReplica) String() string {
 func (*DiskReplica) ProtoMessage() {}
 
 func (x *DiskReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1630,7 @@ func (x *DiskReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReplica.ProtoReflect.Descriptor instead.
 func (*DiskReplica) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiskReplica) GetHost() string {
@@ -1121,7 +1674,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1686,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1699,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Group) GetKind() string {
@@ -1191,7 +1744,7 @@ type HostCondition struct {
 
 func (x *HostCondition) Reset() {
 	*x = HostCondition{}
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1756,7 @@ func (x *HostCondition) String() string {
 func (*HostCondition) ProtoMessage() {}
 
 func (x *HostCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1769,7 @@ func (x *HostCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCondition.ProtoReflect.Descriptor instead.
 func (*HostCondition) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostCondition) GetHost() string {
@@ -1309,7 +1862,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1874,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1887,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Host) GetId() string {
@@ -1605,7 +2158,7 @@ type Platform struct {
 
 func (x *Platform) Reset() {
 	*x = Platform{}
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +2170,7 @@ func (x *Platform) String() string {
 func (*Platform) ProtoMessage() {}
 
 func (x *Platform) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +2183,7 @@ func (x *Platform) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Platform.ProtoReflect.Descriptor instead.
 func (*Platform) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Platform) GetAccelerator() string {
@@ -1693,7 +2246,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +2258,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +2271,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Migration) GetVm() string {
@@ -1821,7 +2374,7 @@ type HostDetail struct {
 
 func (x *HostDetail) Reset() {
 	*x = HostDetail{}
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2386,7 @@ func (x *HostDetail) String() string {
 func (*HostDetail) ProtoMessage() {}
 
 func (x *HostDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2399,7 @@ func (x *HostDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDetail.ProtoReflect.Descriptor instead.
 func (*HostDetail) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostDetail) GetInstances() []*Instance {
@@ -2007,14 +2560,20 @@ type Instance struct {
 	// The latest attempt of the VM's probe has passed.
 	ProbePassed bool `protobuf:"varint,200,opt,name=probe_passed,json=probePassed,proto3" json:"probe_passed,omitempty"`
 	// It has failed. Neither is set before the first attempt after a boot, a migration or an agent restart.
-	ProbeFailed   bool `protobuf:"varint,201,opt,name=probe_failed,json=probeFailed,proto3" json:"probe_failed,omitempty"`
+	ProbeFailed bool `protobuf:"varint,201,opt,name=probe_failed,json=probeFailed,proto3" json:"probe_failed,omitempty"`
+	// The guest runs, has booted and passes its probe, if it has one.
+	Ready bool `protobuf:"varint,460,opt,name=ready,proto3" json:"ready,omitempty"`
+	// Why the guest counts as not booted, or empty.
+	BootFailure string `protobuf:"bytes,461,opt,name=boot_failure,json=bootFailure,proto3" json:"boot_failure,omitempty"`
+	// Accepted TCP connections and recent UDP peers. Unset if unknown, as after a restart of the agent.
+	ClientCount   *int32 `protobuf:"varint,462,opt,name=client_count,json=clientCount,proto3,oneof" json:"client_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2585,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2598,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Instance) GetVm() string {
@@ -2091,11 +2650,33 @@ func (x *Instance) GetProbeFailed() bool {
 	return false
 }
 
+func (x *Instance) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *Instance) GetBootFailure() string {
+	if x != nil {
+		return x.BootFailure
+	}
+	return ""
+}
+
+func (x *Instance) GetClientCount() int32 {
+	if x != nil && x.ClientCount != nil {
+		return *x.ClientCount
+	}
+	return 0
+}
+
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// VM events: created, started, restarted, migrated (live), migration_aborted, evicted, stopped,
-	// deleted, capacity_needed, disk_lost, recovered, conflict, move_coming, restart_expected.
+	// deleted, capacity_needed, disk_lost, recovered, conflict, move_coming, restart_expected,
+	// draining, rollout.
 	// Host events: host_revoked,
 	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down, host_degraded,
 	// host_recovered, disk_damaged. Others: api_change, catalog_recovered.
@@ -2128,7 +2709,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2721,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2734,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2276,7 +2857,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2869,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2882,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Token) GetId() string {
@@ -2387,7 +2968,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2980,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2993,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -2449,7 +3030,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +3042,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +3055,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateTokenResponse) GetId() string {
@@ -2513,7 +3094,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +3106,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +3119,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
 }
 
 type ListTokensResponse struct {
@@ -2550,7 +3131,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +3143,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +3156,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2594,7 +3175,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +3187,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +3200,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -2638,7 +3219,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +3231,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +3244,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeTokenResponse) GetToken() *Token {
@@ -2688,7 +3269,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +3281,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +3294,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Key) GetId() string {
@@ -2759,7 +3340,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +3352,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +3365,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
 }
 
 type ListKeysResponse struct {
@@ -2799,7 +3380,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +3392,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +3405,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2849,7 +3430,7 @@ type RotateKeysRequest struct {
 
 func (x *RotateKeysRequest) Reset() {
 	*x = RotateKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3442,7 @@ func (x *RotateKeysRequest) String() string {
 func (*RotateKeysRequest) ProtoMessage() {}
 
 func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3455,7 @@ func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
 }
 
 type RotateKeysResponse struct {
@@ -2886,7 +3467,7 @@ type RotateKeysResponse struct {
 
 func (x *RotateKeysResponse) Reset() {
 	*x = RotateKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3479,7 @@ func (x *RotateKeysResponse) String() string {
 func (*RotateKeysResponse) ProtoMessage() {}
 
 func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3492,7 @@ func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RotateKeysResponse) GetKeys() []*Key {
@@ -2929,7 +3510,7 @@ type RetireKeysRequest struct {
 
 func (x *RetireKeysRequest) Reset() {
 	*x = RetireKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3522,7 @@ func (x *RetireKeysRequest) String() string {
 func (*RetireKeysRequest) ProtoMessage() {}
 
 func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3535,7 @@ func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
 func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
 }
 
 type RetireKeysResponse struct {
@@ -2966,7 +3547,7 @@ type RetireKeysResponse struct {
 
 func (x *RetireKeysResponse) Reset() {
 	*x = RetireKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3559,7 @@ func (x *RetireKeysResponse) String() string {
 func (*RetireKeysResponse) ProtoMessage() {}
 
 func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3572,7 @@ func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysResponse.ProtoReflect.Descriptor instead.
 func (*RetireKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetireKeysResponse) GetKeys() []*Key {
@@ -3013,7 +3594,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3606,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3619,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveHostRequest) GetHost() string {
@@ -3064,7 +3645,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3657,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3670,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveHostResponse) GetHostId() string {
@@ -3113,7 +3694,7 @@ type CreateVMRequest struct {
 
 func (x *CreateVMRequest) Reset() {
 	*x = CreateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3706,7 @@ func (x *CreateVMRequest) String() string {
 func (*CreateVMRequest) ProtoMessage() {}
 
 func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3719,7 @@ func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateVMRequest) GetSpec() *VMSpec {
@@ -3173,7 +3754,7 @@ type CreateVMResponse struct {
 
 func (x *CreateVMResponse) Reset() {
 	*x = CreateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3766,7 @@ func (x *CreateVMResponse) String() string {
 func (*CreateVMResponse) ProtoMessage() {}
 
 func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3779,7 @@ func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateVMResponse) GetVm() *VM {
@@ -3229,7 +3810,7 @@ type ListVMActivityRequest struct {
 
 func (x *ListVMActivityRequest) Reset() {
 	*x = ListVMActivityRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3822,7 @@ func (x *ListVMActivityRequest) String() string {
 func (*ListVMActivityRequest) ProtoMessage() {}
 
 func (x *ListVMActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3835,7 @@ func (x *ListVMActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMActivityRequest.ProtoReflect.Descriptor instead.
 func (*ListVMActivityRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListVMActivityRequest) GetName() string {
@@ -3297,7 +3878,7 @@ type ListVMActivityResponse struct {
 
 func (x *ListVMActivityResponse) Reset() {
 	*x = ListVMActivityResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3890,7 @@ func (x *ListVMActivityResponse) String() string {
 func (*ListVMActivityResponse) ProtoMessage() {}
 
 func (x *ListVMActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3903,7 @@ func (x *ListVMActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMActivityResponse.ProtoReflect.Descriptor instead.
 func (*ListVMActivityResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListVMActivityResponse) GetVms() []*VMActivity {
@@ -3355,7 +3936,7 @@ type VMActivity struct {
 
 func (x *VMActivity) Reset() {
 	*x = VMActivity{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3948,7 @@ func (x *VMActivity) String() string {
 func (*VMActivity) ProtoMessage() {}
 
 func (x *VMActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3961,7 @@ func (x *VMActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMActivity.ProtoReflect.Descriptor instead.
 func (*VMActivity) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VMActivity) GetName() string {
@@ -3445,7 +4026,7 @@ type VMCounters struct {
 
 func (x *VMCounters) Reset() {
 	*x = VMCounters{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +4038,7 @@ func (x *VMCounters) String() string {
 func (*VMCounters) ProtoMessage() {}
 
 func (x *VMCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +4051,7 @@ func (x *VMCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMCounters.ProtoReflect.Descriptor instead.
 func (*VMCounters) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VMCounters) GetCpuTime() *durationpb.Duration {
@@ -3546,7 +4127,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +4139,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +4152,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -3597,7 +4178,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +4190,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +4203,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -3648,7 +4229,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +4241,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +4254,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -3722,7 +4303,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +4315,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +4328,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -3775,7 +4356,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +4368,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +4381,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -3833,7 +4414,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +4426,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +4439,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -3882,7 +4463,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4475,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4488,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -3955,7 +4536,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4548,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4561,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -4008,7 +4589,7 @@ type ValidateVMSpecRequest struct {
 
 func (x *ValidateVMSpecRequest) Reset() {
 	*x = ValidateVMSpecRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4601,7 @@ func (x *ValidateVMSpecRequest) String() string {
 func (*ValidateVMSpecRequest) ProtoMessage() {}
 
 func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4614,7 @@ func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecRequest.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ValidateVMSpecRequest) GetSpec() *VMSpec {
@@ -4058,7 +4639,7 @@ type ValidateVMSpecResponse struct {
 
 func (x *ValidateVMSpecResponse) Reset() {
 	*x = ValidateVMSpecResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4651,7 @@ func (x *ValidateVMSpecResponse) String() string {
 func (*ValidateVMSpecResponse) ProtoMessage() {}
 
 func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4664,7 @@ func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecResponse.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 type DeleteVMRequest struct {
@@ -4099,7 +4680,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4692,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4705,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -4164,7 +4745,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4757,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4770,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DeleteVMResponse) GetDeletion() *DeletionOutcome {
@@ -4212,7 +4793,7 @@ type DeletionOutcome struct {
 
 func (x *DeletionOutcome) Reset() {
 	*x = DeletionOutcome{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4805,7 @@ func (x *DeletionOutcome) String() string {
 func (*DeletionOutcome) ProtoMessage() {}
 
 func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4818,7 @@ func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionOutcome.ProtoReflect.Descriptor instead.
 func (*DeletionOutcome) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DeletionOutcome) GetObjectStoreError() string {
@@ -4265,7 +4846,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4858,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4871,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -4323,7 +4904,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4916,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4929,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -4373,7 +4954,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4966,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4979,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -4449,7 +5030,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +5042,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +5055,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -4512,7 +5093,7 @@ type RestartVMRequest struct {
 
 func (x *RestartVMRequest) Reset() {
 	*x = RestartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +5105,7 @@ func (x *RestartVMRequest) String() string {
 func (*RestartVMRequest) ProtoMessage() {}
 
 func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +5118,7 @@ func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMRequest.ProtoReflect.Descriptor instead.
 func (*RestartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RestartVMRequest) GetName() string {
@@ -4587,7 +5168,7 @@ type RestartVMResponse struct {
 
 func (x *RestartVMResponse) Reset() {
 	*x = RestartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4599,7 +5180,7 @@ func (x *RestartVMResponse) String() string {
 func (*RestartVMResponse) ProtoMessage() {}
 
 func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4612,7 +5193,7 @@ func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMResponse.ProtoReflect.Descriptor instead.
 func (*RestartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RestartVMResponse) GetVm() *VM {
@@ -4649,7 +5230,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4661,7 +5242,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4674,7 +5255,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -4718,7 +5299,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4730,7 +5311,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4743,7 +5324,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -4785,7 +5366,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +5378,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +5391,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -4842,7 +5423,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4854,7 +5435,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4867,7 +5448,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 type RecoverGroupsRequest struct {
@@ -4892,7 +5473,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5485,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5498,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -4991,7 +5572,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5584,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5597,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -5093,7 +5674,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5105,7 +5686,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5118,7 +5699,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RecoveryPlan) GetVm() string {
@@ -5174,7 +5755,7 @@ type RecoveryCopy struct {
 
 func (x *RecoveryCopy) Reset() {
 	*x = RecoveryCopy{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5186,7 +5767,7 @@ func (x *RecoveryCopy) String() string {
 func (*RecoveryCopy) ProtoMessage() {}
 
 func (x *RecoveryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5199,7 +5780,7 @@ func (x *RecoveryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCopy.ProtoReflect.Descriptor instead.
 func (*RecoveryCopy) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RecoveryCopy) GetName() string {
@@ -5226,7 +5807,7 @@ type DismissMissingVMRequest struct {
 
 func (x *DismissMissingVMRequest) Reset() {
 	*x = DismissMissingVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +5819,7 @@ func (x *DismissMissingVMRequest) String() string {
 func (*DismissMissingVMRequest) ProtoMessage() {}
 
 func (x *DismissMissingVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5832,7 @@ func (x *DismissMissingVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMissingVMRequest.ProtoReflect.Descriptor instead.
 func (*DismissMissingVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DismissMissingVMRequest) GetName() string {
@@ -5270,7 +5851,7 @@ type DismissMissingVMResponse struct {
 
 func (x *DismissMissingVMResponse) Reset() {
 	*x = DismissMissingVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5863,7 @@ func (x *DismissMissingVMResponse) String() string {
 func (*DismissMissingVMResponse) ProtoMessage() {}
 
 func (x *DismissMissingVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5876,7 @@ func (x *DismissMissingVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMissingVMResponse.ProtoReflect.Descriptor instead.
 func (*DismissMissingVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DismissMissingVMResponse) GetVmId() string {
@@ -5317,7 +5898,7 @@ type DeleteForkedCopyRequest struct {
 
 func (x *DeleteForkedCopyRequest) Reset() {
 	*x = DeleteForkedCopyRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5910,7 @@ func (x *DeleteForkedCopyRequest) String() string {
 func (*DeleteForkedCopyRequest) ProtoMessage() {}
 
 func (x *DeleteForkedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5923,7 @@ func (x *DeleteForkedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteForkedCopyRequest.ProtoReflect.Descriptor instead.
 func (*DeleteForkedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteForkedCopyRequest) GetName() string {
@@ -5374,7 +5955,7 @@ type DeleteForkedCopyResponse struct {
 
 func (x *DeleteForkedCopyResponse) Reset() {
 	*x = DeleteForkedCopyResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5967,7 @@ func (x *DeleteForkedCopyResponse) String() string {
 func (*DeleteForkedCopyResponse) ProtoMessage() {}
 
 func (x *DeleteForkedCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5980,7 @@ func (x *DeleteForkedCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteForkedCopyResponse.ProtoReflect.Descriptor instead.
 func (*DeleteForkedCopyResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 type ImportDiskRequest struct {
@@ -5419,7 +6000,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5431,7 +6012,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5444,7 +6025,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -5497,7 +6078,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5509,7 +6090,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5522,7 +6103,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 type ExportDiskRequest struct {
@@ -5537,7 +6118,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +6130,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +6143,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -5597,7 +6178,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5609,7 +6190,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5622,7 +6203,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -5651,7 +6232,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5663,7 +6244,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5676,7 +6257,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -5712,7 +6293,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5724,7 +6305,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5737,7 +6318,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -5773,7 +6354,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5785,7 +6366,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5798,7 +6379,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -5830,7 +6411,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5842,7 +6423,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5855,7 +6436,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 // A /26 or one address of the VM network, whose VMs prefer the hosts and the gateways of one zone.
@@ -5877,7 +6458,7 @@ type AddressPool struct {
 
 func (x *AddressPool) Reset() {
 	*x = AddressPool{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5889,7 +6470,7 @@ func (x *AddressPool) String() string {
 func (*AddressPool) ProtoMessage() {}
 
 func (x *AddressPool) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5902,7 +6483,7 @@ func (x *AddressPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPool.ProtoReflect.Descriptor instead.
 func (*AddressPool) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *AddressPool) GetPrefix() string {
@@ -5966,7 +6547,7 @@ type CreateAddressPoolsRequest struct {
 
 func (x *CreateAddressPoolsRequest) Reset() {
 	*x = CreateAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6559,7 @@ func (x *CreateAddressPoolsRequest) String() string {
 func (*CreateAddressPoolsRequest) ProtoMessage() {}
 
 func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6572,7 @@ func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *CreateAddressPoolsRequest) GetPrefix() string {
@@ -6026,7 +6607,7 @@ type CreateAddressPoolsResponse struct {
 
 func (x *CreateAddressPoolsResponse) Reset() {
 	*x = CreateAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6038,7 +6619,7 @@ func (x *CreateAddressPoolsResponse) String() string {
 func (*CreateAddressPoolsResponse) ProtoMessage() {}
 
 func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6051,7 +6632,7 @@ func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *CreateAddressPoolsResponse) GetPools() []*AddressPool {
@@ -6076,7 +6657,7 @@ type ListAddressPoolsRequest struct {
 
 func (x *ListAddressPoolsRequest) Reset() {
 	*x = ListAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6088,7 +6669,7 @@ func (x *ListAddressPoolsRequest) String() string {
 func (*ListAddressPoolsRequest) ProtoMessage() {}
 
 func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6101,7 +6682,7 @@ func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 type ListAddressPoolsResponse struct {
@@ -6113,7 +6694,7 @@ type ListAddressPoolsResponse struct {
 
 func (x *ListAddressPoolsResponse) Reset() {
 	*x = ListAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6125,7 +6706,7 @@ func (x *ListAddressPoolsResponse) String() string {
 func (*ListAddressPoolsResponse) ProtoMessage() {}
 
 func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6138,7 +6719,7 @@ func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListAddressPoolsResponse) GetPools() []*AddressPool {
@@ -6157,7 +6738,7 @@ type DeleteAddressPoolsRequest struct {
 
 func (x *DeleteAddressPoolsRequest) Reset() {
 	*x = DeleteAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6169,7 +6750,7 @@ func (x *DeleteAddressPoolsRequest) String() string {
 func (*DeleteAddressPoolsRequest) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6182,7 +6763,7 @@ func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *DeleteAddressPoolsRequest) GetPrefix() string {
@@ -6201,7 +6782,7 @@ type DeleteAddressPoolsResponse struct {
 
 func (x *DeleteAddressPoolsResponse) Reset() {
 	*x = DeleteAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6213,7 +6794,7 @@ func (x *DeleteAddressPoolsResponse) String() string {
 func (*DeleteAddressPoolsResponse) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6226,7 +6807,7 @@ func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *DeleteAddressPoolsResponse) GetPools() []*AddressPool {
@@ -6244,7 +6825,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6256,7 +6837,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6269,7 +6850,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 type ListHostsResponse struct {
@@ -6281,7 +6862,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6293,7 +6874,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6306,7 +6887,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -6326,7 +6907,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6338,7 +6919,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6351,7 +6932,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -6371,7 +6952,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6383,7 +6964,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6396,7 +6977,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -6427,7 +7008,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6439,7 +7020,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6452,7 +7033,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -6499,7 +7080,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6511,7 +7092,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6524,7 +7105,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -6545,7 +7126,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6557,7 +7138,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6570,7 +7151,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -6603,7 +7184,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6615,7 +7196,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6628,7 +7209,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -6650,7 +7231,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6662,7 +7243,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6675,7 +7256,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -6715,7 +7296,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6727,7 +7308,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6740,7 +7321,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -6762,7 +7343,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6774,7 +7355,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6787,7 +7368,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -6829,7 +7410,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6841,7 +7422,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6854,7 +7435,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -6914,7 +7495,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6926,7 +7507,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6939,7 +7520,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -7009,7 +7590,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7021,7 +7602,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7034,7 +7615,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -7110,7 +7691,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7122,7 +7703,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7135,7 +7716,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -7181,7 +7762,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7193,7 +7774,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7206,7 +7787,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 type GetSettingsResponse struct {
@@ -7218,7 +7799,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7230,7 +7811,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7243,7 +7824,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -7274,7 +7855,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7286,7 +7867,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7299,7 +7880,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -7367,7 +7948,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7379,7 +7960,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7392,7 +7973,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -7410,7 +7991,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7422,7 +8003,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7435,7 +8016,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 type GetStatusResponse struct {
@@ -7486,7 +8067,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7498,7 +8079,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7511,7 +8092,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -7701,7 +8282,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7713,7 +8294,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7726,7 +8307,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Problem) GetKind() string {
@@ -7790,7 +8371,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7802,7 +8383,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7815,7 +8396,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -7873,7 +8454,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7885,7 +8466,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7898,7 +8479,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -7937,7 +8518,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7949,7 +8530,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7962,7 +8543,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -8011,7 +8592,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8023,7 +8604,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8036,7 +8617,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -8082,7 +8663,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8094,7 +8675,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8107,7 +8688,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -8123,7 +8704,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8135,7 +8716,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8148,7 +8729,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -8184,7 +8765,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8196,7 +8777,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8209,7 +8790,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *Snapshot) GetName() string {
@@ -8266,7 +8847,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8278,7 +8859,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8291,7 +8872,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -8324,7 +8905,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8336,7 +8917,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8349,7 +8930,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -8368,7 +8949,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8380,7 +8961,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8393,7 +8974,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -8414,7 +8995,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8426,7 +9007,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8439,7 +9020,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -8470,7 +9051,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8482,7 +9063,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8495,7 +9076,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -8542,7 +9123,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8554,7 +9135,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8567,7 +9148,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -8590,7 +9171,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8602,7 +9183,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8615,7 +9196,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -8654,7 +9235,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8666,7 +9247,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8679,7 +9260,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
 }
 
 type Image struct {
@@ -8696,7 +9277,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8708,7 +9289,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8721,7 +9302,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *Image) GetId() string {
@@ -8775,7 +9356,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8787,7 +9368,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8800,7 +9381,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -8854,7 +9435,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8866,7 +9447,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8879,7 +9460,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -8897,7 +9478,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8909,7 +9490,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8922,7 +9503,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{128}
 }
 
 type ListImagesResponse struct {
@@ -8934,7 +9515,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8946,7 +9527,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8959,7 +9540,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -8980,7 +9561,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8992,7 +9573,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9005,7 +9586,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -9030,7 +9611,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9042,7 +9623,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9055,7 +9636,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{131}
 }
 
 type ListBackupsRequest struct {
@@ -9067,7 +9648,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9079,7 +9660,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9092,7 +9673,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -9123,7 +9704,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9135,7 +9716,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9148,7 +9729,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -9215,7 +9796,7 @@ type RetainedObjects struct {
 
 func (x *RetainedObjects) Reset() {
 	*x = RetainedObjects{}
-	mi := &file_evac_v1_evac_proto_msgTypes[127]
+	mi := &file_evac_v1_evac_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9227,7 +9808,7 @@ func (x *RetainedObjects) String() string {
 func (*RetainedObjects) ProtoMessage() {}
 
 func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[127]
+	mi := &file_evac_v1_evac_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9240,7 +9821,7 @@ func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedObjects.ProtoReflect.Descriptor instead.
 func (*RetainedObjects) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{127}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *RetainedObjects) GetVmId() string {
@@ -9286,7 +9867,7 @@ type ListRetainedObjectsRequest struct {
 
 func (x *ListRetainedObjectsRequest) Reset() {
 	*x = ListRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[128]
+	mi := &file_evac_v1_evac_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9298,7 +9879,7 @@ func (x *ListRetainedObjectsRequest) String() string {
 func (*ListRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[128]
+	mi := &file_evac_v1_evac_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9311,7 +9892,7 @@ func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{128}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{135}
 }
 
 type ListRetainedObjectsResponse struct {
@@ -9323,7 +9904,7 @@ type ListRetainedObjectsResponse struct {
 
 func (x *ListRetainedObjectsResponse) Reset() {
 	*x = ListRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[129]
+	mi := &file_evac_v1_evac_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9335,7 +9916,7 @@ func (x *ListRetainedObjectsResponse) String() string {
 func (*ListRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[129]
+	mi := &file_evac_v1_evac_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9348,7 +9929,7 @@ func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{129}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *ListRetainedObjectsResponse) GetRetained() []*RetainedObjects {
@@ -9369,7 +9950,7 @@ type DeleteRetainedObjectsRequest struct {
 
 func (x *DeleteRetainedObjectsRequest) Reset() {
 	*x = DeleteRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[130]
+	mi := &file_evac_v1_evac_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9381,7 +9962,7 @@ func (x *DeleteRetainedObjectsRequest) String() string {
 func (*DeleteRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[130]
+	mi := &file_evac_v1_evac_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9394,7 +9975,7 @@ func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{130}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *DeleteRetainedObjectsRequest) GetVmId() string {
@@ -9419,7 +10000,7 @@ type DeleteRetainedObjectsResponse struct {
 
 func (x *DeleteRetainedObjectsResponse) Reset() {
 	*x = DeleteRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[131]
+	mi := &file_evac_v1_evac_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9431,7 +10012,7 @@ func (x *DeleteRetainedObjectsResponse) String() string {
 func (*DeleteRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[131]
+	mi := &file_evac_v1_evac_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9444,7 +10025,7 @@ func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{131}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{138}
 }
 
 type RestoreBackupRequest struct {
@@ -9463,7 +10044,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[132]
+	mi := &file_evac_v1_evac_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9475,7 +10056,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[132]
+	mi := &file_evac_v1_evac_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9488,7 +10069,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{132}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -9542,7 +10123,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[133]
+	mi := &file_evac_v1_evac_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9554,7 +10135,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[133]
+	mi := &file_evac_v1_evac_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9567,7 +10148,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{133}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -9606,7 +10187,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[134]
+	mi := &file_evac_v1_evac_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9618,7 +10199,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[134]
+	mi := &file_evac_v1_evac_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9631,7 +10212,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{134}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{141}
 }
 
 type GetUsageResponse struct {
@@ -9652,7 +10233,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[135]
+	mi := &file_evac_v1_evac_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9664,7 +10245,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[135]
+	mi := &file_evac_v1_evac_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9677,7 +10258,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{135}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -9743,7 +10324,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[136]
+	mi := &file_evac_v1_evac_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9755,7 +10336,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[136]
+	mi := &file_evac_v1_evac_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9768,7 +10349,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{136}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -9830,7 +10411,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\x9d\a\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\x8d\b\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -9859,7 +10440,45 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\thost_zone\x18\xa5\x03 \x01(\tR\bhostZone\x12&\n" +
 	"\x0epublic_address\x18\xa6\x03 \x01(\tR\rpublicAddress\x120\n" +
 	"\tendpoints\x18\xa7\x03 \x03(\v2\x11.evac.v1.EndpointR\tendpoints\x120\n" +
-	"\bactivity\x18\xc2\x03 \x01(\v2\x13.evac.v1.VMActivityR\bactivity\"s\n" +
+	"\bactivity\x18\xc2\x03 \x01(\v2\x13.evac.v1.VMActivityR\bactivity\x12A\n" +
+	"\x0edrain_end_time\x18\xcc\x03 \x01(\v2\x1a.google.protobuf.TimestampR\fdrainEndTime\x12+\n" +
+	"\arollout\x18\xcd\x03 \x01(\v2\x10.evac.v1.RolloutR\arollout\"\x84\x02\n" +
+	"\aRollout\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\x12+\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x15.evac.v1.RolloutPhaseR\x05phase\x129\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x14\n" +
+	"\x05image\x18\x05 \x01(\tR\x05image\x12!\n" +
+	"\fformer_image\x18\x06 \x01(\tR\vformerImage\x12\x1a\n" +
+	"\bsnapshot\x18\a \x01(\tR\bsnapshot\x12\x18\n" +
+	"\afailure\x18\b \x01(\tR\afailure\"\x8a\x01\n" +
+	"\x0eDrainVMRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\".\n" +
+	"\x0fDrainVMResponse\x12\x1b\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\x85\x02\n" +
+	"\x13BeginRolloutRequest\x12#\n" +
+	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x1d\n" +
+	"\n" +
+	"rollout_id\x18\x02 \x01(\tR\trolloutId\x12>\n" +
+	"\rdrain_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fdrainTimeout\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\x12\x1f\n" +
+	"\vkeep_failed\x18\x05 \x01(\bR\n" +
+	"keepFailed\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"3\n" +
+	"\x14BeginRolloutResponse\x12\x1b\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\x99\x01\n" +
+	"\x12UndoRolloutRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
+	"\rdrain_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fdrainTimeout\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"2\n" +
+	"\x13UndoRolloutResponse\x12\x1b\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"s\n" +
 	"\bEndpoint\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -9970,7 +10589,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x14backed_replica_count\x18\xba\x01 \x01(\x05R\x12backedReplicaCount\x1a?\n" +
 	"\x11BilledTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbc\x02\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -9978,7 +10597,11 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12\x18\n" +
 	"\arunning\x18\x05 \x01(\bR\arunning\x12\"\n" +
 	"\fprobe_passed\x18\xc8\x01 \x01(\bR\vprobePassed\x12\"\n" +
-	"\fprobe_failed\x18\xc9\x01 \x01(\bR\vprobeFailed\"\xe3\x03\n" +
+	"\fprobe_failed\x18\xc9\x01 \x01(\bR\vprobeFailed\x12\x15\n" +
+	"\x05ready\x18\xcc\x03 \x01(\bR\x05ready\x12\"\n" +
+	"\fboot_failure\x18\xcd\x03 \x01(\tR\vbootFailure\x12'\n" +
+	"\fclient_count\x18\xce\x03 \x01(\x05H\x00R\vclientCount\x88\x01\x01B\x0f\n" +
+	"\r_client_count\"\xe3\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -10562,7 +11185,16 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x18IMPORT_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14IMPORT_STATE_AWAITED\x10\x01\x12\x1b\n" +
 	"\x17IMPORT_STATE_INCOMPLETE\x10\x02\x12\x19\n" +
-	"\x15IMPORT_STATE_COMPLETE\x10\x03*\xd1\x01\n" +
+	"\x15IMPORT_STATE_COMPLETE\x10\x03*\xf2\x01\n" +
+	"\fRolloutPhase\x12\x1d\n" +
+	"\x19ROLLOUT_PHASE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16ROLLOUT_PHASE_DRAINING\x10\x01\x12\x19\n" +
+	"\x15ROLLOUT_PHASE_WRITING\x10\x02\x12\x1b\n" +
+	"\x17ROLLOUT_PHASE_VERIFYING\x10\x03\x12\x1e\n" +
+	"\x1aROLLOUT_PHASE_ROLLING_BACK\x10\x04\x12\x16\n" +
+	"\x12ROLLOUT_PHASE_DONE\x10\x05\x12\x1d\n" +
+	"\x19ROLLOUT_PHASE_ROLLED_BACK\x10\x06\x12\x18\n" +
+	"\x14ROLLOUT_PHASE_FAILED\x10\a*\xd1\x01\n" +
 	"\tHostState\x12\x1a\n" +
 	"\x16HOST_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10HOST_STATE_READY\x10\x01\x12\x17\n" +
@@ -10596,7 +11228,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	" RETENTION_REASON_BEFORE_RECOVERY\x10\x01\x12\x1e\n" +
 	"\x1aRETENTION_REASON_LOST_DISK\x10\x02\x12\x1e\n" +
 	"\x1aRETENTION_REASON_SNAPSHOTS\x10\x03\x12 \n" +
-	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xf9\x1f\n" +
+	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xce!\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -10608,7 +11240,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\bDeleteVM\x12\x18.evac.v1.DeleteVMRequest\x1a\x19.evac.v1.DeleteVMResponse\x12<\n" +
 	"\aStartVM\x12\x17.evac.v1.StartVMRequest\x1a\x18.evac.v1.StartVMResponse\x129\n" +
 	"\x06StopVM\x12\x16.evac.v1.StopVMRequest\x1a\x17.evac.v1.StopVMResponse\x12B\n" +
-	"\tRestartVM\x12\x19.evac.v1.RestartVMRequest\x1a\x1a.evac.v1.RestartVMResponse\x12B\n" +
+	"\tRestartVM\x12\x19.evac.v1.RestartVMRequest\x1a\x1a.evac.v1.RestartVMResponse\x12<\n" +
+	"\aDrainVM\x12\x17.evac.v1.DrainVMRequest\x1a\x18.evac.v1.DrainVMResponse\x12K\n" +
+	"\fBeginRollout\x12\x1c.evac.v1.BeginRolloutRequest\x1a\x1d.evac.v1.BeginRolloutResponse\x12H\n" +
+	"\vUndoRollout\x12\x1b.evac.v1.UndoRolloutRequest\x1a\x1c.evac.v1.UndoRolloutResponse\x12B\n" +
 	"\tMigrateVM\x12\x19.evac.v1.MigrateVMRequest\x1a\x1a.evac.v1.MigrateVMResponse\x12T\n" +
 	"\x0fCancelMigration\x12\x1f.evac.v1.CancelMigrationRequest\x1a .evac.v1.CancelMigrationResponse\x12N\n" +
 	"\rRecoverGroups\x12\x1d.evac.v1.RecoverGroupsRequest\x1a\x1e.evac.v1.RecoverGroupsResponse\x12W\n" +
@@ -10674,408 +11309,433 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 	return file_evac_v1_evac_proto_rawDescData
 }
 
-var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 149)
+var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 156)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                          // 0: evac.v1.VMState
 	(ImportState)(0),                      // 1: evac.v1.ImportState
-	(HostState)(0),                        // 2: evac.v1.HostState
-	(MigrationPhase)(0),                   // 3: evac.v1.MigrationPhase
-	(ProbeState)(0),                       // 4: evac.v1.ProbeState
-	(SnapshotState)(0),                    // 5: evac.v1.SnapshotState
-	(RetentionReason)(0),                  // 6: evac.v1.RetentionReason
-	(*VMSpec)(nil),                        // 7: evac.v1.VMSpec
-	(*Probe)(nil),                         // 8: evac.v1.Probe
-	(*VM)(nil),                            // 9: evac.v1.VM
-	(*Endpoint)(nil),                      // 10: evac.v1.Endpoint
-	(*DiskReplica)(nil),                   // 11: evac.v1.DiskReplica
-	(*Group)(nil),                         // 12: evac.v1.Group
-	(*HostCondition)(nil),                 // 13: evac.v1.HostCondition
-	(*Host)(nil),                          // 14: evac.v1.Host
-	(*Platform)(nil),                      // 15: evac.v1.Platform
-	(*Migration)(nil),                     // 16: evac.v1.Migration
-	(*HostDetail)(nil),                    // 17: evac.v1.HostDetail
-	(*Instance)(nil),                      // 18: evac.v1.Instance
-	(*Event)(nil),                         // 19: evac.v1.Event
-	(*Token)(nil),                         // 20: evac.v1.Token
-	(*CreateTokenRequest)(nil),            // 21: evac.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),           // 22: evac.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),             // 23: evac.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),            // 24: evac.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),            // 25: evac.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),           // 26: evac.v1.RevokeTokenResponse
-	(*Key)(nil),                           // 27: evac.v1.Key
-	(*ListKeysRequest)(nil),               // 28: evac.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),              // 29: evac.v1.ListKeysResponse
-	(*RotateKeysRequest)(nil),             // 30: evac.v1.RotateKeysRequest
-	(*RotateKeysResponse)(nil),            // 31: evac.v1.RotateKeysResponse
-	(*RetireKeysRequest)(nil),             // 32: evac.v1.RetireKeysRequest
-	(*RetireKeysResponse)(nil),            // 33: evac.v1.RetireKeysResponse
-	(*RemoveHostRequest)(nil),             // 34: evac.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),            // 35: evac.v1.RemoveHostResponse
-	(*CreateVMRequest)(nil),               // 36: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),              // 37: evac.v1.CreateVMResponse
-	(*ListVMActivityRequest)(nil),         // 38: evac.v1.ListVMActivityRequest
-	(*ListVMActivityResponse)(nil),        // 39: evac.v1.ListVMActivityResponse
-	(*VMActivity)(nil),                    // 40: evac.v1.VMActivity
-	(*VMCounters)(nil),                    // 41: evac.v1.VMCounters
-	(*GetVMRequest)(nil),                  // 42: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),                 // 43: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),                // 44: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),               // 45: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),               // 46: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),              // 47: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),              // 48: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),             // 49: evac.v1.ReplaceVMResponse
-	(*ValidateVMSpecRequest)(nil),         // 50: evac.v1.ValidateVMSpecRequest
-	(*ValidateVMSpecResponse)(nil),        // 51: evac.v1.ValidateVMSpecResponse
-	(*DeleteVMRequest)(nil),               // 52: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),              // 53: evac.v1.DeleteVMResponse
-	(*DeletionOutcome)(nil),               // 54: evac.v1.DeletionOutcome
-	(*StartVMRequest)(nil),                // 55: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),               // 56: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),                 // 57: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),                // 58: evac.v1.StopVMResponse
-	(*RestartVMRequest)(nil),              // 59: evac.v1.RestartVMRequest
-	(*RestartVMResponse)(nil),             // 60: evac.v1.RestartVMResponse
-	(*MigrateVMRequest)(nil),              // 61: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),             // 62: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),        // 63: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil),       // 64: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),          // 65: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),         // 66: evac.v1.RecoverGroupsResponse
-	(*RecoveryPlan)(nil),                  // 67: evac.v1.RecoveryPlan
-	(*RecoveryCopy)(nil),                  // 68: evac.v1.RecoveryCopy
-	(*DismissMissingVMRequest)(nil),       // 69: evac.v1.DismissMissingVMRequest
-	(*DismissMissingVMResponse)(nil),      // 70: evac.v1.DismissMissingVMResponse
-	(*DeleteForkedCopyRequest)(nil),       // 71: evac.v1.DeleteForkedCopyRequest
-	(*DeleteForkedCopyResponse)(nil),      // 72: evac.v1.DeleteForkedCopyResponse
-	(*ImportDiskRequest)(nil),             // 73: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),            // 74: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),             // 75: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),            // 76: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),            // 77: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),           // 78: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),           // 79: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),          // 80: evac.v1.WriteConsoleResponse
-	(*AddressPool)(nil),                   // 81: evac.v1.AddressPool
-	(*CreateAddressPoolsRequest)(nil),     // 82: evac.v1.CreateAddressPoolsRequest
-	(*CreateAddressPoolsResponse)(nil),    // 83: evac.v1.CreateAddressPoolsResponse
-	(*ListAddressPoolsRequest)(nil),       // 84: evac.v1.ListAddressPoolsRequest
-	(*ListAddressPoolsResponse)(nil),      // 85: evac.v1.ListAddressPoolsResponse
-	(*DeleteAddressPoolsRequest)(nil),     // 86: evac.v1.DeleteAddressPoolsRequest
-	(*DeleteAddressPoolsResponse)(nil),    // 87: evac.v1.DeleteAddressPoolsResponse
-	(*ListHostsRequest)(nil),              // 88: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),             // 89: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),                // 90: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),               // 91: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),             // 92: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),            // 93: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),              // 94: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),             // 95: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),             // 96: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),            // 97: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),         // 98: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),        // 99: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                      // 100: evac.v1.HostPlan
-	(*Settings)(nil),                      // 101: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),             // 102: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),            // 103: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),           // 104: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),         // 105: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),        // 106: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),              // 107: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),             // 108: evac.v1.GetStatusResponse
-	(*Problem)(nil),                       // 109: evac.v1.Problem
-	(*VersionStatus)(nil),                 // 110: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),             // 111: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 112: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),           // 113: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),          // 114: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),              // 115: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                      // 116: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),         // 117: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),        // 118: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),          // 119: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),         // 120: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),        // 121: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil),       // 122: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),         // 123: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),        // 124: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                         // 125: evac.v1.Image
-	(*ImportImageRequest)(nil),            // 126: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),           // 127: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),             // 128: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),            // 129: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),            // 130: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),           // 131: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),            // 132: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),           // 133: evac.v1.ListBackupsResponse
-	(*RetainedObjects)(nil),               // 134: evac.v1.RetainedObjects
-	(*ListRetainedObjectsRequest)(nil),    // 135: evac.v1.ListRetainedObjectsRequest
-	(*ListRetainedObjectsResponse)(nil),   // 136: evac.v1.ListRetainedObjectsResponse
-	(*DeleteRetainedObjectsRequest)(nil),  // 137: evac.v1.DeleteRetainedObjectsRequest
-	(*DeleteRetainedObjectsResponse)(nil), // 138: evac.v1.DeleteRetainedObjectsResponse
-	(*RestoreBackupRequest)(nil),          // 139: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),         // 140: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),               // 141: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),              // 142: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                       // 143: evac.v1.Traffic
-	nil,                                   // 144: evac.v1.VMSpec.LabelsEntry
-	nil,                                   // 145: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                                   // 146: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                                   // 147: evac.v1.Event.LabelsEntry
-	nil,                                   // 148: evac.v1.ListVMActivityRequest.LabelsEntry
-	nil,                                   // 149: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                                   // 150: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                                   // 151: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                                   // 152: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                                   // 153: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                                   // 154: evac.v1.ListBackupsResponse.VmErrorsEntry
-	nil,                                   // 155: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),           // 156: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),         // 157: google.protobuf.Timestamp
+	(RolloutPhase)(0),                     // 2: evac.v1.RolloutPhase
+	(HostState)(0),                        // 3: evac.v1.HostState
+	(MigrationPhase)(0),                   // 4: evac.v1.MigrationPhase
+	(ProbeState)(0),                       // 5: evac.v1.ProbeState
+	(SnapshotState)(0),                    // 6: evac.v1.SnapshotState
+	(RetentionReason)(0),                  // 7: evac.v1.RetentionReason
+	(*VMSpec)(nil),                        // 8: evac.v1.VMSpec
+	(*Probe)(nil),                         // 9: evac.v1.Probe
+	(*VM)(nil),                            // 10: evac.v1.VM
+	(*Rollout)(nil),                       // 11: evac.v1.Rollout
+	(*DrainVMRequest)(nil),                // 12: evac.v1.DrainVMRequest
+	(*DrainVMResponse)(nil),               // 13: evac.v1.DrainVMResponse
+	(*BeginRolloutRequest)(nil),           // 14: evac.v1.BeginRolloutRequest
+	(*BeginRolloutResponse)(nil),          // 15: evac.v1.BeginRolloutResponse
+	(*UndoRolloutRequest)(nil),            // 16: evac.v1.UndoRolloutRequest
+	(*UndoRolloutResponse)(nil),           // 17: evac.v1.UndoRolloutResponse
+	(*Endpoint)(nil),                      // 18: evac.v1.Endpoint
+	(*DiskReplica)(nil),                   // 19: evac.v1.DiskReplica
+	(*Group)(nil),                         // 20: evac.v1.Group
+	(*HostCondition)(nil),                 // 21: evac.v1.HostCondition
+	(*Host)(nil),                          // 22: evac.v1.Host
+	(*Platform)(nil),                      // 23: evac.v1.Platform
+	(*Migration)(nil),                     // 24: evac.v1.Migration
+	(*HostDetail)(nil),                    // 25: evac.v1.HostDetail
+	(*Instance)(nil),                      // 26: evac.v1.Instance
+	(*Event)(nil),                         // 27: evac.v1.Event
+	(*Token)(nil),                         // 28: evac.v1.Token
+	(*CreateTokenRequest)(nil),            // 29: evac.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),           // 30: evac.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),             // 31: evac.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),            // 32: evac.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),            // 33: evac.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),           // 34: evac.v1.RevokeTokenResponse
+	(*Key)(nil),                           // 35: evac.v1.Key
+	(*ListKeysRequest)(nil),               // 36: evac.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),              // 37: evac.v1.ListKeysResponse
+	(*RotateKeysRequest)(nil),             // 38: evac.v1.RotateKeysRequest
+	(*RotateKeysResponse)(nil),            // 39: evac.v1.RotateKeysResponse
+	(*RetireKeysRequest)(nil),             // 40: evac.v1.RetireKeysRequest
+	(*RetireKeysResponse)(nil),            // 41: evac.v1.RetireKeysResponse
+	(*RemoveHostRequest)(nil),             // 42: evac.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),            // 43: evac.v1.RemoveHostResponse
+	(*CreateVMRequest)(nil),               // 44: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),              // 45: evac.v1.CreateVMResponse
+	(*ListVMActivityRequest)(nil),         // 46: evac.v1.ListVMActivityRequest
+	(*ListVMActivityResponse)(nil),        // 47: evac.v1.ListVMActivityResponse
+	(*VMActivity)(nil),                    // 48: evac.v1.VMActivity
+	(*VMCounters)(nil),                    // 49: evac.v1.VMCounters
+	(*GetVMRequest)(nil),                  // 50: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),                 // 51: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),                // 52: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),               // 53: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),               // 54: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),              // 55: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),              // 56: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),             // 57: evac.v1.ReplaceVMResponse
+	(*ValidateVMSpecRequest)(nil),         // 58: evac.v1.ValidateVMSpecRequest
+	(*ValidateVMSpecResponse)(nil),        // 59: evac.v1.ValidateVMSpecResponse
+	(*DeleteVMRequest)(nil),               // 60: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),              // 61: evac.v1.DeleteVMResponse
+	(*DeletionOutcome)(nil),               // 62: evac.v1.DeletionOutcome
+	(*StartVMRequest)(nil),                // 63: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),               // 64: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),                 // 65: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),                // 66: evac.v1.StopVMResponse
+	(*RestartVMRequest)(nil),              // 67: evac.v1.RestartVMRequest
+	(*RestartVMResponse)(nil),             // 68: evac.v1.RestartVMResponse
+	(*MigrateVMRequest)(nil),              // 69: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),             // 70: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),        // 71: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil),       // 72: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),          // 73: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),         // 74: evac.v1.RecoverGroupsResponse
+	(*RecoveryPlan)(nil),                  // 75: evac.v1.RecoveryPlan
+	(*RecoveryCopy)(nil),                  // 76: evac.v1.RecoveryCopy
+	(*DismissMissingVMRequest)(nil),       // 77: evac.v1.DismissMissingVMRequest
+	(*DismissMissingVMResponse)(nil),      // 78: evac.v1.DismissMissingVMResponse
+	(*DeleteForkedCopyRequest)(nil),       // 79: evac.v1.DeleteForkedCopyRequest
+	(*DeleteForkedCopyResponse)(nil),      // 80: evac.v1.DeleteForkedCopyResponse
+	(*ImportDiskRequest)(nil),             // 81: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),            // 82: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),             // 83: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),            // 84: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),            // 85: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),           // 86: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),           // 87: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),          // 88: evac.v1.WriteConsoleResponse
+	(*AddressPool)(nil),                   // 89: evac.v1.AddressPool
+	(*CreateAddressPoolsRequest)(nil),     // 90: evac.v1.CreateAddressPoolsRequest
+	(*CreateAddressPoolsResponse)(nil),    // 91: evac.v1.CreateAddressPoolsResponse
+	(*ListAddressPoolsRequest)(nil),       // 92: evac.v1.ListAddressPoolsRequest
+	(*ListAddressPoolsResponse)(nil),      // 93: evac.v1.ListAddressPoolsResponse
+	(*DeleteAddressPoolsRequest)(nil),     // 94: evac.v1.DeleteAddressPoolsRequest
+	(*DeleteAddressPoolsResponse)(nil),    // 95: evac.v1.DeleteAddressPoolsResponse
+	(*ListHostsRequest)(nil),              // 96: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 97: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),                // 98: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),               // 99: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),             // 100: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),            // 101: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),              // 102: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),             // 103: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),             // 104: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),            // 105: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),         // 106: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),        // 107: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                      // 108: evac.v1.HostPlan
+	(*Settings)(nil),                      // 109: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),             // 110: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),            // 111: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),           // 112: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),         // 113: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),        // 114: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),              // 115: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),             // 116: evac.v1.GetStatusResponse
+	(*Problem)(nil),                       // 117: evac.v1.Problem
+	(*VersionStatus)(nil),                 // 118: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),             // 119: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 120: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),           // 121: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),          // 122: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),              // 123: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                      // 124: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 125: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),        // 126: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),          // 127: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 128: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),        // 129: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil),       // 130: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),         // 131: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 132: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                         // 133: evac.v1.Image
+	(*ImportImageRequest)(nil),            // 134: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),           // 135: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),             // 136: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),            // 137: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),            // 138: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),           // 139: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),            // 140: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),           // 141: evac.v1.ListBackupsResponse
+	(*RetainedObjects)(nil),               // 142: evac.v1.RetainedObjects
+	(*ListRetainedObjectsRequest)(nil),    // 143: evac.v1.ListRetainedObjectsRequest
+	(*ListRetainedObjectsResponse)(nil),   // 144: evac.v1.ListRetainedObjectsResponse
+	(*DeleteRetainedObjectsRequest)(nil),  // 145: evac.v1.DeleteRetainedObjectsRequest
+	(*DeleteRetainedObjectsResponse)(nil), // 146: evac.v1.DeleteRetainedObjectsResponse
+	(*RestoreBackupRequest)(nil),          // 147: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),         // 148: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),               // 149: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),              // 150: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                       // 151: evac.v1.Traffic
+	nil,                                   // 152: evac.v1.VMSpec.LabelsEntry
+	nil,                                   // 153: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                                   // 154: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                                   // 155: evac.v1.Event.LabelsEntry
+	nil,                                   // 156: evac.v1.ListVMActivityRequest.LabelsEntry
+	nil,                                   // 157: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                                   // 158: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                                   // 159: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                                   // 160: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                                   // 161: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                                   // 162: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                                   // 163: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),           // 164: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 165: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	144, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	145, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
-	8,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	156, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	115, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	156, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	156, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
-	7,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	152, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	153, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	9,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
+	164, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	123, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	164, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	164, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	8,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
-	11,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	12,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	157, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	19,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	20,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
+	165, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	7,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	157, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
-	10,  // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
-	40,  // 16: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
-	2,   // 17: evac.v1.Host.state:type_name -> evac.v1.HostState
-	156, // 18: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	156, // 19: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	156, // 20: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	16,  // 21: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	157, // 22: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	13,  // 23: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	15,  // 24: evac.v1.Host.platform:type_name -> evac.v1.Platform
-	3,   // 25: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	18,  // 26: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	156, // 27: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	146, // 28: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	157, // 29: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	147, // 30: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	157, // 31: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	157, // 32: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	157, // 33: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	157, // 34: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	156, // 35: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	20,  // 36: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	20,  // 37: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	157, // 38: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	27,  // 39: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	27,  // 40: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	27,  // 41: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	7,   // 42: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	9,   // 43: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	148, // 44: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
-	156, // 45: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
-	40,  // 46: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
-	41,  // 47: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
-	41,  // 48: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
-	156, // 49: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
-	4,   // 50: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
-	156, // 51: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
-	156, // 52: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
-	9,   // 53: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	149, // 54: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 55: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	9,   // 56: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	7,   // 57: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	9,   // 58: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	7,   // 59: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	9,   // 60: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	54,  // 61: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	7,   // 62: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	54,  // 63: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	157, // 64: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
-	9,   // 65: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	156, // 66: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	9,   // 67: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	156, // 68: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	9,   // 69: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	9,   // 70: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	156, // 71: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	156, // 72: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	67,  // 73: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
-	68,  // 74: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
-	81,  // 75: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	81,  // 76: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	81,  // 77: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	14,  // 78: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	14,  // 79: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	17,  // 80: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	156, // 81: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	14,  // 82: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	14,  // 83: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	14,  // 84: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	156, // 85: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	100, // 86: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	156, // 87: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	156, // 88: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	101, // 89: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	102, // 90: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	101, // 91: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	150, // 92: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	151, // 93: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	152, // 94: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	110, // 95: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	109, // 96: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	153, // 97: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	13,  // 98: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	157, // 99: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	19,  // 100: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	156, // 101: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	156, // 102: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	157, // 103: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	5,   // 104: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	116, // 105: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	116, // 106: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	9,   // 107: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	157, // 108: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	125, // 109: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	125, // 110: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	102, // 111: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	9,   // 112: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	125, // 113: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	154, // 114: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	9,   // 115: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	9,   // 116: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	9,   // 117: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	6,   // 118: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	157, // 119: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	134, // 120: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	102, // 121: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	9,   // 122: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	157, // 123: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	157, // 124: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	156, // 125: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	143, // 126: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	155, // 127: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	36,  // 128: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	42,  // 129: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	38,  // 130: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
-	44,  // 131: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	46,  // 132: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	48,  // 133: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	50,  // 134: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	52,  // 135: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	55,  // 136: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	57,  // 137: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	59,  // 138: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	61,  // 139: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	63,  // 140: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	65,  // 141: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	69,  // 142: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
-	71,  // 143: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
-	73,  // 144: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	75,  // 145: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	77,  // 146: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	79,  // 147: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	117, // 148: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	119, // 149: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	121, // 150: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	123, // 151: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	126, // 152: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	128, // 153: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	130, // 154: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	132, // 155: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	139, // 156: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	135, // 157: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	137, // 158: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	82,  // 159: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	84,  // 160: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	86,  // 161: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	88,  // 162: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	90,  // 163: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	92,  // 164: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	94,  // 165: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	96,  // 166: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	98,  // 167: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	107, // 168: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	141, // 169: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	103, // 170: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	105, // 171: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	111, // 172: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	21,  // 173: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	23,  // 174: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	25,  // 175: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	28,  // 176: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	30,  // 177: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	32,  // 178: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	34,  // 179: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	113, // 180: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	37,  // 181: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	43,  // 182: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	39,  // 183: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
-	45,  // 184: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	47,  // 185: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	49,  // 186: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	51,  // 187: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	53,  // 188: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	56,  // 189: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	58,  // 190: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	60,  // 191: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	62,  // 192: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	64,  // 193: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	66,  // 194: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	70,  // 195: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
-	72,  // 196: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
-	74,  // 197: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	76,  // 198: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	78,  // 199: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	80,  // 200: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	118, // 201: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	120, // 202: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	122, // 203: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	124, // 204: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	127, // 205: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	129, // 206: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	131, // 207: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	133, // 208: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	140, // 209: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	136, // 210: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	138, // 211: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	83,  // 212: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	85,  // 213: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	87,  // 214: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	89,  // 215: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	91,  // 216: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	93,  // 217: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	95,  // 218: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	97,  // 219: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	99,  // 220: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	108, // 221: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	142, // 222: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	104, // 223: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	106, // 224: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	112, // 225: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	22,  // 226: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	24,  // 227: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	26,  // 228: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	29,  // 229: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	31,  // 230: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	33,  // 231: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	35,  // 232: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	114, // 233: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	181, // [181:234] is the sub-list for method output_type
-	128, // [128:181] is the sub-list for method input_type
-	128, // [128:128] is the sub-list for extension type_name
-	128, // [128:128] is the sub-list for extension extendee
-	0,   // [0:128] is the sub-list for field type_name
+	8,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
+	165, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
+	18,  // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
+	48,  // 16: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
+	165, // 17: evac.v1.VM.drain_end_time:type_name -> google.protobuf.Timestamp
+	11,  // 18: evac.v1.VM.rollout:type_name -> evac.v1.Rollout
+	2,   // 19: evac.v1.Rollout.phase:type_name -> evac.v1.RolloutPhase
+	165, // 20: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
+	164, // 21: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
+	10,  // 22: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 23: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
+	164, // 24: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 25: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
+	164, // 26: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 27: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
+	3,   // 28: evac.v1.Host.state:type_name -> evac.v1.HostState
+	164, // 29: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	164, // 30: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	164, // 31: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	24,  // 32: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	165, // 33: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	21,  // 34: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	23,  // 35: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	4,   // 36: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	26,  // 37: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	164, // 38: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	154, // 39: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	165, // 40: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	155, // 41: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	165, // 42: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	165, // 43: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	165, // 44: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	165, // 45: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	164, // 46: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	28,  // 47: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	28,  // 48: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	165, // 49: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	35,  // 50: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	35,  // 51: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	35,  // 52: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	8,   // 53: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 54: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	156, // 55: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
+	164, // 56: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
+	48,  // 57: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
+	49,  // 58: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
+	49,  // 59: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
+	164, // 60: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
+	5,   // 61: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
+	164, // 62: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
+	164, // 63: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
+	10,  // 64: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	157, // 65: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 66: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	10,  // 67: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	8,   // 68: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 69: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 70: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 71: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	62,  // 72: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	8,   // 73: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	62,  // 74: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	165, // 75: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	10,  // 76: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	164, // 77: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 78: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	164, // 79: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 80: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	10,  // 81: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	164, // 82: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	164, // 83: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	75,  // 84: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
+	76,  // 85: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
+	89,  // 86: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	89,  // 87: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	89,  // 88: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	22,  // 89: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	22,  // 90: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	25,  // 91: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	164, // 92: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	22,  // 93: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	22,  // 94: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	22,  // 95: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	164, // 96: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	108, // 97: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	164, // 98: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	164, // 99: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	109, // 100: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	110, // 101: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	109, // 102: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	158, // 103: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	159, // 104: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	160, // 105: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	118, // 106: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	117, // 107: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	161, // 108: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	21,  // 109: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	165, // 110: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	27,  // 111: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	164, // 112: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	164, // 113: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	165, // 114: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	6,   // 115: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	124, // 116: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	124, // 117: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	10,  // 118: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	165, // 119: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	133, // 120: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	133, // 121: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	110, // 122: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 123: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	133, // 124: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	162, // 125: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	10,  // 126: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	10,  // 127: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	10,  // 128: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	7,   // 129: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	165, // 130: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	142, // 131: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	110, // 132: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 133: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	165, // 134: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	165, // 135: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	164, // 136: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	151, // 137: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	163, // 138: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	44,  // 139: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	50,  // 140: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	46,  // 141: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
+	52,  // 142: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	54,  // 143: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	56,  // 144: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	58,  // 145: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	60,  // 146: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	63,  // 147: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	65,  // 148: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	67,  // 149: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	12,  // 150: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
+	14,  // 151: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
+	16,  // 152: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
+	69,  // 153: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	71,  // 154: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	73,  // 155: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	77,  // 156: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
+	79,  // 157: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
+	81,  // 158: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	83,  // 159: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	85,  // 160: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	87,  // 161: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	125, // 162: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	127, // 163: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	129, // 164: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	131, // 165: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	134, // 166: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	136, // 167: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	138, // 168: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	140, // 169: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	147, // 170: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	143, // 171: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	145, // 172: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	90,  // 173: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	92,  // 174: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	94,  // 175: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	96,  // 176: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	98,  // 177: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	100, // 178: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	102, // 179: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	104, // 180: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	106, // 181: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	115, // 182: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	149, // 183: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	111, // 184: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	113, // 185: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	119, // 186: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	29,  // 187: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	31,  // 188: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	33,  // 189: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	36,  // 190: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	38,  // 191: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	40,  // 192: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	42,  // 193: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	121, // 194: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	45,  // 195: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	51,  // 196: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	47,  // 197: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
+	53,  // 198: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	55,  // 199: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	57,  // 200: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	59,  // 201: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	61,  // 202: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	64,  // 203: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	66,  // 204: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	68,  // 205: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	13,  // 206: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
+	15,  // 207: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
+	17,  // 208: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
+	70,  // 209: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	72,  // 210: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	74,  // 211: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	78,  // 212: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
+	80,  // 213: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
+	82,  // 214: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	84,  // 215: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	86,  // 216: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	88,  // 217: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	126, // 218: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	128, // 219: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	130, // 220: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	132, // 221: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	135, // 222: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	137, // 223: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	139, // 224: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	141, // 225: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	148, // 226: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	144, // 227: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	146, // 228: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	91,  // 229: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	93,  // 230: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	95,  // 231: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	97,  // 232: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	99,  // 233: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	101, // 234: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	103, // 235: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	105, // 236: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	107, // 237: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	116, // 238: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	150, // 239: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	112, // 240: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	114, // 241: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	120, // 242: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	30,  // 243: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	32,  // 244: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	34,  // 245: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	37,  // 246: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	39,  // 247: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	41,  // 248: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	43,  // 249: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	122, // 250: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	195, // [195:251] is the sub-list for method output_type
+	139, // [139:195] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -11083,14 +11743,15 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[98].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[18].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[105].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   149,
+			NumEnums:      8,
+			NumMessages:   156,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

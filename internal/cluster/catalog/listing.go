@@ -24,7 +24,7 @@ type ListedVM struct {
 	Name    string            `cbor:"1,keyasint"`
 	Address netip.Addr        `cbor:"2,keyasint"`
 	Labels  map[string]string `cbor:"3,keyasint,omitempty"`
-	// IsRunning is true if the VM has booted and should run.
+	// IsRunning is vmrecord.Record.IsServing.
 	IsRunning bool                     `cbor:"4,keyasint,omitempty"`
 	Published []vmrecord.PublishedPort `cbor:"5,keyasint,omitempty"`
 	// DNSServers resolve the guest's names outside the cluster, in order of preference.
@@ -108,7 +108,7 @@ func listEntry(data []byte) (Listing, error) {
 		return Listing{IsPartial: entry.State == EntryActive && entry.IsUnconfirmed}, err
 	}
 	vm := ListedVM{
-		Name: record.Spec.Name, Address: record.Address, Labels: record.Spec.Labels, IsRunning: record.Booted && record.Intent == vmrecord.IntentRunning,
+		Name: record.Spec.Name, Address: record.Address, Labels: record.Spec.Labels, IsRunning: record.IsServing(),
 		Published: record.Spec.Published, DNSServers: record.Spec.Boot.DNSServers, HasIngressRules: len(record.Spec.Ingress) > 0,
 	}
 	text := fmt.Appendf(nil, "%s %s %t %s %t", vm.Name, vm.Address, vm.IsRunning, vm.DNSServers, vm.HasIngressRules)

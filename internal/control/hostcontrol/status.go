@@ -97,8 +97,11 @@ type Instance struct {
 	PID            int
 	MemoryBytes    int64
 	Running        bool
-	HasProbePassed bool `cbor:"200,keyasint,omitempty"`
-	HasProbeFailed bool `cbor:"201,keyasint,omitempty"`
+	HasProbePassed bool                 `cbor:"200,keyasint,omitempty"`
+	HasProbeFailed bool                 `cbor:"201,keyasint,omitempty"`
+	Readiness      supervisor.Readiness `cbor:"460,keyasint,omitzero"`
+	// ClientCount is nil if it is unknown.
+	ClientCount *int32 `cbor:"461,keyasint,omitempty"`
 }
 
 // Detail holds a host's inventory and its counters since the agent started.
@@ -216,7 +219,7 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 		spec := instance.Record.Spec
 		detail.Instances = append(detail.Instances, Instance{
 			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running, HasProbePassed: instance.HasProbePassed,
-			HasProbeFailed: instance.HasProbeFailed,
+			HasProbeFailed: instance.HasProbeFailed, Readiness: instance.GetReadiness(), ClientCount: c.Supervisor.CountClients(instance.Key),
 		})
 	}
 	detail.StandbyCopies, detail.StandbyCrossZoneBytes = c.Standby.ListHeldCopies(), c.Standby.GetCrossZoneBytes()

@@ -171,7 +171,7 @@ func (p *Provisioner) proposeIntent(ctx context.Context, lastKnown vmrecord.Reco
 		case intent == vmrecord.IntentRunning && record.IsRestarting:
 			// The VM will run, and the power button that the restart has pressed cannot be released.
 			err = errIntentInEffect
-		case record.Intent != intent || record.IsRestarting || change.shutdownTimeout < record.ShutdownTimeout:
+		case record.Intent != intent || record.IsRestarting || record.IsDraining() || change.shutdownTimeout < record.ShutdownTimeout:
 			err = precondition(record)
 		}
 		return p.buildIntentCommand(record, change), err

@@ -18,7 +18,7 @@ import (
 func (p *Provisioner) UpdateSpec(ctx context.Context, entry catalog.Entry, spec vmrecord.Spec, precondition Precondition) (vmrecord.Record, error) {
 	record, err := vmrecord.Type.Read(ctx, p.Groups, entry.Record.ID)
 	if err == nil && spec.DiskBytes > record.GetDesiredSpec().DiskBytes {
-		if err = cmp.Or(precondition(record), record.GetDesiredSpec().ValidateUpdate(spec)); err == nil {
+		if err = cmp.Or(precondition(record), record.ValidateNoRollout(), record.GetDesiredSpec().ValidateUpdate(spec)); err == nil {
 			precondition, err = p.growDisk(ctx, entry, spec.DiskBytes, precondition)
 		}
 	}
@@ -98,4 +98,28 @@ func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Reco
 			p.Placer.CancelReservation(ctx, owner.Host, demand.VM)
 		}
 	}, nil
+}
+
+// BeginRollout gives rollout to a VM whose record precondition accepts, which must require the revision of entry. A larger
+// disk is allocated first, and stays after a rollback.
+func (p *Provisioner) BeginRollout(ctx context.Context, entry catalog.Entry, rollout vmrecord.Rollout, drainTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
+	if err := p.Disks.ValidateNotLost(ctx, entry.Record.ID); err != nil {
+		return entry.Record, fmt.Errorf("VM %s is unchanged: %w", entry.Record.Spec.Name, err)
+	}
+	if grown := entry.Record.GetDesiredSpec(); rollout.Spec.DiskBytes > grown.DiskBytes {
+		grown.DiskBytes = rollout.Spec.DiskBytes
+		updated, err := p.UpdateSpec(ctx, entry, grown, precondition)
+		if err != nil {
+			return updated, err
+		}
+		precondition = func(record vmrecord.Record) error {
+			if record.ChangeCount != updated.ChangeCount {
+				return fmt.Errorf("the disk of VM %s has grown, but the VM changed before its rollout began: %w", record.Spec.Name, vmrecord.ErrConflict)
+			}
+			return nil
+		}
+	}
+	return p.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+		return vmrecord.BeginRollout(record.Revision, rollout, drainTimeout), precondition(record)
+	})
 }

@@ -23,6 +23,7 @@ func (i *instance) sendPackets(packets [][]byte) {
 	defer i.requests.EndRequest(i.requests.BeginRequest())
 	if packets = i.prober.FilterOutput(packets); i.waitForPacketShare(packets) {
 		i.firewall.RecordOutput(packets)
+		i.clients.RecordOutput(packets)
 		i.sendToOverlay(packets)
 	}
 }
@@ -42,8 +43,9 @@ func (i *instance) isProbeSuspended() bool {
 	mayShutDown := !i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked() ||
 		now.Before(i.record.ExpectedShutdownEnd) && now.Sub(i.warningEndTime) < restartShutdownTime ||
 		now.Before(i.shutdownDeadline) || now.Sub(i.record.GetStopCancelTime()) < restartShutdownTime
+	mayRefuseClients := i.record.IsDraining()
 	i.mu.Unlock()
-	return mayShutDown || i.areChecksSuspended()
+	return mayShutDown || mayRefuseClients || i.areChecksSuspended()
 }
 
 // classifyFailure returns the cause for an error of CheckHealth, and how long that error must last.

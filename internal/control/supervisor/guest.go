@@ -14,6 +14,7 @@ import (
 	"evac/internal/disk/blockstore"
 	"evac/internal/memory/standby"
 	"evac/internal/route/directory"
+	"evac/internal/route/firewall"
 	"evac/internal/vm/driver"
 )
 
@@ -109,7 +110,13 @@ func (i *instance) superviseGuest() {
 	}
 	if checker, ok := guest.(driver.BootChecker); ok {
 		i.watchers.Go(func() { i.superviseBoot(checker) })
+	} else {
+		i.hasBooted.Store(true)
 	}
+	if i.incoming == nil && i.adoption.orphan == nil {
+		i.clients.ImportClients(firewall.Clients{})
+	}
+	i.watchers.Go(i.superviseDrain)
 	i.watchers.Go(i.superviseProbe)
 	i.watchers.Go(i.serveWarnings)
 }

@@ -45,6 +45,9 @@ type instance struct {
 	operations, watchers sync.WaitGroup
 	// intentChanged wakes superviseShutdown.
 	intentChanged workqueue.Signal
+	// drainChanged wakes superviseDrain.
+	drainChanged workqueue.Signal
+	clients      firewall.ClientTable
 	// incoming is the migration that created the instance, or nil for an instance that boots.
 	incoming       *incomingMigration
 	prober         *guestcheck.Prober
@@ -58,6 +61,8 @@ type instance struct {
 	zeroByteCount atomic.Int64
 	// bootFailure says why the guest counts as not booted, or is nil.
 	bootFailure atomic.Pointer[string]
+	// hasBooted is set once the driver has confirmed the boot, or cannot.
+	hasBooted atomic.Bool
 	// passedProbe is the probe whose latest attempt has passed, or nil.
 	passedProbe atomic.Pointer[vmrecord.Probe]
 	// hasProbeFailed is set if the latest attempt of the current probe has failed.
@@ -114,7 +119,7 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 		Supervisor: s, key: key, name: record.Spec.Name, record: record, state: lifecycle.State{Guest: lifecycle.GuestStarting},
 		logger:        s.Logger.With("vm", record.Spec.Name, "epoch", key.Epoch),
 		intentChanged: workqueue.NewSignal(), ingressChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
-		warningEndTime: time.Now(),
+		warningEndTime: time.Now(), drainChanged: workqueue.NewSignal(),
 	}
 	i.disk = newLazyDisk(&i.requests, &i.activity)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
@@ -220,6 +225,10 @@ func (i *instance) updateRecord(record vmrecord.Record) {
 		i.ingressChanged.Notify() // Equal specs can differ in the slots of their published ports.
 		if record.Spec.Probe != i.record.Spec.Probe {
 			i.restartProbe()
+		}
+		if record.Drain != i.record.Drain {
+			i.drainChanged.Notify()
+			i.prober.Warnings.NoteChange()
 		}
 		i.record = record
 	}

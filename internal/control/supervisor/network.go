@@ -25,6 +25,8 @@ type networkState struct {
 	// OutboundFlows is a result of nat.Translator.ExportFlows.
 	OutboundFlows []uint64 `cbor:"4,keyasint,omitempty"`
 	Counters      Counters `cbor:"5,keyasint,omitzero"`
+	// Clients is nil if they are unknown. Only its timeout then ends a drain.
+	Clients *firewall.Clients `cbor:"6,keyasint,omitempty"`
 }
 
 var networkStateMethod = transport.Method[networkState, struct{}]{Name: "supervisor.network-state", Class: linksched.ClassControl}
@@ -41,6 +43,7 @@ type ingress struct {
 func (i *instance) deliverPackets(packets [][]byte) {
 	i.countWireBytes(CounterReceivedPackets, CounterReceivedBytes, packets)
 	if packets = i.firewall.FilterInput(i.translator.TranslateInput(packets)); len(packets) > 0 {
+		i.clients.RecordInput(packets)
 		i.guest.DeliverPackets(packets)
 	}
 }
@@ -128,7 +131,7 @@ func (o *outgoingMigration) sendNetworkState() (waitForOutboundFlows func() erro
 		o.mu.Lock()
 		flows := o.firewall.Flows
 		o.mu.Unlock()
-		state.Flows, state.Counters = flows.ExportFlows(), o.activity.readCounters()
+		state.Flows, state.Counters, state.Clients = flows.ExportFlows(), o.activity.readCounters(), o.clients.ExportClients()
 		// The call outlives the instance, which can end one round trip after the commit.
 		o.group.Go(func() {
 			ctx, cancel := context.WithTimeout(o.Supervisor.ctx, attemptTimeout)
@@ -157,6 +160,9 @@ func (s *Supervisor) handleNetworkState(_ context.Context, _ ids.HostID, state n
 	}
 	i.activity.inheritCounters(state.Counters)
 	i.prober.Warnings.ImportRequests(state.WarningRequests)
+	if state.Clients != nil {
+		i.clients.ImportClients(*state.Clients)
+	}
 	// The table is unmapped only after the end of the instance's state.
 	i.mu.Lock()
 	defer i.mu.Unlock()

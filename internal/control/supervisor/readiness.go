@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
 )
@@ -30,6 +34,7 @@ func (i *instance) superviseBoot(checker driver.BootChecker) {
 		Run: func(ctx context.Context) error {
 			err := checker.CheckBoot(ctx)
 			if err == nil {
+				i.hasBooted.Store(true)
 				cancel()
 			}
 			return err
@@ -56,4 +61,25 @@ func describeUnpassedProbe(record vmrecord.Record, now time.Time) string {
 		return ""
 	}
 	return fmt.Sprintf("the probe of port %d has not passed yet", record.Spec.Probe.Port)
+}
+
+// Readiness says whether a guest can take clients.
+type Readiness struct {
+	// IsReady reports a guest that runs, has booted and passes its probe, if it has one.
+	IsReady bool `cbor:"1,keyasint,omitempty"`
+	// BootFailure is that of InstanceStatus.
+	BootFailure string `cbor:"2,keyasint,omitempty"`
+}
+
+// ReadinessMethod returns the Readiness of an instance.
+var ReadinessMethod = transport.Method[migration.Key, Readiness]{Name: "supervisor.readiness", Class: linksched.ClassControl}
+
+func (s *Supervisor) handleReadiness(_ context.Context, _ ids.HostID, key migration.Key) (Readiness, error) {
+	status, err := s.GetInstanceStatus(key)
+	return status.GetReadiness(), err
+}
+
+// GetReadiness returns the Readiness of the guest.
+func (s InstanceStatus) GetReadiness() Readiness {
+	return Readiness{IsReady: s.Running && s.HasBooted && (s.Record.Spec.Probe.Port == 0 || s.HasProbePassed), BootFailure: s.BootFailure}
 }

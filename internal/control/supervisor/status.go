@@ -87,6 +87,8 @@ type InstanceStatus struct {
 	HasProbePassed, HasProbeFailed bool
 	// BootFailure says why the guest counts as not booted, and UnpassedProbe which probe is overdue. Each may be empty.
 	BootFailure, UnpassedProbe string
+	// HasBooted is false until the driver has confirmed the boot on this host.
+	HasBooted bool
 	// Profile is set while PID is.
 	Profile            memory.Profile
 	Standby            standby.Status
@@ -104,6 +106,7 @@ func (i *instance) getStatus() InstanceStatus {
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.activity.own[CounterSentPackets].Load(),
 	}
 	status.IsShuttingDown, status.HasProbeFailed = i.isShuttingDownForRestartLocked(), i.hasProbeFailed.Load()
+	status.HasBooted = i.hasBooted.Load()
 	status.HasPowerButton, status.PacketBytes = i.powerButton != nil, i.packetBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath

@@ -138,6 +138,7 @@ func Start(config Config) *Supervisor {
 	preemptMethod.Handle(s.Transport, s.handlePreempt)
 	abandonMethod.Handle(s.Transport, s.handleAbandon)
 	ConsoleMethod.Handle(s.Transport, s.handleConsole)
+	ReadinessMethod.Handle(s.Transport, s.handleReadiness)
 	probeSourceMethod.Handle(s.Transport, s.handleProbeSource)
 	networkStateMethod.Handle(s.Transport, s.handleNetworkState)
 	serveTurns(s.Transport)

@@ -71,9 +71,12 @@ func (i *instance) serveWarnings() {
 		defer i.mu.Unlock()
 		warning := guestcheck.Warning{State: guestcheck.StateRunning, RestartTime: i.warning.RestartTime.UTC(), VM: i.name, Host: i.Local.Name, Epoch: i.key.Epoch}
 		i.describeEndpointsLocked(&warning)
+		warning.DrainEndTime = i.record.Drain.EndTime.UTC()
 		switch {
 		case !warning.RestartTime.IsZero():
 			warning.State = guestcheck.StateRestartExpected
+		case i.record.IsDraining():
+			warning.State = guestcheck.StateDraining
 		case i.warning.IsMoveComing || i.state.Outgoing.Step != "":
 			warning.State = guestcheck.StateMoveComing
 		case i.incoming != nil:

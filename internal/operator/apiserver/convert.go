@@ -55,6 +55,7 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
 	owner, _ := s.Members.GetMember(record.Owner.Host)
 	vm.Restarting, vm.HostZone, vm.HomeZone = record.IsRestarting, owner.Zone, s.Catalog.GetAddressPools().GetHomeZone(record.Address)
+	vm.DrainEndTime, vm.Rollout = convertOptionalTime(record.Drain.EndTime), convertRollout(record.Rollout)
 	s.addEndpoints(vm, record)
 	if record.NextSpec != nil {
 		vm.ActiveSpec = convertSpec(record.Spec)
@@ -175,7 +176,7 @@ func convertDetail(detail *hostcontrol.Detail) *evacv1.HostDetail {
 	for _, instance := range detail.Instances {
 		converted.Instances = append(converted.Instances, &evacv1.Instance{
 			Vm: instance.VM, Epoch: uint64(instance.Epoch), Pid: int32(instance.PID), MemoryBytes: instance.MemoryBytes, Running: instance.Running, ProbePassed: instance.HasProbePassed,
-			ProbeFailed: instance.HasProbeFailed,
+			ProbeFailed: instance.HasProbeFailed, Ready: instance.Readiness.IsReady, BootFailure: instance.Readiness.BootFailure, ClientCount: instance.ClientCount,
 		})
 	}
 	return converted

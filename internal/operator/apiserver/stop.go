@@ -11,7 +11,7 @@ import (
 )
 
 // DefaultShutdownTimeout lets a StopVM with default settings end within requestTimeout.
-const DefaultShutdownTimeout = 25 * time.Second
+const DefaultShutdownTimeout = vmrecord.DefaultShutdownTimeout
 
 func getShutdownTimeout(request *evacv1.StopVMRequest) (time.Duration, error) {
 	switch timeout := request.ShutdownTimeout.AsDuration(); {

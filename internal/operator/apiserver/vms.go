@@ -265,10 +265,7 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if current := entry.Record; spec.Address != "" && spec.Address != current.Spec.Address && spec.Address != current.Address.String() {
-		return nil, newError(connect.CodeFailedPrecondition, "VM %s has the address %s, which only a replacement can change", spec.Name, current.Address)
-	}
-	if err := s.validatePoolUpdate(ctx, entry.Record, spec); err != nil {
+	if err := s.validateAddressUpdate(ctx, entry.Record, spec); err != nil {
 		return nil, err
 	}
 	precondition := s.requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
@@ -276,6 +273,14 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 		return nil, err
 	}
 	return &evacv1.UpdateVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
+}
+
+// validateAddressUpdate returns nil if spec fits the address that the VM of current has.
+func (s *Server) validateAddressUpdate(ctx context.Context, current vmrecord.Record, spec vmrecord.Spec) error {
+	if spec.Address != "" && spec.Address != current.Spec.Address && spec.Address != current.Address.String() {
+		return newError(connect.CodeFailedPrecondition, "VM %s has the address %s, which only a replacement can change", spec.Name, current.Address)
+	}
+	return s.validatePoolUpdate(ctx, current, spec)
 }
 
 // changeIntent returns the VM with the record that has the new intent.

@@ -38,6 +38,10 @@ func GetStateReason(vm *catalog.Summary, outage Outage) string {
 		return "its recovery is blocked: " + record.RecoveryBlock.Reason
 	case outage.Reason != "":
 		return outage.Reason
+	case record.Rollout.IsActive() && recorded == "" && state != evacv1.VMState_VM_STATE_DISK_LOST:
+		return record.Rollout.Describe()
+	case record.IsDraining() && recorded == "":
+		return "it drains"
 	case record.HasUnfinishedImport():
 		return "a disk import is unfinished"
 	case state == evacv1.VMState_VM_STATE_DISK_LOST:

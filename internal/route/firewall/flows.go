@@ -12,9 +12,10 @@ const (
 	bucketWordCount    = 16
 	// flowLifetimeSeconds follows the last datagram in either direction. RFC 4787 recommends 5 minutes.
 	flowLifetimeSeconds = 300
+	fibonacciMultiplier = 0x9e3779b97f4a7c15
 )
 
-// Flow is a UDP exchange that the guest has begun: the remote address, the remote port and the guest's port.
+// Flow identifies a UDP exchange or a TCP connection by the remote address, the remote port and the guest's port.
 type Flow uint64
 
 func newFlow(remote uint32, remotePort, localPort uint16) Flow {
@@ -28,7 +29,6 @@ type FlowTable []uint64
 func getCurrentSecond() uint64 { return uint64(time.Now().Unix()) }
 
 func (t FlowTable) getBucket(flow Flow) []uint64 {
-	const fibonacciMultiplier = 0x9e3779b97f4a7c15
 	return t[flow*fibonacciMultiplier>>(64-bucketBits)*bucketWordCount:][:bucketWordCount]
 }
 

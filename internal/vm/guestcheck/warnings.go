@@ -33,6 +33,7 @@ const (
 	StateMoveComing      = "move_coming"
 	StateRestartExpected = "restart_expected"
 	StateMoved           = "moved"
+	StateDraining        = "draining"
 )
 
 // Warning is what a guest is told about its VM.
@@ -46,6 +47,8 @@ type Warning struct {
 	VM          string    `json:"vm"`
 	Host        string    `json:"host"`
 	Epoch       ids.Epoch `json:"epoch"`
+	// DrainEndTime is set while the guest drains, also for StateRestartExpected.
+	DrainEndTime time.Time `json:"drain_end_time,omitzero"`
 	// PublicPorts holds the public port of each published one, such as "tcp/443", at PublicAddress.
 	PublicAddress netip.Addr        `json:"public_address,omitzero"`
 	PublicPorts   map[string]uint16 `json:"public_ports,omitempty"`
@@ -158,6 +161,9 @@ func (s *WarningServer) answerWaiters(warning Warning) (responses [][]byte, hasW
 	warning.Version = fmt.Sprintf("%d-%s", warning.Epoch, warning.State)
 	if warning.PublicAddress.IsValid() {
 		warning.Version += fmt.Sprintf("-%x", crc32.ChecksumIEEE(fmt.Append(nil, warning.PublicAddress, warning.PublicPorts)))
+	}
+	if !warning.DrainEndTime.IsZero() {
+		warning.Version += fmt.Sprint("-", warning.DrainEndTime.Unix())
 	}
 	if !warning.RestartTime.IsZero() {
 		warning.Version += fmt.Sprint("-", warning.RestartTime.Unix())

@@ -65,6 +65,13 @@ const (
 	EvacServiceStopVMProcedure = "/evac.v1.EvacService/StopVM"
 	// EvacServiceRestartVMProcedure is the fully-qualified name of the EvacService's RestartVM RPC.
 	EvacServiceRestartVMProcedure = "/evac.v1.EvacService/RestartVM"
+	// EvacServiceDrainVMProcedure is the fully-qualified name of the EvacService's DrainVM RPC.
+	EvacServiceDrainVMProcedure = "/evac.v1.EvacService/DrainVM"
+	// EvacServiceBeginRolloutProcedure is the fully-qualified name of the EvacService's BeginRollout
+	// RPC.
+	EvacServiceBeginRolloutProcedure = "/evac.v1.EvacService/BeginRollout"
+	// EvacServiceUndoRolloutProcedure is the fully-qualified name of the EvacService's UndoRollout RPC.
+	EvacServiceUndoRolloutProcedure = "/evac.v1.EvacService/UndoRollout"
 	// EvacServiceMigrateVMProcedure is the fully-qualified name of the EvacService's MigrateVM RPC.
 	EvacServiceMigrateVMProcedure = "/evac.v1.EvacService/MigrateVM"
 	// EvacServiceCancelMigrationProcedure is the fully-qualified name of the EvacService's
@@ -198,6 +205,14 @@ type EvacServiceClient interface {
 	// Shuts the guest down and boots it again, also if the caller disconnects. RESOURCE_EXHAUSTED, with the
 	// guest still running, if no host has room for a pending change. ABORTED if a stop cancels the restart.
 	RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error)
+	// Takes the VM out of DNS, and stops it when its guest ends, has no clients or reaches the timeout. Returns
+	// at once. A repetition can only shorten the drain, and StartVM cancels it.
+	DrainVM(context.Context, *v1.DrainVMRequest) (*v1.DrainVMResponse, error)
+	// Gives a VM another image or other resources in place. Returns at once: the cluster drains the VM, takes a
+	// snapshot, writes the image, boots it, and rolls it back unless it becomes ready. VM.rollout has the progress.
+	BeginRollout(context.Context, *v1.BeginRolloutRequest) (*v1.BeginRolloutResponse, error)
+	// Cancels the VM's rollout, or begins one to the spec and the disk that it had before. Returns at once.
+	UndoRollout(context.Context, *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
@@ -362,6 +377,24 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+EvacServiceRestartVMProcedure,
 			connect.WithSchema(evacServiceMethods.ByName("RestartVM")),
+			connect.WithClientOptions(opts...),
+		),
+		drainVM: connect.NewClient[v1.DrainVMRequest, v1.DrainVMResponse](
+			httpClient,
+			baseURL+EvacServiceDrainVMProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DrainVM")),
+			connect.WithClientOptions(opts...),
+		),
+		beginRollout: connect.NewClient[v1.BeginRolloutRequest, v1.BeginRolloutResponse](
+			httpClient,
+			baseURL+EvacServiceBeginRolloutProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("BeginRollout")),
+			connect.WithClientOptions(opts...),
+		),
+		undoRollout: connect.NewClient[v1.UndoRolloutRequest, v1.UndoRolloutResponse](
+			httpClient,
+			baseURL+EvacServiceUndoRolloutProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("UndoRollout")),
 			connect.WithClientOptions(opts...),
 		),
 		migrateVM: connect.NewClient[v1.MigrateVMRequest, v1.MigrateVMResponse](
@@ -645,6 +678,9 @@ type evacServiceClient struct {
 	startVM               *connect.Client[v1.StartVMRequest, v1.StartVMResponse]
 	stopVM                *connect.Client[v1.StopVMRequest, v1.StopVMResponse]
 	restartVM             *connect.Client[v1.RestartVMRequest, v1.RestartVMResponse]
+	drainVM               *connect.Client[v1.DrainVMRequest, v1.DrainVMResponse]
+	beginRollout          *connect.Client[v1.BeginRolloutRequest, v1.BeginRolloutResponse]
+	undoRollout           *connect.Client[v1.UndoRolloutRequest, v1.UndoRolloutResponse]
 	migrateVM             *connect.Client[v1.MigrateVMRequest, v1.MigrateVMResponse]
 	cancelMigration       *connect.Client[v1.CancelMigrationRequest, v1.CancelMigrationResponse]
 	recoverGroups         *connect.Client[v1.RecoverGroupsRequest, v1.RecoverGroupsResponse]
@@ -782,6 +818,33 @@ func (c *evacServiceClient) StopVM(ctx context.Context, req *v1.StopVMRequest) (
 // RestartVM calls evac.v1.EvacService.RestartVM.
 func (c *evacServiceClient) RestartVM(ctx context.Context, req *v1.RestartVMRequest) (*v1.RestartVMResponse, error) {
 	response, err := c.restartVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DrainVM calls evac.v1.EvacService.DrainVM.
+func (c *evacServiceClient) DrainVM(ctx context.Context, req *v1.DrainVMRequest) (*v1.DrainVMResponse, error) {
+	response, err := c.drainVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BeginRollout calls evac.v1.EvacService.BeginRollout.
+func (c *evacServiceClient) BeginRollout(ctx context.Context, req *v1.BeginRolloutRequest) (*v1.BeginRolloutResponse, error) {
+	response, err := c.beginRollout.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UndoRollout calls evac.v1.EvacService.UndoRollout.
+func (c *evacServiceClient) UndoRollout(ctx context.Context, req *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error) {
+	response, err := c.undoRollout.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1183,6 +1246,14 @@ type EvacServiceHandler interface {
 	// Shuts the guest down and boots it again, also if the caller disconnects. RESOURCE_EXHAUSTED, with the
 	// guest still running, if no host has room for a pending change. ABORTED if a stop cancels the restart.
 	RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error)
+	// Takes the VM out of DNS, and stops it when its guest ends, has no clients or reaches the timeout. Returns
+	// at once. A repetition can only shorten the drain, and StartVM cancels it.
+	DrainVM(context.Context, *v1.DrainVMRequest) (*v1.DrainVMResponse, error)
+	// Gives a VM another image or other resources in place. Returns at once: the cluster drains the VM, takes a
+	// snapshot, writes the image, boots it, and rolls it back unless it becomes ready. VM.rollout has the progress.
+	BeginRollout(context.Context, *v1.BeginRolloutRequest) (*v1.BeginRolloutResponse, error)
+	// Cancels the VM's rollout, or begins one to the spec and the disk that it had before. Returns at once.
+	UndoRollout(context.Context, *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
@@ -1343,6 +1414,24 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceRestartVMProcedure,
 		svc.RestartVM,
 		connect.WithSchema(evacServiceMethods.ByName("RestartVM")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDrainVMHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDrainVMProcedure,
+		svc.DrainVM,
+		connect.WithSchema(evacServiceMethods.ByName("DrainVM")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceBeginRolloutHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceBeginRolloutProcedure,
+		svc.BeginRollout,
+		connect.WithSchema(evacServiceMethods.ByName("BeginRollout")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceUndoRolloutHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceUndoRolloutProcedure,
+		svc.UndoRollout,
+		connect.WithSchema(evacServiceMethods.ByName("UndoRollout")),
 		connect.WithHandlerOptions(opts...),
 	)
 	evacServiceMigrateVMHandler := connect.NewUnaryHandlerSimple(
@@ -1634,6 +1723,12 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceStopVMHandler.ServeHTTP(w, r)
 		case EvacServiceRestartVMProcedure:
 			evacServiceRestartVMHandler.ServeHTTP(w, r)
+		case EvacServiceDrainVMProcedure:
+			evacServiceDrainVMHandler.ServeHTTP(w, r)
+		case EvacServiceBeginRolloutProcedure:
+			evacServiceBeginRolloutHandler.ServeHTTP(w, r)
+		case EvacServiceUndoRolloutProcedure:
+			evacServiceUndoRolloutHandler.ServeHTTP(w, r)
 		case EvacServiceMigrateVMProcedure:
 			evacServiceMigrateVMHandler.ServeHTTP(w, r)
 		case EvacServiceCancelMigrationProcedure:
@@ -1769,6 +1864,18 @@ func (UnimplementedEvacServiceHandler) StopVM(context.Context, *v1.StopVMRequest
 
 func (UnimplementedEvacServiceHandler) RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RestartVM is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DrainVM(context.Context, *v1.DrainVMRequest) (*v1.DrainVMResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DrainVM is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) BeginRollout(context.Context, *v1.BeginRolloutRequest) (*v1.BeginRolloutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.BeginRollout is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) UndoRollout(context.Context, *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.UndoRollout is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error) {

@@ -29,6 +29,7 @@ func Apply(record *Record, command Command) error {
 		return nil
 	case err == nil:
 		record.Revision++
+		record.settleDrain()
 		record.prepareNextGuest(command)
 		record.reportDeletion(command.Time)
 		if command.IsCounted {
@@ -45,6 +46,8 @@ func Apply(record *Record, command Command) error {
 func (r *Record) dispatchCommand(command Command) error {
 	if err := r.ValidateNotBlocked(); err != nil && isRefusedWhileBlocked(command) {
 		return err
+	} else if r.Rollout.IsActive() && r.isRefusedDuringRollout(command) {
+		return r.ValidateNoRollout()
 	}
 	switch command.Operation {
 	case operationAssign:
@@ -59,6 +62,14 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.requireRevision(command)
 	case operationNoteSnapshot:
 		return nil
+	case operationBeginDrain:
+		return r.beginDrain(command)
+	case operationEndDrain:
+		return r.endDrain(command)
+	case operationBeginRollout:
+		return r.beginRollout(command)
+	case operationAdvanceRollout:
+		return r.advanceRollout(command)
 	case operationRestart:
 		return r.beginRestart(command)
 	case operationExpectShutdown:
@@ -253,7 +264,7 @@ func (r *Record) reportWait(command Command) error {
 }
 
 func (r *Record) setIntent(command Command) error {
-	if r.Intent == command.Intent && !r.IsRestarting {
+	if r.Intent == command.Intent && !r.IsRestarting && !r.IsDraining() {
 		return r.shortenShutdown(command)
 	}
 	if r.Intent == IntentDeleted {
@@ -266,7 +277,7 @@ func (r *Record) setIntent(command Command) error {
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
 	r.Intent, r.ShutdownTimeout, r.WaitReason, r.FailureCount = command.Intent, command.ShutdownTimeout, "", 0
-	r.Conflict, r.IsRestarting = "", false
+	r.Conflict, r.IsRestarting, r.Drain = "", false, Drain{}
 	r.CanceledStopEnd, r.Successor, r.Replacement = command.CanceledStopEnd, command.Successor, command.Replacement
 	if r.Intent == IntentDeleted && !r.HasEventArchive() {
 		r.appendEvent(command.Time, Event{Type: EventDeleted})

@@ -46,6 +46,10 @@ const (
 	operationDeferResources   operation = 202
 	operationClaimRevision    operation = 210
 	operationNoteSnapshot     operation = 220
+	operationBeginDrain       operation = 221
+	operationEndDrain         operation = 222
+	operationBeginRollout     operation = 223
+	operationAdvanceRollout   operation = 224
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -77,6 +81,10 @@ var operationVersions = map[operation]version.Number{
 	operationDeferResources:   version.V3,
 	operationClaimRevision:    version.V3,
 	operationNoteSnapshot:     version.V4,
+	operationBeginDrain:       version.V4,
+	operationEndDrain:         version.V4,
+	operationBeginRollout:     version.V4,
+	operationAdvanceRollout:   version.V4,
 }
 
 // GetVersion implements wire.Enum.
@@ -119,7 +127,7 @@ type Command struct {
 	// Platform and Hardware belong to a Boot.
 	Platform Platform `cbor:"200,keyasint,omitzero"`
 	Hardware Hardware `cbor:"450,keyasint,omitzero"`
-	// EndTime belongs to an ExpectShutdown.
+	// EndTime belongs to an ExpectShutdown, or is that of a Drain.
 	EndTime time.Time `cbor:"201,keyasint,omitzero"`
 	// CanceledStopEnd belongs to a SetIntent with IntentRunning, and Successor and Replacement to one with IntentDeleted. See Record.
 	CanceledStopEnd time.Time    `cbor:"300,keyasint,omitzero"`
@@ -132,6 +140,8 @@ type Command struct {
 	// Recovery belongs to an ApplyRecovery. Version 3 had only its DiskBytes.
 	Recovery  *RecoveryOutcome `cbor:"430,keyasint,omitempty"`
 	DiskBytes int64            `cbor:"420,keyasint,omitempty"`
+	// Rollout is set in the commands of a rollout.
+	Rollout *Rollout `cbor:"460,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

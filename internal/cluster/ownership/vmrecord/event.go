@@ -45,6 +45,8 @@ const (
 	EventAPIChange        EventType = "api_change"
 	EventMoveComing       EventType = "move_coming"
 	EventRestartExpected  EventType = "restart_expected"
+	EventDraining         EventType = "draining"
+	EventRollout          EventType = "rollout"
 )
 
 // EventTypes lists every EventType.
@@ -52,7 +54,7 @@ var EventTypes = []EventType{
 	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
 	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventHostDegraded, EventHostRecovered, EventConflict, EventCatalogRecovered,
-	EventAPIChange, EventMoveComing, EventRestartExpected, EventRecoveryBlocked,
+	EventAPIChange, EventMoveComing, EventRestartExpected, EventRecoveryBlocked, EventDraining, EventRollout,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.

@@ -9,6 +9,7 @@
 //   - The resources in Spec change only while there is no owner.
 //   - Intent is not IntentRunning while an import is unfinished.
 //   - A record with a RecoveryBlock has no owner.
+//   - A record with a Drain has a booted guest and IntentRunning.
 //   - No event is removed before the catalog has it, and none follows deleted.
 //   - Unfenced is true from a forced eviction until an owner has waited out the route leases.
 //
@@ -157,6 +158,10 @@ type Record struct {
 	Platform Platform `cbor:"202,keyasint,omitzero"`
 	// Hardware is that of the boot that BootID identifies.
 	Hardware Hardware `cbor:"450,keyasint,omitzero"`
+
+	// Drain is zero unless the current guest drains. Rollout is nil unless the VM has had one, and is never changed in place.
+	Drain   Drain    `cbor:"460,keyasint,omitzero"`
+	Rollout *Rollout `cbor:"461,keyasint,omitempty"`
 
 	// Generation is that of the VM group when it applied its latest command.
 	Generation multiraft.Generation `cbor:"40,keyasint,omitempty"`

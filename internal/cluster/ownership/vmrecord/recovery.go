@@ -72,6 +72,8 @@ func (r *Record) reportRecovery(command Command) error {
 	if r.RestartCause == "" {
 		r.RestartCause, r.PreviousHost = CauseRecovery, r.Owner.Name
 	}
+	r.abandonRollout(command.Time)
+	r.Drain = Drain{} // The record may precede its cancellation.
 	diskBytes, event := command.DiskBytes, Event{Type: EventRecovered, Cause: CauseRecovery, Message: RecoveryWarning}
 	if outcome := command.Recovery; outcome != nil {
 		r.applyOutcome(*outcome)

@@ -31,7 +31,7 @@ func (s Spec) WithResources(other Spec) Spec {
 func (s Spec) ValidateUpdate(next Spec) error {
 	switch {
 	case s.Name != next.Name || s.Image != next.Image || s.Driver != next.Driver:
-		return fmt.Errorf("%w: the image and driver of VM %s cannot change; delete it and create it again", ErrInvalidSpec, s.Name)
+		return fmt.Errorf("%w: an update cannot change the image or the driver of VM %s; use evac apply", ErrInvalidSpec, s.Name)
 	case next.DiskBytes < s.DiskBytes:
 		return fmt.Errorf("%w: the disk of VM %s cannot shrink from %s to %s", ErrInvalidSpec, s.Name, units.FormatBytes(s.DiskBytes), units.FormatBytes(next.DiskBytes))
 	}

@@ -39,7 +39,7 @@ type Spec struct {
 	Driver            string            `cbor:"7,keyasint" v1:"Driver"`
 	DriverOptions     map[string]string `cbor:"8,keyasint,omitempty" v1:"DriverOptions"`
 	Probe             Probe             `cbor:"9,keyasint,omitzero"`
-	// Image is the name that the image of Record.ImageID had when the VM was created.
+	// Image is the name that the image had when the VM was created from it, or got it in a Rollout.
 	Image            string           `cbor:"18,keyasint,omitempty"`
 	SnapshotSchedule SnapshotSchedule `cbor:"19,keyasint,omitzero"`
 	Boot             BootData         `cbor:"200,keyasint,omitzero"`

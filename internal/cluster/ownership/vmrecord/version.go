@@ -8,6 +8,10 @@ var (
 	importStateVersions = map[ImportState]version.Number{
 		ImportNone: version.V1, ImportAwaited: version.V2, ImportIncomplete: version.V2, ImportComplete: version.V2,
 	}
+	rolloutPhaseVersions = map[RolloutPhase]version.Number{
+		RolloutNone: version.V1, RolloutDraining: version.V4, RolloutWriting: version.V4, RolloutVerifying: version.V4,
+		RolloutRollingBack: version.V4, RolloutDone: version.V4, RolloutRolledBack: version.V4, RolloutFailed: version.V4,
+	}
 	shutdownVersions = map[Shutdown]version.Number{
 		0: version.V1, ShutdownOnRequest: version.V2, ShutdownByGuest: version.V2, ShutdownTimedOut: version.V2,
 	}
@@ -21,3 +25,6 @@ func (s ImportState) GetVersion() version.Number { return importStateVersions[s]
 
 // GetVersion implements wire.Enum.
 func (s Shutdown) GetVersion() version.Number { return shutdownVersions[s] }
+
+// GetVersion implements wire.Enum.
+func (p RolloutPhase) GetVersion() version.Number { return rolloutPhaseVersions[p] }

@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+)
+
+// This file has the steps of a rollout that move data; see package rolloutstep.
+
+// SaveDisk is CreateSnapshot for a disk that is about to be overwritten. It also reads every object of the snapshot.
+func (s *Service) SaveDisk(ctx context.Context, record vmrecord.Record, snapshotName string) error {
+	snapshot, err := s.CreateSnapshot(ctx, record, snapshotName)
+	if err != nil {
+		return err
+	}
+	if _, err := verifyMethod.Call(ctx, s.Transport, s.chooseLocalCopyHost(record.ID), snapshot.Manifest); err != nil {
+		return fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshotName, err)
+	}
+	return nil
+}
+
+// CompleteImport copies the source of the import that record has begun, and finishes it.
+func (s *Service) CompleteImport(ctx context.Context, record vmrecord.Record) error {
+	request := copyRequest{VM: record.ID, SizeBytes: record.Spec.DiskBytes, Epoch: record.Epoch, Manifest: record.ImportSource}
+	if _, err := copyMethod.Call(ctx, s.Transport, s.chooseLocalCopyHost(record.ID), request); err != nil {
+		return fmt.Errorf("write the disk of VM %s: %w", record.Spec.Name, err)
+	}
+	_, err := vmrecord.Type.Propose(ctx, s.Provisioner.Groups, record.ID, vmrecord.FinishImport(record.ImportID))
+	return err
+}
+
+// chooseLocalCopyHost is chooseCopyHost by the local replica of the disk's record, if there is one.
+func (s *Service) chooseLocalCopyHost(vm ids.VMID) ids.HostID {
+	var entry catalog.Entry
+	disk, _, _ := diskrecord.Type.GetLocal(s.Provisioner.Groups, vm)
+	entry.SetDisk(disk)
+	return s.chooseCopyHost(entry)
+}

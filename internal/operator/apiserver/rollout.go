@@ -1,0 +1,132 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/backup"
+	"evac/internal/control/provision"
+	"evac/internal/control/rolloutstep"
+)
+
+func convertRollout(rollout *vmrecord.Rollout) *evacv1.Rollout {
+	if rollout == nil {
+		return nil
+	}
+	return &evacv1.Rollout{
+		Id: rollout.ID, Undo: rollout.IsUndo, Phase: evacv1.RolloutPhase(rollout.Phase), StartTime: convertOptionalTime(rollout.StartTime),
+		Image: rollout.Image, FormerImage: rollout.FormerSpec.Image, Snapshot: rollout.Snapshot, Failure: rollout.Failure,
+	}
+}
+
+// newRolloutSnapshotName returns a name that no snapshot of an earlier content has.
+func newRolloutSnapshotName() string {
+	return "rollout-" + time.Now().UTC().Format(backup.TimeLayout) + "-" + strings.ToLower(rand.Text()[:6])
+}
+
+// DrainVM implements the API call of the same name.
+func (s *Server) DrainVM(ctx context.Context, request *evacv1.DrainVMRequest) (*evacv1.DrainVMResponse, error) {
+	timeout := request.Timeout.AsDuration()
+	entry, err := s.findTargetVM(ctx, request.Name, request.VmId)
+	if err = cmp.Or(vmrecord.ValidateDrainTimeout(timeout), err); err != nil {
+		return nil, err
+	}
+	precondition := s.requireRevision(ctx, request.Revision)
+	if entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+		return vmrecord.BeginDrain(record.Revision, timeout), precondition(record)
+	}); err != nil {
+		return nil, err
+	}
+	return &evacv1.DrainVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
+}
+
+// BeginRollout implements the API call of the same name.
+func (s *Server) BeginRollout(ctx context.Context, request *evacv1.BeginRolloutRequest) (*evacv1.BeginRolloutResponse, error) {
+	if err := vmrecord.ValidateName("rollout_id", request.RolloutId); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	spec, err := s.parseSpec(ctx, request.Spec)
+	if err = cmp.Or(err, vmrecord.ValidateDrainTimeout(request.DrainTimeout.AsDuration())); err != nil {
+		return nil, err
+	}
+	entry, precondition, err := s.readRolloutTarget(ctx, spec.Name, request.VmId, request.Revision)
+	if err != nil {
+		return nil, err
+	}
+	current, rollout := entry.Record.GetDesiredSpec(), vmrecord.Rollout{ID: request.RolloutId, ShouldRun: !request.Stopped, KeepsFailedGuest: request.KeepFailed}
+	if spec.Image != current.Image {
+		origin, err := s.Provisioner.FindOrigin(ctx, spec)
+		if err != nil {
+			return nil, err
+		}
+		current.Image, rollout.Source, rollout.Snapshot = spec.Image, origin.Manifest, newRolloutSnapshotName()
+	}
+	if err := cmp.Or(current.ValidateUpdate(spec), entry.Record.ValidateNoRollout(), s.validateAddressUpdate(ctx, entry.Record, spec)); err != nil {
+		return nil, err
+	}
+	rollout.Spec = new(spec.WithSlotsOf(entry.Record.Spec))
+	if entry.Record, err = s.Provisioner.BeginRollout(ctx, entry, rollout, request.DrainTimeout.AsDuration(), precondition); err != nil {
+		return nil, err
+	}
+	return &evacv1.BeginRolloutResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
+}
+
+// readRolloutTarget returns the VM with its current record, and the precondition that no change has followed that record.
+func (s *Server) readRolloutTarget(ctx context.Context, name, vmID string, revision uint64) (catalog.Entry, provision.Precondition, error) {
+	entry, err := s.findVMToErase(ctx, name, vmID)
+	if err == nil {
+		entry, err = s.refreshEntry(ctx, entry)
+	}
+	if err == nil {
+		err = s.requireRevision(ctx, revision)(entry.Record)
+	}
+	return entry, s.requireRevision(ctx, getRevision(entry.Record)), err
+}
+
+// UndoRollout implements the API call of the same name.
+func (s *Server) UndoRollout(ctx context.Context, request *evacv1.UndoRolloutRequest) (*evacv1.UndoRolloutResponse, error) {
+	entry, precondition, err := s.readRolloutTarget(ctx, request.Name, request.VmId, request.Revision)
+	if err = cmp.Or(vmrecord.ValidateDrainTimeout(request.DrainTimeout.AsDuration()), err); err != nil {
+		return nil, err
+	}
+	switch rollout := entry.Record.Rollout; {
+	case rollout == nil:
+		err = newError(connect.CodeFailedPrecondition, "VM %s has had no rollout", request.Name)
+	case !rolloutstep.CanUndo(rollout):
+	case rollout.IsActive(), rollout.Phase == vmrecord.RolloutFailed && rollout.Source != "" && entry.Record.HasUnfinishedImport():
+		entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+			return vmrecord.AdvanceRollout(record.Revision, rolloutstep.ChooseRollbackPhase(rollout.Phase), "an operator has canceled it"), precondition(record)
+		})
+	default:
+		entry.Record, err = s.beginUndo(ctx, entry, request.DrainTimeout.AsDuration(), precondition)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &evacv1.UndoRolloutResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
+}
+
+// beginUndo begins a rollout to the spec and the disk that the VM had before its latest one, which has ended.
+func (s *Server) beginUndo(ctx context.Context, entry catalog.Entry, drainTimeout time.Duration, precondition provision.Precondition) (vmrecord.Record, error) {
+	record, undone := entry.Record, entry.Record.Rollout
+	hasFailedInService := undone.Phase == vmrecord.RolloutFailed && undone.WasRunning
+	rollout := vmrecord.Rollout{
+		ID: undone.ID, IsUndo: true, Spec: undone.FormerSpec, ShouldRun: record.Intent == vmrecord.IntentRunning || record.IsRestarting || hasFailedInService,
+	}
+	if undone.Source != "" {
+		snapshot, err := s.Backups.FindSnapshot(ctx, record, undone.Snapshot, 0)
+		if err != nil {
+			return record, err
+		}
+		rollout.Source, rollout.Snapshot = snapshot.Manifest, newRolloutSnapshotName()
+	}
+	return s.Provisioner.BeginRollout(ctx, entry, rollout, drainTimeout, precondition)
+}

@@ -1,0 +1,5 @@
+//go:build race
+
+package firewall
+
+import _ "evac/internal/testing/racetest"
