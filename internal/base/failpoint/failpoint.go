@@ -24,6 +24,8 @@ const (
 	Seeding Name = "seeding"
 	// StorageDelay holds every sync in the file system of WrapFS.
 	StorageDelay Name = "storage-delay"
+	// DiskFill holds every background fill of the host's disk replicas before its next pass.
+	DiskFill Name = "disk-fill"
 )
 
 const defaultMaxHold = 10 * time.Second
@@ -49,7 +51,7 @@ type Set struct {
 
 // Configure releases what the point holds, and arms it again if rule is not nil.
 func (s *Set) Configure(name Name, rule *Rule) error {
-	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance, Seeding, StorageDelay}; !slices.Contains(names, name) {
+	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance, Seeding, StorageDelay, DiskFill}; !slices.Contains(names, name) {
 		return fmt.Errorf("failpoint %.40q is not one of %v", name, names)
 	}
 	s.mu.Lock()
@@ -106,6 +108,6 @@ func (s *Set) findPoint(name Name, vm, targetHost string, isUsed bool) *armedPoi
 		(len(point.rule.TargetHosts) > 0 && !slices.Contains(point.rule.TargetHosts, targetHost)) {
 		return nil
 	}
-	point.used = isUsed && name != StaleInstance && name != StorageDelay
+	point.used = isUsed && !slices.Contains([]Name{StaleInstance, StorageDelay, DiskFill}, name)
 	return point
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/failpoint"
 	"evac/internal/base/workqueue"
 	"evac/internal/disk/repair"
 	"evac/internal/disk/replicastore"
@@ -26,6 +27,7 @@ func (t *tracker) fillCopy(ctx context.Context) {
 	defer t.filler.Close()
 	var reportTime time.Time
 	for delay, blockedDelay := time.Duration(0), minBlockedDelay; t.fillWake.Wait(ctx, delay); {
+		t.config.Failpoints.Hold(ctx, failpoint.DiskFill, "", "", func(bool) {})
 		local, status, isFillable := t.getFillableCopy()
 		if !isFillable {
 			t.filler.Close()
