@@ -35,6 +35,8 @@ import (
 	"evac/internal/control/evacuation"
 	"evac/internal/control/health"
 	"evac/internal/control/hostcontrol"
+	"evac/internal/control/poolcontrol"
+	"evac/internal/control/poolcontrol/provider"
 	"evac/internal/control/provision"
 	"evac/internal/control/reconciler"
 	"evac/internal/control/recovery"
@@ -109,6 +111,10 @@ type NodeConfig struct {
 	// Webhook is nil unless events are posted to a receiver.
 	Webhook *webhook.Config
 	Logger  *slog.Logger
+	// PoolProviders, unless it is empty, makes the agent a controller of the host pools.
+	PoolProviders map[string]provider.Provider
+	// PoolInstance is the result of poolcontrol.JoinPool, or empty for a host of no pool.
+	PoolInstance string
 	// HasNoticeSource and ReadBoot are those of hostcontrol.Config.
 	HasNoticeSource bool
 	ReadBoot        func() hostcontrol.Boot
@@ -327,6 +333,13 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Provisioner: provisioner, IsCutFromGateways: n.Health.IsCutFromGateways, ListUnconfirmedVMs: n.Supervisor.ListUnconfirmedVMs, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Reconciler.Close)
+	poolReporter := poolcontrol.StartReporter(n.Controller, config.PoolInstance)
+	if len(config.PoolProviders) > 0 {
+		n.Metrics.Pools = poolcontrol.NewController(poolcontrol.Config{
+			Providers: config.PoolProviders, Transport: t, Members: config.Members, Catalog: catalogClient, Authority: config.Authority, Logger: logger,
+		})
+		n.cleanup.pushCloser(startTask(context.Background(), n.Metrics.Pools.Run))
+	}
 	collector := clusterstate.Start(clusterstate.Config{
 		Transport: t, Members: config.Members, Liveness: monitor, Groups: n.Groups, Catalog: catalogClient, GetGroupSize: provisioner.GetGroupSize,
 		HasObjectStore: n.Disks.HasObjectStore, IsDiskRiskAccepted: provisioner.IsDiskRiskAccepted,
@@ -342,7 +355,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
 		Provisioner: provisioner, Objects: n.Objects, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
-		Backups: backups, Meter: n.Metrics.Meter, Keys: n.Keys, Logger: logger,
+		Backups: backups, Meter: n.Metrics.Meter, Keys: n.Keys, PoolReporter: poolReporter, Logger: logger,
 		IsSlow:    func() bool { return hoststate.FromHeartbeats(monitor.GetStatus(member.ID)).IsSlow() },
 		Recoverer: &recovery.Recoverer{Groups: n.Groups, Catalog: catalogClient, Placer: placer, Objects: n.Objects, Disks: n.Disks},
 	})

@@ -20,6 +20,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/notice"
+	"evac/internal/control/poolcontrol/provider"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/diskservice"
 	"evac/internal/memory"
@@ -73,6 +74,8 @@ type Config struct {
 	AllowOvercommit bool
 	// Notices is nil unless the agent polls a cloud for revocation notices.
 	Notices *notice.Config
+	// PoolProviders is that of NodeConfig.
+	PoolProviders map[string]provider.Provider
 	// Webhook and Metrics may be nil.
 	Webhook *webhook.Config
 	Metrics *metrics.Server
@@ -142,6 +145,10 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 			return err
 		}
 	}
+	pool, err := loadPoolMembership(files, config.getJoinConfig())
+	if err != nil {
+		return err
+	}
 	joinCtx, cancelJoin := newJoinContext(ctx, config)
 	defer cancelJoin()
 	authorityPath := files.PathJoin(config.DataDirectory, pki.AgentFile)
@@ -170,6 +177,11 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	} else if err != nil {
 		return err
 	}
+	if err := pool.joinPool(joinCtx, config, gossip, t); err != nil && joinCtx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 
 	config.QEMU.User = config.GuestUser
 	var endpoint *overlay.Endpoint
@@ -193,6 +205,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 			cleanup.pushCloser(func() { _ = listener.Close() })
 			return gossip.Join()
 		},
+		PoolInstance: pool.Instance, PoolProviders: config.PoolProviders,
 		StandbyOptions:  config.StandbyOptions,
 		CPUCapacity:     int(math.Ceil(config.CPUOvercommit * float64(runtime.NumCPU()))),
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,

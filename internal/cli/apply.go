@@ -72,6 +72,11 @@ effect at the next evac vm restart. A disk cannot shrink. A change of image, dri
 the VM. The old VM is deleted only after the new one has been allocated, so the hosts need room for both disks.
 The new VM keeps the snapshots. Unless it passes its probe, the command fails and replaces no further VM.
 
+The key host_pools creates and updates host pools, before any VM. No pool is deleted.
+
+  host_pools:
+    - {name: main, provider: aws, instance_types: [i7i.8xlarge], limits: {max_hosts: 20}}
+
 --prune keeps VMs named NAME-conflict-N, which evac has renamed after a recovery.`,
 		Example: "  evac apply -f lobby.yaml --prune app=lobby --dry-run",
 	}, func(ctx context.Context, s *session, _ []string) error { return s.applyManifest(ctx, options) })
@@ -86,7 +91,7 @@ The new VM keeps the snapshots. Unless it passes its probe, the command fails an
 	return command
 }
 
-func (s *session) readManifest(path string) ([]manifest.VM, error) {
+func (s *session) readManifest(path string) (manifest.Manifest, error) {
 	var data []byte
 	var err error
 	if path == "-" {
@@ -96,7 +101,7 @@ func (s *session) readManifest(path string) ([]manifest.VM, error) {
 		data, err = yamlfile.ReadFile(path)
 	}
 	if err != nil {
-		return nil, err
+		return manifest.Manifest{}, err
 	}
 	return manifest.Parse(path, data)
 }
@@ -120,13 +125,20 @@ func (o applyOptions) getMissingFlag(change manifest.Change) string {
 
 func (s *session) applyManifest(ctx context.Context, options applyOptions) error {
 	// The manifest may come from a pipe or a terminal, whose reads ignore ctx.
-	desired, err := callUntilDone(ctx, func() ([]manifest.VM, error) {
-		vms, err := s.readManifest(options.path)
+	parsed, err := callUntilDone(ctx, func() (manifest.Manifest, error) {
+		parsed, err := s.readManifest(options.path)
 		if err != nil {
-			return nil, exitError{err, exitUsage}
+			return parsed, exitError{err, exitUsage}
+		} else if !parsed.HasVMList && len(options.pruneLabels) > 0 {
+			return parsed, newExitError(exitUsage, "--prune needs a manifest with the key vms; write vms: [] to delete all VMs with the label")
 		}
-		return vms, nil
+		return parsed, nil
 	})
+	if err != nil {
+		return err
+	}
+	desired := parsed.VMs
+	poolReports, err := s.planHostPools(ctx, parsed.HostPools)
 	if err != nil {
 		return err
 	}
@@ -140,10 +152,18 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 	}
 	reports, outcome := s.validateChanges(ctx, changes, existing.Vms, options)
 	if outcome == nil && !options.isDryRun {
+		outcome = s.applyHostPools(ctx, parsed.HostPools, poolReports)
+	}
+	if outcome == nil && !options.isDryRun {
 		outcome = (&applier{session: s, acceptsDataLoss: options.acceptsDataLoss, hasDeletion: countKeptChanges(changes) < len(changes)}).
 			applyChanges(ctx, changes, reports, listStartedVMs(desired, existing.Vms, changes))
 	}
-	if err := s.printResult(map[string]any{"changes": reports, "unchanged_count": unchangedCount}, func(table io.Writer) {
+	result := map[string]any{"changes": reports, "unchanged_count": unchangedCount}
+	if len(poolReports) > 0 {
+		result["host_pools"] = poolReports
+	}
+	if err := s.printResult(result, func(table io.Writer) {
+		printPoolChanges(table, poolReports)
 		if len(reports) > 0 {
 			printRow(table, "VM", "ACTION", "RESULT", "DETAIL")
 		}

@@ -128,6 +128,7 @@ func newAgentCommand() *cobra.Command {
 	var node nodeFlags
 	var config agent.Config
 	var lifecycle, guestUser string
+	var poolProviders []string
 	var notices noticeFlags
 	var receiver webhookFlags
 	command := &cobra.Command{
@@ -145,6 +146,9 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			}
 			if err == nil {
 				config.Webhook, err = receiver.buildConfig()
+			}
+			if err == nil {
+				config.PoolProviders, err = parsePoolProviders(poolProviders, config.Member.OnDemand)
 			}
 			if err != nil {
 				return exitError{err, exitUsage}
@@ -183,6 +187,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	flags.BoolVar(&config.AllowOvercommit, "allow-overcommit", false, "accept a --memory or --disk above what the machine has; guests and disks fail if it runs out")
 	flags.Var(newRateFlag(&config.Member.LinkBytesPerSecond), "link", "rate of the network link, such as 25Gbit")
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
+	flags.StringSliceVar(&poolProviders, "pool-provider", nil, poolProviderUsage)
 	notices.registerFlags(command)
 	receiver.registerFlags(command)
 	flags.Float64Var(&config.CPUOvercommit, "cpu-overcommit", placement.DefaultCPUOvercommit, "virtual CPUs per CPU of this host, beyond which it refuses new qemu VMs")

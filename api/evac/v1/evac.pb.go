@@ -2679,7 +2679,7 @@ type Event struct {
 	// draining, rollout.
 	// Host events: host_revoked,
 	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down, host_degraded,
-	// host_recovered, disk_damaged. Others: api_change, catalog_recovered.
+	// host_recovered, disk_damaged, host_launched, host_launch_failed, host_terminated. Others: api_change, catalog_recovered.
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Vm   string `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The host that the VM runs on after the event, or the subject of a host event.
@@ -8270,7 +8270,7 @@ type Problem struct {
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// "critical" or "warning".
 	Severity string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
-	// "cluster", "host", "vm", "catalog_shard", "address" or "anti_affinity_group".
+	// "cluster", "host", "vm", "catalog_shard", "address", "host_pool" or "anti_affinity_group".
 	SubjectType string `protobuf:"bytes,3,opt,name=subject_type,json=subjectType,proto3" json:"subject_type,omitempty"`
 	// Empty for the cluster.
 	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -10373,6 +10373,1013 @@ func (x *Traffic) GetCrossZoneBytes() int64 {
 	return 0
 }
 
+// A host pool launches and terminates hosts through a provider. Unset fields get their defaults.
+type HostPoolSpec struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The name of a --pool-provider of the controllers. It cannot change.
+	Provider string            `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	Options  map[string]string `protobuf:"bytes,3,rep,name=options,proto3" json:"options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In order of preference.
+	InstanceTypes []string `protobuf:"bytes,4,rep,name=instance_types,json=instanceTypes,proto3" json:"instance_types,omitempty"`
+	// "spot", "on-demand" or, by default, both.
+	Capacity []string `protobuf:"bytes,5,rep,name=capacity,proto3" json:"capacity,omitempty"`
+	// The number of hosts whose loss needs no launch.
+	WaveHosts *int32 `protobuf:"varint,6,opt,name=wave_hosts,json=waveHosts,proto3,oneof" json:"wave_hosts,omitempty"`
+	// The limits count instances, also pending and silent ones. max_hosts is required.
+	MinHosts          *int32               `protobuf:"varint,7,opt,name=min_hosts,json=minHosts,proto3,oneof" json:"min_hosts,omitempty"`
+	MaxHosts          int32                `protobuf:"varint,8,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
+	MaxOnDemandHosts  *int32               `protobuf:"varint,9,opt,name=max_on_demand_hosts,json=maxOnDemandHosts,proto3,oneof" json:"max_on_demand_hosts,omitempty"`
+	LaunchBurst       *int32               `protobuf:"varint,10,opt,name=launch_burst,json=launchBurst,proto3,oneof" json:"launch_burst,omitempty"`
+	LaunchesPerHour   *int32               `protobuf:"varint,11,opt,name=launches_per_hour,json=launchesPerHour,proto3,oneof" json:"launches_per_hour,omitempty"`
+	MaxDrains         *int32               `protobuf:"varint,12,opt,name=max_drains,json=maxDrains,proto3,oneof" json:"max_drains,omitempty"`
+	FallbackAfter     *durationpb.Duration `protobuf:"bytes,13,opt,name=fallback_after,json=fallbackAfter,proto3" json:"fallback_after,omitempty"`
+	ReturnToSpotAfter *durationpb.Duration `protobuf:"bytes,14,opt,name=return_to_spot_after,json=returnToSpotAfter,proto3" json:"return_to_spot_after,omitempty"`
+	ConsolidateAfter  *durationpb.Duration `protobuf:"bytes,15,opt,name=consolidate_after,json=consolidateAfter,proto3" json:"consolidate_after,omitempty"`
+	JoinTimeout       *durationpb.Duration `protobuf:"bytes,16,opt,name=join_timeout,json=joinTimeout,proto3" json:"join_timeout,omitempty"`
+	SkipFailedFor     *durationpb.Duration `protobuf:"bytes,17,opt,name=skip_failed_for,json=skipFailedFor,proto3" json:"skip_failed_for,omitempty"`
+	// Keyed by instance type. Only reports of cost use them.
+	Prices        map[string]*InstancePrice `protobuf:"bytes,18,rep,name=prices,proto3" json:"prices,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostPoolSpec) Reset() {
+	*x = HostPoolSpec{}
+	mi := &file_evac_v1_evac_proto_msgTypes[144]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostPoolSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostPoolSpec) ProtoMessage() {}
+
+func (x *HostPoolSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[144]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostPoolSpec.ProtoReflect.Descriptor instead.
+func (*HostPoolSpec) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{144}
+}
+
+func (x *HostPoolSpec) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HostPoolSpec) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *HostPoolSpec) GetOptions() map[string]string {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetInstanceTypes() []string {
+	if x != nil {
+		return x.InstanceTypes
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetCapacity() []string {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetWaveHosts() int32 {
+	if x != nil && x.WaveHosts != nil {
+		return *x.WaveHosts
+	}
+	return 0
+}
+
+func (x *HostPoolSpec) GetMinHosts() int32 {
+	if x != nil && x.MinHosts != nil {
+		return *x.MinHosts
+	}
+	return 0
+}
+
+func (x *HostPoolSpec) GetMaxHosts() int32 {
+	if x != nil {
+		return x.MaxHosts
+	}
+	return 0
+}
+
+func (x *HostPoolSpec) GetMaxOnDemandHosts() int32 {
+	if x != nil && x.MaxOnDemandHosts != nil {
+		return *x.MaxOnDemandHosts
+	}
+	return 0
+}
+
+func (x *HostPoolSpec) GetLaunchBurst() int32 {
+	if x != nil && x.LaunchBurst != nil {
+		return *x.LaunchBurst
+	}
+	return 0
+}
+
+func (x *HostPoolSpec) GetLaunchesPerHour() int32 {
+	if x != nil && x.LaunchesPerHour != nil {
+		return *x.LaunchesPerHour
+	}
+	return 0
+}
+
+func (x *HostPoolSpec) GetMaxDrains() int32 {
+	if x != nil && x.MaxDrains != nil {
+		return *x.MaxDrains
+	}
+	return 0
+}
+
+func (x *HostPoolSpec) GetFallbackAfter() *durationpb.Duration {
+	if x != nil {
+		return x.FallbackAfter
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetReturnToSpotAfter() *durationpb.Duration {
+	if x != nil {
+		return x.ReturnToSpotAfter
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetConsolidateAfter() *durationpb.Duration {
+	if x != nil {
+		return x.ConsolidateAfter
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetJoinTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.JoinTimeout
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetSkipFailedFor() *durationpb.Duration {
+	if x != nil {
+		return x.SkipFailedFor
+	}
+	return nil
+}
+
+func (x *HostPoolSpec) GetPrices() map[string]*InstancePrice {
+	if x != nil {
+		return x.Prices
+	}
+	return nil
+}
+
+// Dollars per hour.
+type InstancePrice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spot          float64                `protobuf:"fixed64,1,opt,name=spot,proto3" json:"spot,omitempty"`
+	OnDemand      float64                `protobuf:"fixed64,2,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstancePrice) Reset() {
+	*x = InstancePrice{}
+	mi := &file_evac_v1_evac_proto_msgTypes[145]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstancePrice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstancePrice) ProtoMessage() {}
+
+func (x *InstancePrice) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[145]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstancePrice.ProtoReflect.Descriptor instead.
+func (*InstancePrice) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{145}
+}
+
+func (x *InstancePrice) GetSpot() float64 {
+	if x != nil {
+		return x.Spot
+	}
+	return 0
+}
+
+func (x *InstancePrice) GetOnDemand() float64 {
+	if x != nil {
+		return x.OnDemand
+	}
+	return 0
+}
+
+type HostPool struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *HostPoolSpec          `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// "active", "paused" or "deleting".
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The instances that are not terminated, and the latest launches, oldest first.
+	Instances []*PoolInstance `protobuf:"bytes,3,rep,name=instances,proto3" json:"instances,omitempty"`
+	Launches  []*PoolLaunch   `protobuf:"bytes,4,rep,name=launches,proto3" json:"launches,omitempty"`
+	// The next fields are empty while no controller answers.
+	PlannedHostCount int32 `protobuf:"varint,5,opt,name=planned_host_count,json=plannedHostCount,proto3" json:"planned_host_count,omitempty"`
+	ReadyHostCount   int32 `protobuf:"varint,6,opt,name=ready_host_count,json=readyHostCount,proto3" json:"ready_host_count,omitempty"`
+	// The balance of capacity, and the controller's current actions, in sentences.
+	Plan []string `protobuf:"bytes,7,rep,name=plan,proto3" json:"plan,omitempty"`
+	// What the instances cost at the prices of the spec, and what they would cost on demand. Both are zero if a price is missing.
+	DollarsPerHour         float64 `protobuf:"fixed64,8,opt,name=dollars_per_hour,json=dollarsPerHour,proto3" json:"dollars_per_hour,omitempty"`
+	OnDemandDollarsPerHour float64 `protobuf:"fixed64,9,opt,name=on_demand_dollars_per_hour,json=onDemandDollarsPerHour,proto3" json:"on_demand_dollars_per_hour,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *HostPool) Reset() {
+	*x = HostPool{}
+	mi := &file_evac_v1_evac_proto_msgTypes[146]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostPool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostPool) ProtoMessage() {}
+
+func (x *HostPool) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[146]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostPool.ProtoReflect.Descriptor instead.
+func (*HostPool) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{146}
+}
+
+func (x *HostPool) GetSpec() *HostPoolSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *HostPool) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *HostPool) GetInstances() []*PoolInstance {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+func (x *HostPool) GetLaunches() []*PoolLaunch {
+	if x != nil {
+		return x.Launches
+	}
+	return nil
+}
+
+func (x *HostPool) GetPlannedHostCount() int32 {
+	if x != nil {
+		return x.PlannedHostCount
+	}
+	return 0
+}
+
+func (x *HostPool) GetReadyHostCount() int32 {
+	if x != nil {
+		return x.ReadyHostCount
+	}
+	return 0
+}
+
+func (x *HostPool) GetPlan() []string {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *HostPool) GetDollarsPerHour() float64 {
+	if x != nil {
+		return x.DollarsPerHour
+	}
+	return 0
+}
+
+func (x *HostPool) GetOnDemandDollarsPerHour() float64 {
+	if x != nil {
+		return x.OnDemandDollarsPerHour
+	}
+	return 0
+}
+
+type PoolInstance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty until the instance has joined.
+	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// "launched", "unknown", "joined", "draining", "retired", "abandoned" or "condemned".
+	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	InstanceType  string                 `protobuf:"bytes,4,opt,name=instance_type,json=instanceType,proto3" json:"instance_type,omitempty"`
+	Zone          string                 `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	Lifecycle     string                 `protobuf:"bytes,6,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Address       string                 `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	LaunchTime    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=launch_time,json=launchTime,proto3" json:"launch_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolInstance) Reset() {
+	*x = PoolInstance{}
+	mi := &file_evac_v1_evac_proto_msgTypes[147]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolInstance) ProtoMessage() {}
+
+func (x *PoolInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[147]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolInstance.ProtoReflect.Descriptor instead.
+func (*PoolInstance) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{147}
+}
+
+func (x *PoolInstance) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PoolInstance) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *PoolInstance) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *PoolInstance) GetInstanceType() string {
+	if x != nil {
+		return x.InstanceType
+	}
+	return ""
+}
+
+func (x *PoolInstance) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *PoolInstance) GetLifecycle() string {
+	if x != nil {
+		return x.Lifecycle
+	}
+	return ""
+}
+
+func (x *PoolInstance) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PoolInstance) GetLaunchTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LaunchTime
+	}
+	return nil
+}
+
+type PoolLaunch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// "deficit", "recommendation", "return_to_spot" or "empty_zone".
+	Reason         string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Zone           string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	Lifecycle      string `protobuf:"bytes,5,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	RequestedCount int32  `protobuf:"varint,6,opt,name=requested_count,json=requestedCount,proto3" json:"requested_count,omitempty"`
+	LaunchedCount  int32  `protobuf:"varint,7,opt,name=launched_count,json=launchedCount,proto3" json:"launched_count,omitempty"`
+	// The provider has not answered yet.
+	Pending       bool     `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
+	Failures      []string `protobuf:"bytes,9,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolLaunch) Reset() {
+	*x = PoolLaunch{}
+	mi := &file_evac_v1_evac_proto_msgTypes[148]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolLaunch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolLaunch) ProtoMessage() {}
+
+func (x *PoolLaunch) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[148]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolLaunch.ProtoReflect.Descriptor instead.
+func (*PoolLaunch) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{148}
+}
+
+func (x *PoolLaunch) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PoolLaunch) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *PoolLaunch) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PoolLaunch) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *PoolLaunch) GetLifecycle() string {
+	if x != nil {
+		return x.Lifecycle
+	}
+	return ""
+}
+
+func (x *PoolLaunch) GetRequestedCount() int32 {
+	if x != nil {
+		return x.RequestedCount
+	}
+	return 0
+}
+
+func (x *PoolLaunch) GetLaunchedCount() int32 {
+	if x != nil {
+		return x.LaunchedCount
+	}
+	return 0
+}
+
+func (x *PoolLaunch) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *PoolLaunch) GetFailures() []string {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+type PutHostPoolRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          *HostPoolSpec          `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutHostPoolRequest) Reset() {
+	*x = PutHostPoolRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[149]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutHostPoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutHostPoolRequest) ProtoMessage() {}
+
+func (x *PutHostPoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[149]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutHostPoolRequest.ProtoReflect.Descriptor instead.
+func (*PutHostPoolRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{149}
+}
+
+func (x *PutHostPoolRequest) GetPool() *HostPoolSpec {
+	if x != nil {
+		return x.Pool
+	}
+	return nil
+}
+
+func (x *PutHostPoolRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type PutHostPoolResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "create", "update" or "none".
+	Action        string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutHostPoolResponse) Reset() {
+	*x = PutHostPoolResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[150]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutHostPoolResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutHostPoolResponse) ProtoMessage() {}
+
+func (x *PutHostPoolResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[150]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutHostPoolResponse.ProtoReflect.Descriptor instead.
+func (*PutHostPoolResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{150}
+}
+
+func (x *PutHostPoolResponse) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+type ListHostPoolsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHostPoolsRequest) Reset() {
+	*x = ListHostPoolsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[151]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHostPoolsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHostPoolsRequest) ProtoMessage() {}
+
+func (x *ListHostPoolsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[151]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHostPoolsRequest.ProtoReflect.Descriptor instead.
+func (*ListHostPoolsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{151}
+}
+
+type ListHostPoolsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pools []*HostPool            `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
+	// The leading controller. controller_failure is set if the cluster has pools and no controller answers.
+	Controller        string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	ControllerFailure string `protobuf:"bytes,3,opt,name=controller_failure,json=controllerFailure,proto3" json:"controller_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ListHostPoolsResponse) Reset() {
+	*x = ListHostPoolsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[152]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHostPoolsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHostPoolsResponse) ProtoMessage() {}
+
+func (x *ListHostPoolsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[152]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHostPoolsResponse.ProtoReflect.Descriptor instead.
+func (*ListHostPoolsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{152}
+}
+
+func (x *ListHostPoolsResponse) GetPools() []*HostPool {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *ListHostPoolsResponse) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *ListHostPoolsResponse) GetControllerFailure() string {
+	if x != nil {
+		return x.ControllerFailure
+	}
+	return ""
+}
+
+type PauseHostPoolRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paused        bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseHostPoolRequest) Reset() {
+	*x = PauseHostPoolRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[153]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseHostPoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseHostPoolRequest) ProtoMessage() {}
+
+func (x *PauseHostPoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[153]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseHostPoolRequest.ProtoReflect.Descriptor instead.
+func (*PauseHostPoolRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{153}
+}
+
+func (x *PauseHostPoolRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PauseHostPoolRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+type PauseHostPoolResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseHostPoolResponse) Reset() {
+	*x = PauseHostPoolResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[154]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseHostPoolResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseHostPoolResponse) ProtoMessage() {}
+
+func (x *PauseHostPoolResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[154]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseHostPoolResponse.ProtoReflect.Descriptor instead.
+func (*PauseHostPoolResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{154}
+}
+
+type DeleteHostPoolRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteHostPoolRequest) Reset() {
+	*x = DeleteHostPoolRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[155]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteHostPoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteHostPoolRequest) ProtoMessage() {}
+
+func (x *DeleteHostPoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[155]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteHostPoolRequest.ProtoReflect.Descriptor instead.
+func (*DeleteHostPoolRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{155}
+}
+
+func (x *DeleteHostPoolRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteHostPoolResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteHostPoolResponse) Reset() {
+	*x = DeleteHostPoolResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[156]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteHostPoolResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteHostPoolResponse) ProtoMessage() {}
+
+func (x *DeleteHostPoolResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[156]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteHostPoolResponse.ProtoReflect.Descriptor instead.
+func (*DeleteHostPoolResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{156}
+}
+
+type TerminatePoolInstanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TerminatePoolInstanceRequest) Reset() {
+	*x = TerminatePoolInstanceRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[157]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TerminatePoolInstanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TerminatePoolInstanceRequest) ProtoMessage() {}
+
+func (x *TerminatePoolInstanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[157]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TerminatePoolInstanceRequest.ProtoReflect.Descriptor instead.
+func (*TerminatePoolInstanceRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{157}
+}
+
+func (x *TerminatePoolInstanceRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type TerminatePoolInstanceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TerminatePoolInstanceResponse) Reset() {
+	*x = TerminatePoolInstanceResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[158]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TerminatePoolInstanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TerminatePoolInstanceResponse) ProtoMessage() {}
+
+func (x *TerminatePoolInstanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[158]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TerminatePoolInstanceResponse.ProtoReflect.Descriptor instead.
+func (*TerminatePoolInstanceResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{158}
+}
+
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
@@ -11170,7 +12177,98 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\aTraffic\x12\x18\n" +
 	"\apurpose\x18\x01 \x01(\tR\apurpose\x12&\n" +
 	"\x0fsame_zone_bytes\x18\x02 \x01(\x03R\rsameZoneBytes\x12(\n" +
-	"\x10cross_zone_bytes\x18\x03 \x01(\x03R\x0ecrossZoneBytes*\xda\x01\n" +
+	"\x10cross_zone_bytes\x18\x03 \x01(\x03R\x0ecrossZoneBytes\"\xdf\b\n" +
+	"\fHostPoolSpec\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\tR\bprovider\x12<\n" +
+	"\aoptions\x18\x03 \x03(\v2\".evac.v1.HostPoolSpec.OptionsEntryR\aoptions\x12%\n" +
+	"\x0einstance_types\x18\x04 \x03(\tR\rinstanceTypes\x12\x1a\n" +
+	"\bcapacity\x18\x05 \x03(\tR\bcapacity\x12\"\n" +
+	"\n" +
+	"wave_hosts\x18\x06 \x01(\x05H\x00R\twaveHosts\x88\x01\x01\x12 \n" +
+	"\tmin_hosts\x18\a \x01(\x05H\x01R\bminHosts\x88\x01\x01\x12\x1b\n" +
+	"\tmax_hosts\x18\b \x01(\x05R\bmaxHosts\x122\n" +
+	"\x13max_on_demand_hosts\x18\t \x01(\x05H\x02R\x10maxOnDemandHosts\x88\x01\x01\x12&\n" +
+	"\flaunch_burst\x18\n" +
+	" \x01(\x05H\x03R\vlaunchBurst\x88\x01\x01\x12/\n" +
+	"\x11launches_per_hour\x18\v \x01(\x05H\x04R\x0flaunchesPerHour\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"max_drains\x18\f \x01(\x05H\x05R\tmaxDrains\x88\x01\x01\x12@\n" +
+	"\x0efallback_after\x18\r \x01(\v2\x19.google.protobuf.DurationR\rfallbackAfter\x12J\n" +
+	"\x14return_to_spot_after\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\x11returnToSpotAfter\x12F\n" +
+	"\x11consolidate_after\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\x10consolidateAfter\x12<\n" +
+	"\fjoin_timeout\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vjoinTimeout\x12A\n" +
+	"\x0fskip_failed_for\x18\x11 \x01(\v2\x19.google.protobuf.DurationR\rskipFailedFor\x129\n" +
+	"\x06prices\x18\x12 \x03(\v2!.evac.v1.HostPoolSpec.PricesEntryR\x06prices\x1a:\n" +
+	"\fOptionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
+	"\vPricesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.evac.v1.InstancePriceR\x05value:\x028\x01B\r\n" +
+	"\v_wave_hostsB\f\n" +
+	"\n" +
+	"_min_hostsB\x16\n" +
+	"\x14_max_on_demand_hostsB\x0f\n" +
+	"\r_launch_burstB\x14\n" +
+	"\x12_launches_per_hourB\r\n" +
+	"\v_max_drains\"@\n" +
+	"\rInstancePrice\x12\x12\n" +
+	"\x04spot\x18\x01 \x01(\x01R\x04spot\x12\x1b\n" +
+	"\ton_demand\x18\x02 \x01(\x01R\bonDemand\"\x83\x03\n" +
+	"\bHostPool\x12)\n" +
+	"\x04spec\x18\x01 \x01(\v2\x15.evac.v1.HostPoolSpecR\x04spec\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x123\n" +
+	"\tinstances\x18\x03 \x03(\v2\x15.evac.v1.PoolInstanceR\tinstances\x12/\n" +
+	"\blaunches\x18\x04 \x03(\v2\x13.evac.v1.PoolLaunchR\blaunches\x12,\n" +
+	"\x12planned_host_count\x18\x05 \x01(\x05R\x10plannedHostCount\x12(\n" +
+	"\x10ready_host_count\x18\x06 \x01(\x05R\x0ereadyHostCount\x12\x12\n" +
+	"\x04plan\x18\a \x03(\tR\x04plan\x12(\n" +
+	"\x10dollars_per_hour\x18\b \x01(\x01R\x0edollarsPerHour\x12:\n" +
+	"\x1aon_demand_dollars_per_hour\x18\t \x01(\x01R\x16onDemandDollarsPerHour\"\xf6\x01\n" +
+	"\fPoolInstance\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12#\n" +
+	"\rinstance_type\x18\x04 \x01(\tR\finstanceType\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1c\n" +
+	"\tlifecycle\x18\x06 \x01(\tR\tlifecycle\x12\x18\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\x12;\n" +
+	"\vlaunch_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"launchTime\"\x9c\x02\n" +
+	"\n" +
+	"PoolLaunch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x1c\n" +
+	"\tlifecycle\x18\x05 \x01(\tR\tlifecycle\x12'\n" +
+	"\x0frequested_count\x18\x06 \x01(\x05R\x0erequestedCount\x12%\n" +
+	"\x0elaunched_count\x18\a \x01(\x05R\rlaunchedCount\x12\x18\n" +
+	"\apending\x18\b \x01(\bR\apending\x12\x1a\n" +
+	"\bfailures\x18\t \x03(\tR\bfailures\"X\n" +
+	"\x12PutHostPoolRequest\x12)\n" +
+	"\x04pool\x18\x01 \x01(\v2\x15.evac.v1.HostPoolSpecR\x04pool\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"-\n" +
+	"\x13PutHostPoolResponse\x12\x16\n" +
+	"\x06action\x18\x01 \x01(\tR\x06action\"\x16\n" +
+	"\x14ListHostPoolsRequest\"\x8f\x01\n" +
+	"\x15ListHostPoolsResponse\x12'\n" +
+	"\x05pools\x18\x01 \x03(\v2\x11.evac.v1.HostPoolR\x05pools\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\tR\n" +
+	"controller\x12-\n" +
+	"\x12controller_failure\x18\x03 \x01(\tR\x11controllerFailure\"B\n" +
+	"\x14PauseHostPoolRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\"\x17\n" +
+	"\x15PauseHostPoolResponse\"+\n" +
+	"\x15DeleteHostPoolRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
+	"\x16DeleteHostPoolResponse\".\n" +
+	"\x1cTerminatePoolInstanceRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x1f\n" +
+	"\x1dTerminatePoolInstanceResponse*\xda\x01\n" +
 	"\aVMState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VM_STATE_PENDING\x10\x01\x12\x15\n" +
@@ -11228,7 +12326,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	" RETENTION_REASON_BEFORE_RECOVERY\x10\x01\x12\x1e\n" +
 	"\x1aRETENTION_REASON_LOST_DISK\x10\x02\x12\x1e\n" +
 	"\x1aRETENTION_REASON_SNAPSHOTS\x10\x03\x12 \n" +
-	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xce!\n" +
+	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xf8$\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -11269,7 +12367,12 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x15DeleteRetainedObjects\x12%.evac.v1.DeleteRetainedObjectsRequest\x1a&.evac.v1.DeleteRetainedObjectsResponse\x12]\n" +
 	"\x12CreateAddressPools\x12\".evac.v1.CreateAddressPoolsRequest\x1a#.evac.v1.CreateAddressPoolsResponse\x12\\\n" +
 	"\x10ListAddressPools\x12 .evac.v1.ListAddressPoolsRequest\x1a!.evac.v1.ListAddressPoolsResponse\"\x03\x90\x02\x01\x12]\n" +
-	"\x12DeleteAddressPools\x12\".evac.v1.DeleteAddressPoolsRequest\x1a#.evac.v1.DeleteAddressPoolsResponse\x12G\n" +
+	"\x12DeleteAddressPools\x12\".evac.v1.DeleteAddressPoolsRequest\x1a#.evac.v1.DeleteAddressPoolsResponse\x12H\n" +
+	"\vPutHostPool\x12\x1b.evac.v1.PutHostPoolRequest\x1a\x1c.evac.v1.PutHostPoolResponse\x12S\n" +
+	"\rListHostPools\x12\x1d.evac.v1.ListHostPoolsRequest\x1a\x1e.evac.v1.ListHostPoolsResponse\"\x03\x90\x02\x01\x12N\n" +
+	"\rPauseHostPool\x12\x1d.evac.v1.PauseHostPoolRequest\x1a\x1e.evac.v1.PauseHostPoolResponse\x12Q\n" +
+	"\x0eDeleteHostPool\x12\x1e.evac.v1.DeleteHostPoolRequest\x1a\x1f.evac.v1.DeleteHostPoolResponse\x12f\n" +
+	"\x15TerminatePoolInstance\x12%.evac.v1.TerminatePoolInstanceRequest\x1a&.evac.v1.TerminatePoolInstanceResponse\x12G\n" +
 	"\tListHosts\x12\x19.evac.v1.ListHostsRequest\x1a\x1a.evac.v1.ListHostsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\aGetHost\x12\x17.evac.v1.GetHostRequest\x1a\x18.evac.v1.GetHostResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
@@ -11310,7 +12413,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 156)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 173)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                          // 0: evac.v1.VMState
 	(ImportState)(0),                      // 1: evac.v1.ImportState
@@ -11464,88 +12567,105 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*GetUsageRequest)(nil),               // 149: evac.v1.GetUsageRequest
 	(*GetUsageResponse)(nil),              // 150: evac.v1.GetUsageResponse
 	(*Traffic)(nil),                       // 151: evac.v1.Traffic
-	nil,                                   // 152: evac.v1.VMSpec.LabelsEntry
-	nil,                                   // 153: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                                   // 154: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                                   // 155: evac.v1.Event.LabelsEntry
-	nil,                                   // 156: evac.v1.ListVMActivityRequest.LabelsEntry
-	nil,                                   // 157: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                                   // 158: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                                   // 159: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                                   // 160: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                                   // 161: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                                   // 162: evac.v1.ListBackupsResponse.VmErrorsEntry
-	nil,                                   // 163: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),           // 164: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),         // 165: google.protobuf.Timestamp
+	(*HostPoolSpec)(nil),                  // 152: evac.v1.HostPoolSpec
+	(*InstancePrice)(nil),                 // 153: evac.v1.InstancePrice
+	(*HostPool)(nil),                      // 154: evac.v1.HostPool
+	(*PoolInstance)(nil),                  // 155: evac.v1.PoolInstance
+	(*PoolLaunch)(nil),                    // 156: evac.v1.PoolLaunch
+	(*PutHostPoolRequest)(nil),            // 157: evac.v1.PutHostPoolRequest
+	(*PutHostPoolResponse)(nil),           // 158: evac.v1.PutHostPoolResponse
+	(*ListHostPoolsRequest)(nil),          // 159: evac.v1.ListHostPoolsRequest
+	(*ListHostPoolsResponse)(nil),         // 160: evac.v1.ListHostPoolsResponse
+	(*PauseHostPoolRequest)(nil),          // 161: evac.v1.PauseHostPoolRequest
+	(*PauseHostPoolResponse)(nil),         // 162: evac.v1.PauseHostPoolResponse
+	(*DeleteHostPoolRequest)(nil),         // 163: evac.v1.DeleteHostPoolRequest
+	(*DeleteHostPoolResponse)(nil),        // 164: evac.v1.DeleteHostPoolResponse
+	(*TerminatePoolInstanceRequest)(nil),  // 165: evac.v1.TerminatePoolInstanceRequest
+	(*TerminatePoolInstanceResponse)(nil), // 166: evac.v1.TerminatePoolInstanceResponse
+	nil,                                   // 167: evac.v1.VMSpec.LabelsEntry
+	nil,                                   // 168: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                                   // 169: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                                   // 170: evac.v1.Event.LabelsEntry
+	nil,                                   // 171: evac.v1.ListVMActivityRequest.LabelsEntry
+	nil,                                   // 172: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                                   // 173: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                                   // 174: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                                   // 175: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                                   // 176: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                                   // 177: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                                   // 178: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	nil,                                   // 179: evac.v1.HostPoolSpec.OptionsEntry
+	nil,                                   // 180: evac.v1.HostPoolSpec.PricesEntry
+	(*durationpb.Duration)(nil),           // 181: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 182: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	152, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	153, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	167, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	168, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	9,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	164, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	181, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
 	123, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	164, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	164, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	181, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	181, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	8,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
 	19,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	20,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	165, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	182, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	8,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	165, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
+	182, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
 	18,  // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
 	48,  // 16: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
-	165, // 17: evac.v1.VM.drain_end_time:type_name -> google.protobuf.Timestamp
+	182, // 17: evac.v1.VM.drain_end_time:type_name -> google.protobuf.Timestamp
 	11,  // 18: evac.v1.VM.rollout:type_name -> evac.v1.Rollout
 	2,   // 19: evac.v1.Rollout.phase:type_name -> evac.v1.RolloutPhase
-	165, // 20: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
-	164, // 21: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
+	182, // 20: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
+	181, // 21: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
 	10,  // 22: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
 	8,   // 23: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
-	164, // 24: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	181, // 24: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
 	10,  // 25: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
-	164, // 26: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	181, // 26: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
 	10,  // 27: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
 	3,   // 28: evac.v1.Host.state:type_name -> evac.v1.HostState
-	164, // 29: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	164, // 30: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	164, // 31: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	181, // 29: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	181, // 30: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	181, // 31: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	24,  // 32: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	165, // 33: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	182, // 33: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
 	21,  // 34: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
 	23,  // 35: evac.v1.Host.platform:type_name -> evac.v1.Platform
 	4,   // 36: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	26,  // 37: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	164, // 38: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	154, // 39: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	165, // 40: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	155, // 41: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	165, // 42: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	165, // 43: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	165, // 44: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	165, // 45: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	164, // 46: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	181, // 38: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	169, // 39: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	182, // 40: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	170, // 41: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	182, // 42: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	182, // 43: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	182, // 44: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	182, // 45: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	181, // 46: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	28,  // 47: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
 	28,  // 48: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	165, // 49: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	182, // 49: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
 	35,  // 50: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
 	35,  // 51: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
 	35,  // 52: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
 	8,   // 53: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	10,  // 54: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	156, // 55: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
-	164, // 56: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
+	171, // 55: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
+	181, // 56: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
 	48,  // 57: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
 	49,  // 58: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
 	49,  // 59: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
-	164, // 60: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
+	181, // 60: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
 	5,   // 61: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
-	164, // 62: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
-	164, // 63: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
+	181, // 62: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
+	181, // 63: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
 	10,  // 64: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	157, // 65: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	172, // 65: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,   // 66: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
 	10,  // 67: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
 	8,   // 68: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
@@ -11555,15 +12675,15 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	62,  // 72: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
 	8,   // 73: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
 	62,  // 74: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	165, // 75: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	182, // 75: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
 	10,  // 76: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	164, // 77: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	181, // 77: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	10,  // 78: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	164, // 79: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	181, // 79: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	10,  // 80: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
 	10,  // 81: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	164, // 82: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	164, // 83: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	181, // 82: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	181, // 83: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
 	75,  // 84: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
 	76,  // 85: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
 	89,  // 86: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
@@ -11572,170 +12692,195 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	22,  // 89: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
 	22,  // 90: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
 	25,  // 91: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	164, // 92: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	181, // 92: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
 	22,  // 93: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
 	22,  // 94: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
 	22,  // 95: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	164, // 96: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	181, // 96: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
 	108, // 97: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	164, // 98: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	164, // 99: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	181, // 98: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	181, // 99: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
 	109, // 100: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
 	110, // 101: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
 	109, // 102: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	158, // 103: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	159, // 104: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	160, // 105: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	173, // 103: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	174, // 104: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	175, // 105: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
 	118, // 106: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
 	117, // 107: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	161, // 108: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	176, // 108: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
 	21,  // 109: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	165, // 110: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	182, // 110: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
 	27,  // 111: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	164, // 112: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	164, // 113: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	165, // 114: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	181, // 112: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	181, // 113: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	182, // 114: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
 	6,   // 115: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
 	124, // 116: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
 	124, // 117: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
 	10,  // 118: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	165, // 119: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	182, // 119: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
 	133, // 120: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
 	133, // 121: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
 	110, // 122: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
 	10,  // 123: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
 	133, // 124: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	162, // 125: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	177, // 125: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
 	10,  // 126: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
 	10,  // 127: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
 	10,  // 128: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
 	7,   // 129: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	165, // 130: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	182, // 130: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
 	142, // 131: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
 	110, // 132: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
 	10,  // 133: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	165, // 134: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	165, // 135: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	164, // 136: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	182, // 134: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	182, // 135: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	181, // 136: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
 	151, // 137: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	163, // 138: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	44,  // 139: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	50,  // 140: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	46,  // 141: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
-	52,  // 142: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	54,  // 143: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	56,  // 144: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	58,  // 145: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	60,  // 146: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	63,  // 147: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	65,  // 148: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	67,  // 149: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	12,  // 150: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
-	14,  // 151: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
-	16,  // 152: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
-	69,  // 153: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	71,  // 154: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	73,  // 155: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	77,  // 156: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
-	79,  // 157: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
-	81,  // 158: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	83,  // 159: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	85,  // 160: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	87,  // 161: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	125, // 162: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	127, // 163: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	129, // 164: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	131, // 165: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	134, // 166: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	136, // 167: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	138, // 168: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	140, // 169: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	147, // 170: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	143, // 171: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	145, // 172: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	90,  // 173: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	92,  // 174: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	94,  // 175: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	96,  // 176: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	98,  // 177: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	100, // 178: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	102, // 179: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	104, // 180: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	106, // 181: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	115, // 182: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	149, // 183: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	111, // 184: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	113, // 185: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	119, // 186: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	29,  // 187: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	31,  // 188: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	33,  // 189: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	36,  // 190: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	38,  // 191: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	40,  // 192: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	42,  // 193: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	121, // 194: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	45,  // 195: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	51,  // 196: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	47,  // 197: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
-	53,  // 198: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	55,  // 199: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	57,  // 200: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	59,  // 201: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	61,  // 202: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	64,  // 203: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	66,  // 204: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	68,  // 205: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	13,  // 206: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
-	15,  // 207: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
-	17,  // 208: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
-	70,  // 209: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	72,  // 210: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	74,  // 211: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	78,  // 212: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
-	80,  // 213: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
-	82,  // 214: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	84,  // 215: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	86,  // 216: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	88,  // 217: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	126, // 218: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	128, // 219: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	130, // 220: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	132, // 221: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	135, // 222: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	137, // 223: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	139, // 224: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	141, // 225: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	148, // 226: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	144, // 227: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	146, // 228: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	91,  // 229: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	93,  // 230: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	95,  // 231: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	97,  // 232: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	99,  // 233: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	101, // 234: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	103, // 235: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	105, // 236: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	107, // 237: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	116, // 238: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	150, // 239: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	112, // 240: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	114, // 241: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	120, // 242: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	30,  // 243: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	32,  // 244: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	34,  // 245: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	37,  // 246: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	39,  // 247: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	41,  // 248: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	43,  // 249: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	122, // 250: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	195, // [195:251] is the sub-list for method output_type
-	139, // [139:195] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	178, // 138: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	179, // 139: evac.v1.HostPoolSpec.options:type_name -> evac.v1.HostPoolSpec.OptionsEntry
+	181, // 140: evac.v1.HostPoolSpec.fallback_after:type_name -> google.protobuf.Duration
+	181, // 141: evac.v1.HostPoolSpec.return_to_spot_after:type_name -> google.protobuf.Duration
+	181, // 142: evac.v1.HostPoolSpec.consolidate_after:type_name -> google.protobuf.Duration
+	181, // 143: evac.v1.HostPoolSpec.join_timeout:type_name -> google.protobuf.Duration
+	181, // 144: evac.v1.HostPoolSpec.skip_failed_for:type_name -> google.protobuf.Duration
+	180, // 145: evac.v1.HostPoolSpec.prices:type_name -> evac.v1.HostPoolSpec.PricesEntry
+	152, // 146: evac.v1.HostPool.spec:type_name -> evac.v1.HostPoolSpec
+	155, // 147: evac.v1.HostPool.instances:type_name -> evac.v1.PoolInstance
+	156, // 148: evac.v1.HostPool.launches:type_name -> evac.v1.PoolLaunch
+	182, // 149: evac.v1.PoolInstance.launch_time:type_name -> google.protobuf.Timestamp
+	182, // 150: evac.v1.PoolLaunch.time:type_name -> google.protobuf.Timestamp
+	152, // 151: evac.v1.PutHostPoolRequest.pool:type_name -> evac.v1.HostPoolSpec
+	154, // 152: evac.v1.ListHostPoolsResponse.pools:type_name -> evac.v1.HostPool
+	153, // 153: evac.v1.HostPoolSpec.PricesEntry.value:type_name -> evac.v1.InstancePrice
+	44,  // 154: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	50,  // 155: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	46,  // 156: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
+	52,  // 157: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	54,  // 158: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	56,  // 159: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	58,  // 160: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	60,  // 161: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	63,  // 162: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	65,  // 163: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	67,  // 164: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	12,  // 165: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
+	14,  // 166: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
+	16,  // 167: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
+	69,  // 168: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	71,  // 169: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	73,  // 170: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	77,  // 171: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
+	79,  // 172: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
+	81,  // 173: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	83,  // 174: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	85,  // 175: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	87,  // 176: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	125, // 177: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	127, // 178: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	129, // 179: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	131, // 180: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	134, // 181: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	136, // 182: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	138, // 183: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	140, // 184: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	147, // 185: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	143, // 186: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	145, // 187: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	90,  // 188: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	92,  // 189: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	94,  // 190: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	157, // 191: evac.v1.EvacService.PutHostPool:input_type -> evac.v1.PutHostPoolRequest
+	159, // 192: evac.v1.EvacService.ListHostPools:input_type -> evac.v1.ListHostPoolsRequest
+	161, // 193: evac.v1.EvacService.PauseHostPool:input_type -> evac.v1.PauseHostPoolRequest
+	163, // 194: evac.v1.EvacService.DeleteHostPool:input_type -> evac.v1.DeleteHostPoolRequest
+	165, // 195: evac.v1.EvacService.TerminatePoolInstance:input_type -> evac.v1.TerminatePoolInstanceRequest
+	96,  // 196: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	98,  // 197: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	100, // 198: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	102, // 199: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	104, // 200: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	106, // 201: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	115, // 202: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	149, // 203: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	111, // 204: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	113, // 205: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	119, // 206: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	29,  // 207: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	31,  // 208: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	33,  // 209: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	36,  // 210: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	38,  // 211: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	40,  // 212: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	42,  // 213: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	121, // 214: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	45,  // 215: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	51,  // 216: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	47,  // 217: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
+	53,  // 218: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	55,  // 219: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	57,  // 220: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	59,  // 221: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	61,  // 222: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	64,  // 223: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	66,  // 224: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	68,  // 225: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	13,  // 226: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
+	15,  // 227: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
+	17,  // 228: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
+	70,  // 229: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	72,  // 230: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	74,  // 231: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	78,  // 232: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
+	80,  // 233: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
+	82,  // 234: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	84,  // 235: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	86,  // 236: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	88,  // 237: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	126, // 238: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	128, // 239: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	130, // 240: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	132, // 241: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	135, // 242: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	137, // 243: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	139, // 244: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	141, // 245: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	148, // 246: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	144, // 247: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	146, // 248: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	91,  // 249: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	93,  // 250: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	95,  // 251: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	158, // 252: evac.v1.EvacService.PutHostPool:output_type -> evac.v1.PutHostPoolResponse
+	160, // 253: evac.v1.EvacService.ListHostPools:output_type -> evac.v1.ListHostPoolsResponse
+	162, // 254: evac.v1.EvacService.PauseHostPool:output_type -> evac.v1.PauseHostPoolResponse
+	164, // 255: evac.v1.EvacService.DeleteHostPool:output_type -> evac.v1.DeleteHostPoolResponse
+	166, // 256: evac.v1.EvacService.TerminatePoolInstance:output_type -> evac.v1.TerminatePoolInstanceResponse
+	97,  // 257: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	99,  // 258: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	101, // 259: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	103, // 260: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	105, // 261: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	107, // 262: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	116, // 263: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	150, // 264: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	112, // 265: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	114, // 266: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	120, // 267: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	30,  // 268: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	32,  // 269: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	34,  // 270: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	37,  // 271: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	39,  // 272: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	41,  // 273: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	43,  // 274: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	122, // 275: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	215, // [215:276] is the sub-list for method output_type
+	154, // [154:215] is the sub-list for method input_type
+	154, // [154:154] is the sub-list for extension type_name
+	154, // [154:154] is the sub-list for extension extendee
+	0,   // [0:154] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -11745,13 +12890,14 @@ func file_evac_v1_evac_proto_init() {
 	}
 	file_evac_v1_evac_proto_msgTypes[18].OneofWrappers = []any{}
 	file_evac_v1_evac_proto_msgTypes[105].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[144].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   156,
+			NumMessages:   173,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

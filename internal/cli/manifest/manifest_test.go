@@ -19,7 +19,8 @@ const sample = `vms:
 
 func parseSample(t *testing.T, replacements ...string) []VM {
 	t.Helper()
-	vms, err := Parse("vms.yaml", []byte(strings.NewReplacer(replacements...).Replace(sample)))
+	parsed, err := Parse("vms.yaml", []byte(strings.NewReplacer(replacements...).Replace(sample)))
+	vms := parsed.VMs
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -123,7 +124,8 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(sample))
 	f.Add([]byte("vms: [&a {name: a, memory: 1MiB, disk: 1MiB}, {<<: *a, name: b}]"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		vms, err := Parse("fuzz.yaml", data)
+		parsed, err := Parse("fuzz.yaml", data)
+		vms := parsed.VMs
 		if err != nil && !strings.HasPrefix(err.Error(), "fuzz.yaml:") {
 			t.Fatalf("error %q does not name the file", err)
 		}

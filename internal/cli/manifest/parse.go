@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/proto"
@@ -30,32 +31,51 @@ type VM struct {
 	IsStopped bool
 }
 
+// Manifest is the content of one file.
+type Manifest struct {
+	VMs []VM
+	// HasVMList is false if the file has only host pools.
+	HasVMList bool
+	HostPools []*evacv1.HostPoolSpec
+}
+
 // Parse parses a manifest. file names it in errors.
-func Parse(file string, data []byte) ([]VM, error) {
+func Parse(file string, data []byte) (Manifest, error) {
 	parser := &yamlfile.Parser{File: file}
-	var vms []VM
-	firstLines := map[string]int{}
-	parser.ParseMapping(parser.ParseDocument(data, "the manifest"), yamlfile.Setters{"vms": func(list yamlfile.Value) {
-		// A truncated file must not pass for one that prunes every VM.
-		if list.IsNull() {
-			parser.RecordError(list.Node.Line, "vms has no value; write [] for no VMs")
-		}
-		parser.ParseList(list, maxVMCount, func(item yamlfile.Value) {
-			for _, vm := range parseEntry(parser, item) {
-				if line, isRepeated := firstLines[vm.Spec.Name]; isRepeated {
-					parser.RecordError(item.Node.Line, "VM %q is repeated; it first appears on line %d", vm.Spec.Name, line)
-				}
-				firstLines[vm.Spec.Name], vms = item.Node.Line, append(vms, vm)
-			}
-			if len(vms) > maxVMCount {
-				parser.RecordError(item.Node.Line, "the manifest has more than %d VMs", maxVMCount)
-			}
-		})
-	}}, "vms")
-	if parser.Err != nil {
-		return nil, parser.Err
+	var parsed Manifest
+	root := parser.ParseDocument(data, "the manifest")
+	var requiredKeys []string
+	if !slices.ContainsFunc(parser.ListEntries(root), func(entry yamlfile.Value) bool { return entry.Key == "host_pools" }) {
+		requiredKeys = []string{"vms"}
 	}
-	return vms, nil
+	parser.ParseMapping(root, yamlfile.Setters{
+		"vms":        func(list yamlfile.Value) { parsed.VMs, parsed.HasVMList = parseVMs(parser, list), true },
+		"host_pools": func(list yamlfile.Value) { parsed.HostPools = parseHostPools(parser, list) },
+	}, requiredKeys...)
+	if parser.Err != nil {
+		return Manifest{}, parser.Err
+	}
+	return parsed, nil
+}
+
+func parseVMs(parser *yamlfile.Parser, list yamlfile.Value) (vms []VM) {
+	firstLines := map[string]int{}
+	// A truncated file must not pass for one that prunes every VM.
+	if list.IsNull() {
+		parser.RecordError(list.Node.Line, "vms has no value; write [] for no VMs")
+	}
+	parser.ParseList(list, maxVMCount, func(item yamlfile.Value) {
+		for _, vm := range parseEntry(parser, item) {
+			if line, isRepeated := firstLines[vm.Spec.Name]; isRepeated {
+				parser.RecordError(item.Node.Line, "VM %q is repeated; it first appears on line %d", vm.Spec.Name, line)
+			}
+			firstLines[vm.Spec.Name], vms = item.Node.Line, append(vms, vm)
+		}
+		if len(vms) > maxVMCount {
+			parser.RecordError(item.Node.Line, "the manifest has more than %d VMs", maxVMCount)
+		}
+	})
+	return vms
 }
 
 // parseEntry returns the VM of item or, if that has a count, VMs with the suffixes from -1 on.

@@ -65,6 +65,7 @@ type command struct {
 
 	CancelReplacement *entryKey     `cbor:"320,keyasint,omitempty"`
 	Yield             *yieldCommand `cbor:"450,keyasint,omitempty"`
+	HostPools         *poolCommand  `cbor:"440,keyasint,omitempty"`
 
 	// The other fields are not operations.
 
@@ -89,6 +90,8 @@ type query struct {
 	FreeAddressIn *netip.Prefix `cbor:"7,keyasint,omitempty"`
 	// ProvisionalAddress asks for the result of getProvisionalHolder.
 	ProvisionalAddress netip.Addr `cbor:"430,keyasint,omitzero"`
+	HostPools          bool       `cbor:"440,keyasint,omitempty"`
+	PoolLease          bool       `cbor:"441,keyasint,omitempty"`
 
 	// Shard is the shard that is asked.
 	Shard Shard `cbor:"8,keyasint,omitempty"`
@@ -153,6 +156,9 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		return wire.Encode(entry), err
 	case request.Yield != nil:
 		return nil, shard.yieldEntry(*request.Yield)
+	case request.HostPools != nil:
+		refusals, err := shard.applyPoolCommand(*request.HostPools)
+		return wire.Encode(refusals), err
 	case request.Adopt != nil:
 		return nil, shard.adoptVM(*request.Adopt)
 	case request.FinishRebuild != nil:
@@ -201,6 +207,10 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 		result = entries
 	case request.UndeliveredCount > 0:
 		result, err = shard.readUndeliveredEvents(request.Shard, request.UndeliveredCount)
+	case request.HostPools:
+		result, err = shard.loadPoolState()
+	case request.PoolLease:
+		result = shard.getPoolLease()
 	case request.Settings:
 		result, err = shard.listSettings()
 	case request.Events != nil:

@@ -133,6 +133,7 @@ func Start(config Config) *Controller {
 		return c.GetStatus(request), nil
 	})
 	placement.RetentionMethod.Handle(c.Transport, c.handleRetention)
+	RetireMethod.Handle(c.Transport, c.handleRetire)
 	MigrateMethod.Handle(c.Transport, c.handleMigrate)
 	CancelMigrationMethod.Handle(c.Transport, c.handleCancelMigration)
 	return c
@@ -179,8 +180,14 @@ func (c *Controller) restoreState() {
 	}
 }
 
-// saveState stores the inputs together with the events that they have caused and the catalog lacks.
 func (c *Controller) saveState() {
+	if err := c.storeState(); err != nil {
+		c.Logger.Error("the host state will not survive a restart", "error", err)
+	}
+}
+
+// storeState stores the inputs together with the events that they have caused and the catalog lacks.
+func (c *Controller) storeState() error {
 	c.saveTurn <- struct{}{}
 	defer func() { <-c.saveTurn }()
 	c.mu.Lock()
@@ -191,9 +198,7 @@ func (c *Controller) saveState() {
 	if current.getState().IsLeaving() {
 		current.recordedDisks = c.recordedDisks.listDisks()
 	}
-	if err := saveState(c.FS, c.DataDirectory, current); err != nil {
-		c.Logger.Error("the host state will not survive a restart", "error", err)
-	}
+	return saveState(c.FS, c.DataDirectory, current)
 }
 
 func (c *Controller) saveOnSignal() {

@@ -43,6 +43,8 @@ type Change struct {
 	Cloud *notice.Notice `cbor:"-"`
 	// exitDeadline starts the drain of a shutdown.
 	exitDeadline time.Time
+	// retire starts a drain that nothing ends.
+	retire bool
 }
 
 // State is a host's operational state.
@@ -76,6 +78,7 @@ type stateInputs struct {
 	Version          int           `json:"version"`
 	Cordoned         bool          `json:"cordoned"`
 	Draining         bool          `json:"draining"`
+	Retired          bool          `json:"retired,omitempty"`
 	InjectedDeadline time.Time     `json:"injected_deadline,omitzero"`
 	CloudDeadline    time.Time     `json:"cloud_deadline,omitzero"`
 	Reported         reportedState `json:"reported,omitzero"`
@@ -138,7 +141,8 @@ func (s stateInputs) applyChange(change Change, now time.Time) stateInputs {
 	if change.WithdrawNotice {
 		s.InjectedDeadline = time.Time{}
 	}
-	s.Cordoned, s.Draining = s.Cordoned || change.Cordon, s.Draining || change.Drain
+	s.Retired = s.Retired || change.retire
+	s.Cordoned, s.Draining = s.Cordoned || change.Cordon, s.Draining || change.Drain || s.Retired
 	if change.Revoke {
 		s.InjectedDeadline = selectEarlier(s.InjectedDeadline, now.Add(change.Notice))
 	}

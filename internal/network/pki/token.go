@@ -87,6 +87,8 @@ type tokenClaims struct {
 	Nonce      uint64 `cbor:"6,keyasint,omitempty"`
 	Name       string `cbor:"7,keyasint,omitempty"`
 	Creator    string `cbor:"8,keyasint,omitempty"`
+	// Launch is set by SignLaunchToken.
+	Launch uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 func getKeyID(caHash []byte) KeyID { return KeyID(binary.BigEndian.Uint64(caHash)) }
@@ -126,6 +128,13 @@ func (t tokenType) parseToken(token string) (parsed parsedToken, err error) {
 		parsed.claims.ExpiryTime = int64(binary.BigEndian.Uint64(data))
 	}
 	return parsed, nil
+}
+
+func (t tokenType) signClaims(signer ed25519.PrivateKey, claims tokenClaims) (text string, id TokenID) {
+	prefix := t.prefix + "2."
+	body := append([]byte(prefix), wire.Encode(claims)...)
+	id = TokenID(computeID(body))
+	return prefix + base64.RawURLEncoding.EncodeToString(append(body, ed25519.Sign(signer, body)...)[len(prefix):]), id
 }
 
 // GetTokenClusterID returns the ID of the cluster that issued a join token, without verifying it.
@@ -217,8 +226,11 @@ func (a *Authority) verifyToken(expected tokenType, token string) (Token, error)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	id := TokenID(computeID(parsed.body))
-	if err := a.describeTokenLocked(id, parsed.claims).Validate(); err != nil {
+	described := a.describeTokenLocked(id, parsed.claims)
+	if err := described.Validate(); err != nil {
 		return Token{}, err
+	} else if parsed.claims.Launch != 0 {
+		return described, nil
 	}
 	return a.registerTokenLocked(id, parsed.claims), nil
 }
@@ -260,14 +272,14 @@ func (a *Authority) IssueToken(request TokenRequest) (IssuedToken, error) {
 		Role: request.Role, ExpiryTime: now.Add(request.TTL).Unix(), CAHash: caHash[:], Cluster: a.cluster,
 		CreateTime: now.Unix(), Nonce: ids.New[uint64](), Name: request.Name, Creator: request.Creator,
 	}
-	prefix := bearerTokenType.prefix + "2."
+	issuedType := bearerTokenType
 	if request.Role.IsJoin() {
-		prefix = joinTokenType.prefix + "2."
+		issuedType = joinTokenType
 	}
-	body := append([]byte(prefix), wire.Encode(claims)...)
+	text, id := issuedType.signClaims(key.signer, claims)
 	issued := IssuedToken{
-		ID:            a.registerTokenLocked(TokenID(computeID(body)), claims).ID,
-		Text:          prefix + base64.RawURLEncoding.EncodeToString(append(body, ed25519.Sign(key.signer, body)...)[len(prefix):]),
+		ID:            a.registerTokenLocked(id, claims).ID,
+		Text:          text,
 		CACertificate: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: key.certificate.Raw})),
 	}
 	if len(a.listTrustedKeysLocked()) > 1 {

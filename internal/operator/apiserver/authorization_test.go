@@ -19,7 +19,7 @@ import (
 )
 
 // readOnlyCalls is independent of the proto options, so that a wrong option fails the test.
-var readOnlyCalls = []protoreflect.Name{"GetVM", "ListVMs", "ListVMActivity", "ListAddressPools", "ListHosts", "ListTokens", "ListKeys", "GetHost", "PlanEvacuation", "GetStatus", "GetSettings", "ListEvents", "ListSnapshots", "ListImages", "ListRetainedObjects", "GetUsage", "ValidateVMSpec"}
+var readOnlyCalls = []protoreflect.Name{"GetVM", "ListVMs", "ListVMActivity", "ListAddressPools", "ListHostPools", "ListHosts", "ListTokens", "ListKeys", "GetHost", "PlanEvacuation", "GetStatus", "GetSettings", "ListEvents", "ListSnapshots", "ListImages", "ListRetainedObjects", "GetUsage", "ValidateVMSpec"}
 
 func listMethods() (methods []protoreflect.MethodDescriptor) {
 	descriptors := evacv1.File_evac_v1_evac_proto.Services().Get(0).Methods()

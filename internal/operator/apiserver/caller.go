@@ -104,6 +104,8 @@ func getSubject(request any) string {
 	switch request := request.(type) {
 	case interface{ GetSpec() *evacv1.VMSpec }:
 		return request.GetSpec().GetName()
+	case interface{ GetPool() *evacv1.HostPoolSpec }:
+		return request.GetPool().GetName()
 	case interface{ GetId() string }:
 		return request.GetId()
 	case interface{ GetPrefix() string }:

@@ -8,6 +8,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/control/poolcontrol/planner"
 	"evac/internal/disk/blockstore"
 )
 
@@ -21,7 +22,13 @@ const (
 // recordRefusal adds a capacity_needed event if createErr means that the fleet is too small.
 func (s *Server) recordRefusal(ctx context.Context, spec vmrecord.Spec, createErr error) {
 	isShortage := errors.Is(createErr, placement.ErrNoCapacity) || errors.Is(createErr, blockstore.ErrNoCapacity)
-	if !isShortage || s.isSlowerThanOthers() || !s.refusalLimiter.Allow() {
+	if !isShortage || s.isSlowerThanOthers() {
+		return
+	}
+	if s.PoolReporter != nil {
+		s.PoolReporter.RecordRefusal(spec.Name, planner.Resources{MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes})
+	}
+	if !s.refusalLimiter.Allow() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)

@@ -21,6 +21,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
+	"evac/internal/cluster/catalog/hostpool"
 	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -28,6 +29,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/backup"
+	"evac/internal/control/poolcontrol"
 	"evac/internal/control/provision"
 	"evac/internal/control/recovery"
 	"evac/internal/control/supervisor"
@@ -66,6 +68,8 @@ type Config struct {
 	Drivers     map[string]driver.Driver
 	Keys        *keysync.Service
 	Logger      *slog.Logger
+	// PoolReporter, unless nil, learns of refused creations.
+	PoolReporter *poolcontrol.Reporter
 	// IsSlow, unless nil, is hoststate.State.IsSlow of the local host.
 	IsSlow func() bool
 	// Failpoints is nil unless failpoints are enabled.
@@ -151,6 +155,9 @@ var errorCodes = []struct {
 	{addresspool.ErrInvalid, connect.CodeInvalidArgument},
 	{addresspool.ErrOverlap, connect.CodeAlreadyExists},
 	{addresspool.ErrNotFound, connect.CodeNotFound},
+	{hostpool.ErrInvalid, connect.CodeInvalidArgument},
+	{hostpool.ErrNotFound, connect.CodeNotFound},
+	{hostpool.ErrConflict, connect.CodeFailedPrecondition},
 	{catalog.ErrAddressTaken, connect.CodeAlreadyExists},
 	{provision.ErrExists, connect.CodeAlreadyExists},
 	{placement.ErrNoCapacity, connect.CodeResourceExhausted},

@@ -73,6 +73,7 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 		outages, vmSurvey := c.findOutages(ctx, entries, membership.ListAgents(c.Members))
 		s.Outages, s.HasSilentAgent = outages, shardSurvey.hasSilentAgent() || vmSurvey.hasSilentAgent()
 	})
+	reads.Go(func() { s.HostPools = c.readHostPools(ctx) })
 	hosts, err := c.ListHosts(ctx)
 	if reads.Wait(); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
+	"evac/internal/cluster/catalog/hostpool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/network/pki"
@@ -24,6 +25,7 @@ type Snapshot struct {
 	Outages      map[ids.VMID]Outage
 	Tokens       []pki.Token
 	AddressPools addresspool.Set
+	HostPools    hostpool.Overview
 	// MissingVMs are those that a recovery has reported, and no operator has dismissed. Some may be listed again.
 	MissingVMs catalog.MissingVMs
 	// HasObjectStore and IsDiskRiskAccepted are the settings that the observer knows.

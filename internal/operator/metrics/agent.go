@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/cluster/catalog"
 	"evac/internal/control/hostcontrol"
+	"evac/internal/control/poolcontrol"
 	"evac/internal/network/linksched"
 	"evac/internal/operator/cost"
 	"evac/internal/operator/problems"
@@ -30,7 +31,8 @@ type Agent struct {
 	Migrations *Migrations
 	Problems   *problems.Summarizer
 	Meter      *cost.Meter
-	// Overlay and Webhook may be nil.
+	// Overlay, Webhook and Pools may be nil.
+	Pools   *poolcontrol.Controller
 	Overlay *overlay.Endpoint
 	Webhook *webhook.Sender
 }
@@ -60,6 +62,7 @@ func (a Agent) Collect(samples chan<- prometheus.Metric) {
 	a.collectTraffic(samples)
 	a.collectRaft(samples)
 	a.collectCluster(samples)
+	collectHostPools(samples, a.Pools.GetOverview())
 	a.Migrations.collectSamples(samples)
 }
 

@@ -13,6 +13,8 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/agent"
+	"evac/internal/control/poolcontrol/provider"
+	"evac/internal/operator/apiserver"
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/webhook"
 	"evac/internal/route/gateway"
@@ -119,8 +121,16 @@ func TestRulesAndDocumentationMatchTheExportedMetrics(t *testing.T) {
 	exposition := querySource(metrics.Gateway{GetStats: func() gateway.Stats { return gateway.Stats{} }}, "/metrics").Body.String()
 	simulation.RunCluster(t, simulation.Options{Seed: 1, HostCount: 3, ConfigureNode: func(_ *simulation.Host, config *agent.NodeConfig) {
 		config.Webhook = &webhook.Config{URL: "http://receiver.test/", Transport: http.NewFileTransportFS(os.DirFS(t.TempDir()))}
+		config.PoolProviders = map[string]provider.Provider{"other": nil}
 	}}, func(_ *testing.T, c *simulation.Cluster) {
 		host := c.ListHosts()[0]
+		pool := &evacv1.HostPoolSpec{Name: "main", Provider: "absent", InstanceTypes: []string{"small"}, MaxHosts: 5}
+		_, err := simulation.CallAPI(host, (*apiserver.Server).PutHostPool, &evacv1.PutHostPoolRequest{Pool: pool})
+		c.RequireNoError(err)
+		waitUntilSumsEqual(c, map[string]float64{`evac_host_pool_max_hosts{pool="main"}`: 5, `evac_host_pool_ready_hosts{pool="main"}`: 0})
+		for _, other := range c.ListHosts() {
+			exposition += querySource(other.GetNode().Metrics, "/metrics").Body.String()
+		}
 		c.RequireNoError(host.Revoke(time.Hour))
 		exposition += querySource(host.GetNode().Metrics, "/metrics").Body.String()
 	})

@@ -51,6 +51,12 @@ const (
 	KindGroupShortOfVoters   Kind = "group_short_of_voters"
 	KindAntiAffinityViolated Kind = "anti_affinity_violated"
 	KindZonesUneven          Kind = "anti_affinity_zones_uneven"
+
+	KindHostPoolUncontrolled    Kind = "host_pool_uncontrolled"
+	KindHostPoolProviderFailing Kind = "host_pool_provider_failing"
+	KindHostPoolJoinsFailing    Kind = "host_pool_joins_failing"
+	KindHostPoolShort           Kind = "host_pool_short"
+	KindHostPoolInstanceSilent  Kind = "host_pool_instance_silent"
 )
 
 // Severity is the same for all problems of one kind.
@@ -72,6 +78,7 @@ const (
 	SubjectHost              SubjectType = "host"
 	SubjectVM                SubjectType = "vm"
 	SubjectCatalogShard      SubjectType = "catalog_shard"
+	SubjectHostPool          SubjectType = "host_pool"
 	SubjectAddress           SubjectType = "address"
 	SubjectAntiAffinityGroup SubjectType = "anti_affinity_group"
 )
@@ -121,6 +128,11 @@ var Definitions = []Definition{
 	{convertKind(health.KindNoticesUnreadable), SeverityWarning, "restore the host's access to its cloud's metadata service, or drain the host"},
 	{convertKind(health.KindAgentRestarting), SeverityWarning, "the agent's log gives the cause of each exit"},
 	{convertKind(health.KindHostSlow), SeverityWarning, "check the host's CPU time, packet loss and storage latency, or replace the host"},
+	{KindHostPoolUncontrolled, SeverityWarning, "start an on-demand agent with --pool-provider; until then no host is replaced"},
+	{KindHostPoolProviderFailing, SeverityWarning, "check the pool's options, and the controller's credentials and access to the provider"},
+	{KindHostPoolJoinsFailing, SeverityWarning, "read the agent's log on a new instance, and check its image and its route to the controllers"},
+	{KindHostPoolShort, SeverityWarning, "raise the limit or the quota, or add instance types; evac host-pool show lists the launches"},
+	{KindHostPoolInstanceSilent, SeverityWarning, "restart the agent, or, if no disk is lost, run evac host-pool terminate INSTANCE --force"},
 	{KindTooFewHosts, SeverityWarning, "add or uncordon hosts"},
 	{KindNoticeTooShort, SeverityWarning, "add hosts, at least two in the same zone, or move VMs away; evac host plan gives the projection"},
 	{KindNoSigningNode, SeverityWarning, "start a gateway or an on-demand agent with its data directory"},

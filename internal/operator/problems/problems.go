@@ -42,6 +42,7 @@ func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
 	f.checkAdmissions()
 	f.checkAccess()
 	f.checkAddressPools()
+	f.checkHostPools()
 	for index := range f.Hosts {
 		f.checkHost(&f.Hosts[index])
 	}

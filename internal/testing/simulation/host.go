@@ -44,6 +44,8 @@ const (
 type Host struct {
 	Name, Zone string
 	cluster    *Cluster
+	// poolInstance is agent.NodeConfig.PoolInstance.
+	poolInstance string
 	// process is nil while the host is down.
 	process atomic.Pointer[process]
 	// files is replaced under mu, at each crash.
@@ -92,11 +94,13 @@ type process struct {
 func (c *Cluster) AddHost() *Host { return c.AddHostInZone("") }
 
 // AddHostInZone starts a new host in zone, or in the next one if zone is empty.
-func (c *Cluster) AddHostInZone(zone string) *Host {
+func (c *Cluster) AddHostInZone(zone string) *Host { return c.addHost(zone, "") }
+
+func (c *Cluster) addHost(zone, poolInstance string) *Host {
 	c.mu.Lock()
 	index := c.addedHostCount
 	c.addedHostCount++
-	h := &Host{Name: fmt.Sprintf("host-%d", index), Zone: cmp.Or(zone, fmt.Sprintf("zone-%d", index%c.options.ZoneCount)), cluster: c}
+	h := &Host{Name: fmt.Sprintf("host-%d", index), Zone: cmp.Or(zone, fmt.Sprintf("zone-%d", index%c.options.ZoneCount)), cluster: c, poolInstance: poolInstance}
 	h.files.Store(vfs.NewCrashableMem())
 	c.hosts = append(c.hosts, h)
 	c.mu.Unlock()
@@ -259,6 +263,7 @@ func (h *Host) startProcessLocked() error {
 		FS: errorfs.Wrap(h.files.Load(), errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,
 		Authority: c.network.GetAuthority(), Transport: peers, Members: gossipDirectory{directory, p},
 		Drivers: map[string]driver.Driver{driverName: guestDriver{p}}, NewRegion: p.createRegion, Keeper: newGuestKeeper(p),
+		PoolInstance:    h.poolInstance,
 		OnGuestMemory:   func(region *memory.Region) { p.newRegions <- region },
 		StartNetwork:    func(groups *multiraft.Node) (agent.Network, error) { return p.startEndpoint(peers, groups), nil },
 		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: member.ExpectedNotice, JournalSegmentBytes: journalSegmentBytes,

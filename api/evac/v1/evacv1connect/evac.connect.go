@@ -133,6 +133,20 @@ const (
 	// EvacServiceDeleteAddressPoolsProcedure is the fully-qualified name of the EvacService's
 	// DeleteAddressPools RPC.
 	EvacServiceDeleteAddressPoolsProcedure = "/evac.v1.EvacService/DeleteAddressPools"
+	// EvacServicePutHostPoolProcedure is the fully-qualified name of the EvacService's PutHostPool RPC.
+	EvacServicePutHostPoolProcedure = "/evac.v1.EvacService/PutHostPool"
+	// EvacServiceListHostPoolsProcedure is the fully-qualified name of the EvacService's ListHostPools
+	// RPC.
+	EvacServiceListHostPoolsProcedure = "/evac.v1.EvacService/ListHostPools"
+	// EvacServicePauseHostPoolProcedure is the fully-qualified name of the EvacService's PauseHostPool
+	// RPC.
+	EvacServicePauseHostPoolProcedure = "/evac.v1.EvacService/PauseHostPool"
+	// EvacServiceDeleteHostPoolProcedure is the fully-qualified name of the EvacService's
+	// DeleteHostPool RPC.
+	EvacServiceDeleteHostPoolProcedure = "/evac.v1.EvacService/DeleteHostPool"
+	// EvacServiceTerminatePoolInstanceProcedure is the fully-qualified name of the EvacService's
+	// TerminatePoolInstance RPC.
+	EvacServiceTerminatePoolInstanceProcedure = "/evac.v1.EvacService/TerminatePoolInstance"
 	// EvacServiceListHostsProcedure is the fully-qualified name of the EvacService's ListHosts RPC.
 	EvacServiceListHostsProcedure = "/evac.v1.EvacService/ListHosts"
 	// EvacServiceGetHostProcedure is the fully-qualified name of the EvacService's GetHost RPC.
@@ -260,6 +274,15 @@ type EvacServiceClient interface {
 	// Deletes the pools inside a prefix. Their VMs keep their addresses, and have no home zone.
 	// FAILED_PRECONDITION if a VM uses one of their public addresses.
 	DeleteAddressPools(context.Context, *v1.DeleteAddressPoolsRequest) (*v1.DeleteAddressPoolsResponse, error)
+	// Creates a host pool, or replaces its spec. That keeps a pause, and ends a deletion.
+	PutHostPool(context.Context, *v1.PutHostPoolRequest) (*v1.PutHostPoolResponse, error)
+	ListHostPools(context.Context, *v1.ListHostPoolsRequest) (*v1.ListHostPoolsResponse, error)
+	// Sets whether the pool may launch hosts and start drains.
+	PauseHostPool(context.Context, *v1.PauseHostPoolRequest) (*v1.PauseHostPoolResponse, error)
+	// Starts to drain and terminate the pool's hosts. The pool is listed until all are gone.
+	DeleteHostPool(context.Context, *v1.DeleteHostPoolRequest) (*v1.DeleteHostPoolResponse, error)
+	// Lets the controller terminate an instance that may hold data. FAILED_PRECONDITION if its agent runs.
+	TerminatePoolInstance(context.Context, *v1.TerminatePoolInstanceRequest) (*v1.TerminatePoolInstanceResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -539,6 +562,37 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(evacServiceMethods.ByName("DeleteAddressPools")),
 			connect.WithClientOptions(opts...),
 		),
+		putHostPool: connect.NewClient[v1.PutHostPoolRequest, v1.PutHostPoolResponse](
+			httpClient,
+			baseURL+EvacServicePutHostPoolProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("PutHostPool")),
+			connect.WithClientOptions(opts...),
+		),
+		listHostPools: connect.NewClient[v1.ListHostPoolsRequest, v1.ListHostPoolsResponse](
+			httpClient,
+			baseURL+EvacServiceListHostPoolsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListHostPools")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		pauseHostPool: connect.NewClient[v1.PauseHostPoolRequest, v1.PauseHostPoolResponse](
+			httpClient,
+			baseURL+EvacServicePauseHostPoolProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("PauseHostPool")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteHostPool: connect.NewClient[v1.DeleteHostPoolRequest, v1.DeleteHostPoolResponse](
+			httpClient,
+			baseURL+EvacServiceDeleteHostPoolProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DeleteHostPool")),
+			connect.WithClientOptions(opts...),
+		),
+		terminatePoolInstance: connect.NewClient[v1.TerminatePoolInstanceRequest, v1.TerminatePoolInstanceResponse](
+			httpClient,
+			baseURL+EvacServiceTerminatePoolInstanceProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("TerminatePoolInstance")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[v1.ListHostsRequest, v1.ListHostsResponse](
 			httpClient,
 			baseURL+EvacServiceListHostsProcedure,
@@ -704,6 +758,11 @@ type evacServiceClient struct {
 	createAddressPools    *connect.Client[v1.CreateAddressPoolsRequest, v1.CreateAddressPoolsResponse]
 	listAddressPools      *connect.Client[v1.ListAddressPoolsRequest, v1.ListAddressPoolsResponse]
 	deleteAddressPools    *connect.Client[v1.DeleteAddressPoolsRequest, v1.DeleteAddressPoolsResponse]
+	putHostPool           *connect.Client[v1.PutHostPoolRequest, v1.PutHostPoolResponse]
+	listHostPools         *connect.Client[v1.ListHostPoolsRequest, v1.ListHostPoolsResponse]
+	pauseHostPool         *connect.Client[v1.PauseHostPoolRequest, v1.PauseHostPoolResponse]
+	deleteHostPool        *connect.Client[v1.DeleteHostPoolRequest, v1.DeleteHostPoolResponse]
+	terminatePoolInstance *connect.Client[v1.TerminatePoolInstanceRequest, v1.TerminatePoolInstanceResponse]
 	listHosts             *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
 	getHost               *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
 	revokeHost            *connect.Client[v1.RevokeHostRequest, v1.RevokeHostResponse]
@@ -1046,6 +1105,51 @@ func (c *evacServiceClient) DeleteAddressPools(ctx context.Context, req *v1.Dele
 	return nil, err
 }
 
+// PutHostPool calls evac.v1.EvacService.PutHostPool.
+func (c *evacServiceClient) PutHostPool(ctx context.Context, req *v1.PutHostPoolRequest) (*v1.PutHostPoolResponse, error) {
+	response, err := c.putHostPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListHostPools calls evac.v1.EvacService.ListHostPools.
+func (c *evacServiceClient) ListHostPools(ctx context.Context, req *v1.ListHostPoolsRequest) (*v1.ListHostPoolsResponse, error) {
+	response, err := c.listHostPools.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PauseHostPool calls evac.v1.EvacService.PauseHostPool.
+func (c *evacServiceClient) PauseHostPool(ctx context.Context, req *v1.PauseHostPoolRequest) (*v1.PauseHostPoolResponse, error) {
+	response, err := c.pauseHostPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteHostPool calls evac.v1.EvacService.DeleteHostPool.
+func (c *evacServiceClient) DeleteHostPool(ctx context.Context, req *v1.DeleteHostPoolRequest) (*v1.DeleteHostPoolResponse, error) {
+	response, err := c.deleteHostPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TerminatePoolInstance calls evac.v1.EvacService.TerminatePoolInstance.
+func (c *evacServiceClient) TerminatePoolInstance(ctx context.Context, req *v1.TerminatePoolInstanceRequest) (*v1.TerminatePoolInstanceResponse, error) {
+	response, err := c.terminatePoolInstance.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListHosts calls evac.v1.EvacService.ListHosts.
 func (c *evacServiceClient) ListHosts(ctx context.Context, req *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -1301,6 +1405,15 @@ type EvacServiceHandler interface {
 	// Deletes the pools inside a prefix. Their VMs keep their addresses, and have no home zone.
 	// FAILED_PRECONDITION if a VM uses one of their public addresses.
 	DeleteAddressPools(context.Context, *v1.DeleteAddressPoolsRequest) (*v1.DeleteAddressPoolsResponse, error)
+	// Creates a host pool, or replaces its spec. That keeps a pause, and ends a deletion.
+	PutHostPool(context.Context, *v1.PutHostPoolRequest) (*v1.PutHostPoolResponse, error)
+	ListHostPools(context.Context, *v1.ListHostPoolsRequest) (*v1.ListHostPoolsResponse, error)
+	// Sets whether the pool may launch hosts and start drains.
+	PauseHostPool(context.Context, *v1.PauseHostPoolRequest) (*v1.PauseHostPoolResponse, error)
+	// Starts to drain and terminate the pool's hosts. The pool is listed until all are gone.
+	DeleteHostPool(context.Context, *v1.DeleteHostPoolRequest) (*v1.DeleteHostPoolResponse, error)
+	// Lets the controller terminate an instance that may hold data. FAILED_PRECONDITION if its agent runs.
+	TerminatePoolInstance(context.Context, *v1.TerminatePoolInstanceRequest) (*v1.TerminatePoolInstanceResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -1576,6 +1689,37 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(evacServiceMethods.ByName("DeleteAddressPools")),
 		connect.WithHandlerOptions(opts...),
 	)
+	evacServicePutHostPoolHandler := connect.NewUnaryHandlerSimple(
+		EvacServicePutHostPoolProcedure,
+		svc.PutHostPool,
+		connect.WithSchema(evacServiceMethods.ByName("PutHostPool")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListHostPoolsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListHostPoolsProcedure,
+		svc.ListHostPools,
+		connect.WithSchema(evacServiceMethods.ByName("ListHostPools")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServicePauseHostPoolHandler := connect.NewUnaryHandlerSimple(
+		EvacServicePauseHostPoolProcedure,
+		svc.PauseHostPool,
+		connect.WithSchema(evacServiceMethods.ByName("PauseHostPool")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDeleteHostPoolHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDeleteHostPoolProcedure,
+		svc.DeleteHostPool,
+		connect.WithSchema(evacServiceMethods.ByName("DeleteHostPool")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceTerminatePoolInstanceHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceTerminatePoolInstanceProcedure,
+		svc.TerminatePoolInstance,
+		connect.WithSchema(evacServiceMethods.ByName("TerminatePoolInstance")),
+		connect.WithHandlerOptions(opts...),
+	)
 	evacServiceListHostsHandler := connect.NewUnaryHandlerSimple(
 		EvacServiceListHostsProcedure,
 		svc.ListHosts,
@@ -1775,6 +1919,16 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceListAddressPoolsHandler.ServeHTTP(w, r)
 		case EvacServiceDeleteAddressPoolsProcedure:
 			evacServiceDeleteAddressPoolsHandler.ServeHTTP(w, r)
+		case EvacServicePutHostPoolProcedure:
+			evacServicePutHostPoolHandler.ServeHTTP(w, r)
+		case EvacServiceListHostPoolsProcedure:
+			evacServiceListHostPoolsHandler.ServeHTTP(w, r)
+		case EvacServicePauseHostPoolProcedure:
+			evacServicePauseHostPoolHandler.ServeHTTP(w, r)
+		case EvacServiceDeleteHostPoolProcedure:
+			evacServiceDeleteHostPoolHandler.ServeHTTP(w, r)
+		case EvacServiceTerminatePoolInstanceProcedure:
+			evacServiceTerminatePoolInstanceHandler.ServeHTTP(w, r)
 		case EvacServiceListHostsProcedure:
 			evacServiceListHostsHandler.ServeHTTP(w, r)
 		case EvacServiceGetHostProcedure:
@@ -1968,6 +2122,26 @@ func (UnimplementedEvacServiceHandler) ListAddressPools(context.Context, *v1.Lis
 
 func (UnimplementedEvacServiceHandler) DeleteAddressPools(context.Context, *v1.DeleteAddressPoolsRequest) (*v1.DeleteAddressPoolsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteAddressPools is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) PutHostPool(context.Context, *v1.PutHostPoolRequest) (*v1.PutHostPoolResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.PutHostPool is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListHostPools(context.Context, *v1.ListHostPoolsRequest) (*v1.ListHostPoolsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListHostPools is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) PauseHostPool(context.Context, *v1.PauseHostPoolRequest) (*v1.PauseHostPoolResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.PauseHostPool is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DeleteHostPool(context.Context, *v1.DeleteHostPoolRequest) (*v1.DeleteHostPoolResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteHostPool is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) TerminatePoolInstance(context.Context, *v1.TerminatePoolInstanceRequest) (*v1.TerminatePoolInstanceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.TerminatePoolInstance is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {

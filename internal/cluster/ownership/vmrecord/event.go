@@ -47,6 +47,9 @@ const (
 	EventRestartExpected  EventType = "restart_expected"
 	EventDraining         EventType = "draining"
 	EventRollout          EventType = "rollout"
+	EventHostLaunched     EventType = "host_launched"
+	EventHostLaunchFailed EventType = "host_launch_failed"
+	EventHostTerminated   EventType = "host_terminated"
 )
 
 // EventTypes lists every EventType.
@@ -55,6 +58,7 @@ var EventTypes = []EventType{
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
 	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventHostDegraded, EventHostRecovered, EventConflict, EventCatalogRecovered,
 	EventAPIChange, EventMoveComing, EventRestartExpected, EventRecoveryBlocked, EventDraining, EventRollout,
+	EventHostLaunched, EventHostLaunchFailed, EventHostTerminated,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.

@@ -1,0 +1,132 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"evac/internal/cluster/catalog/hostpool"
+)
+
+// drainTimeout ends a drain that does not complete. The host is then left alone for as long again.
+const drainTimeout = 30 * time.Minute
+
+func (p *pool) hasDrainTimedOut(instance hostpool.Instance) bool {
+	age := p.Now.Sub(instance.DrainTime)
+	return age >= drainTimeout && age < 2*drainTimeout
+}
+
+// reviewDrains repeats the committed drains that have not reached their hosts, and ends those that the pool can no longer afford.
+func (p *pool) reviewDrains() {
+	for _, instance := range p.instances {
+		host, isReporting := p.hostsByInstance[instance.ID]
+		if instance.State != hostpool.StateDraining || !isReporting || host.IsReleased || host.Condition > Draining {
+			continue
+		}
+		isVoluntary := instance.DrainReason != hostpool.ReasonUnhealthy
+		isNeeded := p.countMissingHosts(nil) > 0 || p.lacksRoomForVMs()
+		if isVoluntary && (isNeeded || p.Now.Sub(instance.DrainTime) >= drainTimeout) {
+			p.plan.Resumptions = append(p.plan.Resumptions, instance)
+			p.explainAction("End the drain of %s, because it is needed again or has taken %v.", instance.ID, drainTimeout)
+			// It is no candidate for another drain until the catalog has its resumption.
+			p.addPending(instance.Offering, 1)
+			continue
+		}
+		if p.drainCount++; host.Condition != Draining {
+			p.plan.Drains = append(p.plan.Drains, instance)
+		}
+	}
+}
+
+// lacksRoomForVMs disregards the headroom.
+func (b *balance) lacksRoomForVMs() bool {
+	return !b.joined.Add(b.pending, 1).covers(b.demand) || b.holderCount+b.pendingHolderCount < b.getRequiredHolderCount()
+}
+
+// canSpare reports whether the joined hosts suffice without the staying instance.
+func (p *pool) canSpare(instance hostpool.Instance) bool {
+	supply := p.getSupply(p.hostsByInstance[instance.ID])
+	hasRoom := p.joined.Add(supply, -1).covers(p.required) && p.holderCount-p.countHolders(supply) >= p.getRequiredHolderCount()
+	return hasRoom && (p.spec.IsDeleting || len(p.staying) > p.spec.Limits.MinHosts)
+}
+
+// compareDrainOrder puts recommended hosts first, then on-demand ones, those of the fullest zone, and the emptiest.
+func (p *pool) compareDrainOrder(a, b hostpool.Instance) int {
+	getRank := func(instance hostpool.Instance) int {
+		switch {
+		case p.getReplacementReason(instance) == hostpool.ReasonRecommendation:
+			return 0
+		case p.getReplacementReason(instance) == hostpool.ReasonReturnToSpot:
+			return 1
+		case instance.Offering.Lifecycle == hostpool.OnDemand:
+			return 2
+		}
+		return 3
+	}
+	return cmp.Or(
+		cmp.Compare(getRank(a), getRank(b)), cmp.Compare(p.zoneCounts[b.Offering.Zone], p.zoneCounts[a.Offering.Zone]),
+		cmp.Compare(p.hostsByInstance[a.ID].Used.MemoryBytes, p.hostsByInstance[b.ID].Used.MemoryBytes), cmp.Compare(a.ID, b.ID))
+}
+
+func (p *pool) addDrain(instance hostpool.Instance, reason hostpool.Reason) {
+	p.addTransition(hostpool.Transition{Instance: instance.ID, State: hostpool.StateDraining, Reason: reason})
+	p.explainAction("Drain %s because of: %s.", instance.ID, reason)
+	p.drainCount++
+}
+
+func (p *pool) canStartDrain() bool {
+	return !p.spec.IsPaused && p.drainCount < p.spec.Limits.MaxDrains
+}
+
+func (p *pool) listSpareInstances() []hostpool.Instance {
+	return slices.DeleteFunc(slices.Clone(p.staying), func(instance hostpool.Instance) bool {
+		return instance.State != hostpool.StateJoined || p.hasDrainTimedOut(instance) || !p.canSpare(instance)
+	})
+}
+
+func (p *pool) startDrains() {
+	if !p.IsDemandComplete || p.shortage != (Resources{}) || !p.joined.covers(p.required) {
+		p.explainBlockedDeletion()
+		return
+	}
+	for _, instance := range p.instances {
+		host, isReporting := p.hostsByInstance[instance.ID]
+		if instance.State == hostpool.StateJoined && isReporting && host.Condition == Unhealthy && p.canStartDrain() {
+			p.addDrain(instance, hostpool.ReasonUnhealthy)
+		}
+	}
+	for spare := p.listSpareInstances(); len(spare) > 0; spare = p.listSpareInstances() {
+		instance := slices.MinFunc(spare, p.compareDrainOrder)
+		reason := p.selectDrainReason(instance)
+		if reason == "" || !p.canStartDrain() {
+			break
+		}
+		p.addDrain(instance, reason)
+		p.addJoined(p.hostsByInstance[instance.ID], -1)
+		p.staying = slices.DeleteFunc(p.staying, func(other hostpool.Instance) bool { return other.ID == instance.ID })
+		p.zoneCounts[instance.Offering.Zone]--
+	}
+	p.explainBlockedDeletion()
+}
+
+// selectDrainReason takes a spare instance, and returns "" while its surplus is too recent.
+func (p *pool) selectDrainReason(instance hostpool.Instance) hostpool.Reason {
+	if p.spec.IsDeleting {
+		return hostpool.ReasonDeletion
+	} else if reason := p.getReplacementReason(instance); reason != "" {
+		return reason
+	}
+	since := cmp.Or(p.SurplusSince[p.spec.Name], p.Now)
+	p.plan.SurplusSince[p.spec.Name] = since
+	if remaining := p.spec.Timing.ConsolidateAfter - p.Now.Sub(since); remaining > 0 {
+		p.explainAction("Drain %s in %v if the surplus lasts.", instance.ID, remaining.Round(time.Second))
+		return ""
+	}
+	return hostpool.ReasonSurplus
+}
+
+func (p *pool) explainBlockedDeletion() {
+	if p.spec.IsDeleting && len(p.staying) > 0 && p.drainCount == 0 {
+		p.status.Shortage = "its deletion waits until other hosts have room for the VMs and their disks"
+	}
+}

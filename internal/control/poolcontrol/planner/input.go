@@ -1,0 +1,148 @@
+// Package planner decides what the controller of the host pools does next. MakePlan is a pure function.
+//
+// For memory and for disk space, deficit = demand + headroom - supply. All pools share that balance, and launch in order of name.
+//
+//   - Demand is all VMs and the refused creations.
+//   - Headroom is the capacity of the largest wave of any pool, and at least the hosts' evacuation reserve.
+//   - Supply is the launches in flight and the hosts that answer and stay, also those of no pool.
+//
+// A cluster with a disk also needs three hosts that can hold its replicas.
+//
+// A deficit is launched at once: as spot in the zones with the fewest hosts, and otherwise on demand. A host that should
+// go, because of a recommendation or because it is an old on-demand one, is replaced by spot only. No drain starts
+// unless the joined hosts cover demand and headroom without the drained one.
+package planner
+
+import (
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/control/poolcontrol/provider"
+)
+
+// Resources is an amount of guest memory and of space for disk replicas.
+type Resources struct {
+	MemoryBytes int64 `cbor:"1,keyasint,omitempty"`
+	DiskBytes   int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Add returns r + factor*other.
+func (r Resources) Add(other Resources, factor int) Resources {
+	return Resources{r.MemoryBytes + other.MemoryBytes*int64(factor), r.DiskBytes + other.DiskBytes*int64(factor)}
+}
+
+func (r Resources) selectLarger(other Resources) Resources {
+	return Resources{max(r.MemoryBytes, other.MemoryBytes), max(r.DiskBytes, other.DiskBytes)}
+}
+
+func (r Resources) covers(other Resources) bool { return r.selectLarger(other) == r }
+
+// countUnits returns how many times unit is needed to cover r. It is negative for a surplus of a whole unit.
+func (r Resources) countUnits(unit Resources) int {
+	divideUp := func(amount, size int64) int {
+		if size = max(size, 1); amount > 0 {
+			amount += size - 1
+		}
+		return int(amount / size)
+	}
+	return max(divideUp(r.MemoryBytes, unit.MemoryBytes), divideUp(r.DiskBytes, unit.DiskBytes))
+}
+
+// Condition summarizes the state of a host.
+type Condition uint8
+
+// The values are part of the wire format.
+const (
+	Ready Condition = iota
+	// Recommended hosts have their cloud's advice to leave.
+	Recommended
+	// Cordoned hosts keep what they have.
+	Cordoned
+	// Unhealthy hosts are being emptied because of their health.
+	Unhealthy
+	Draining
+	// Exiting hosts are expected back.
+	Exiting
+	Revoked
+	// Overdue hosts still run after the deadline of their notice.
+	Overdue
+)
+
+// Host is an agent's report about itself.
+type Host struct {
+	ID   ids.HostID `cbor:"1,keyasint,omitempty"`
+	Name string     `cbor:"2,keyasint,omitempty"`
+	// Instance is empty unless a pool has launched the host.
+	Instance  string    `cbor:"3,keyasint,omitempty"`
+	Condition Condition `cbor:"4,keyasint,omitempty"`
+	Capacity  Resources `cbor:"5,keyasint,omitzero"`
+	Used      Resources `cbor:"6,keyasint,omitzero"`
+	// ReserveBytes is the memory that new VMs cannot use.
+	ReserveBytes int64 `cbor:"7,keyasint,omitempty"`
+	// UnplacedBytes is the memory of the VMs that must leave and have no target.
+	UnplacedBytes int64 `cbor:"8,keyasint,omitempty"`
+	// Refused has the size of each VM whose creation the agent has recently refused.
+	Refused    []Resources `cbor:"9,keyasint,omitempty"`
+	IsReleased bool        `cbor:"10,keyasint,omitempty"`
+}
+
+// Demand describes the VMs of the catalog.
+type Demand struct {
+	// Resources has the memory of the VMs that should run, and all replicas of all disks.
+	Resources
+	// RunningCount, SmallestBytes and LargestBytes describe the memory of the VMs that should run.
+	RunningCount                int
+	SmallestBytes, LargestBytes int64
+	// LargestDiskBytes is the size of one replica.
+	LargestDiskBytes int64
+}
+
+// Merge returns the demand of the VMs of both.
+func (d Demand) Merge(other Demand) Demand {
+	if d.RunningCount == 0 || other.RunningCount > 0 && other.SmallestBytes < d.SmallestBytes {
+		d.SmallestBytes = other.SmallestBytes
+	}
+	d.Resources, d.RunningCount = d.Add(other.Resources, 1), d.RunningCount+other.RunningCount
+	d.LargestBytes, d.LargestDiskBytes = max(d.LargestBytes, other.LargestBytes), max(d.LargestDiskBytes, other.LargestDiskBytes)
+	return d
+}
+
+// getUsable subtracts the memory that is left over on a full host: exactly for VMs of one size, and otherwise half of a mean VM.
+func (d Demand) getUsable(capacity Resources) Resources {
+	switch {
+	case d.RunningCount == 0 || d.SmallestBytes <= 0:
+	case capacity.MemoryBytes < d.SmallestBytes || d.SmallestBytes == d.LargestBytes:
+		capacity.MemoryBytes -= capacity.MemoryBytes % d.SmallestBytes
+	default:
+		capacity.MemoryBytes = max(d.SmallestBytes, capacity.MemoryBytes-d.MemoryBytes/int64(2*d.RunningCount))
+	}
+	return capacity
+}
+
+// Input is everything on which a plan depends.
+type Input struct {
+	Now     time.Time
+	Specs   hostpool.Set
+	Records hostpool.Records
+	// Offerings is keyed by pool.
+	Offerings map[string][]provider.Offering
+	// Hosts holds the agents that answer.
+	Hosts  []Host
+	Demand Demand
+	// IsDemandComplete is false while a catalog shard has not been read recently. No drain starts then.
+	IsDemandComplete bool
+	// SurplusSince is that of the previous Plan.
+	SurplusSince map[string]time.Time
+}
+
+// Plan is what to do now. Making a plan again after its changes are committed does not repeat them.
+type Plan struct {
+	// Changes are for the catalog. Their launches lack an ID and seeds.
+	Changes []hostpool.Change
+	// Drains, Resumptions and Retirements are calls to the hosts of these instances. The catalog learns of the last two afterwards.
+	Drains, Resumptions, Retirements []hostpool.Instance
+	Statuses                         map[string]hostpool.Status
+	// SurplusSince has the time from which each pool has had a host too many without a break.
+	SurplusSince map[string]time.Time
+}

@@ -1,0 +1,72 @@
+// Package provider defines how a pool controller reaches a cloud, and the JSON protocol of providers in other processes.
+package provider
+
+import (
+	"context"
+	"net/netip"
+
+	"evac/internal/cluster/catalog/hostpool"
+)
+
+// The keys of the tags of every instance.
+const (
+	TagCluster = "evac-cluster"
+	TagPool    = "evac-pool"
+	TagLaunch  = "evac-launch"
+)
+
+// Provider launches and terminates instances. Its methods are safe for concurrent use.
+type Provider interface {
+	// ListOfferings returns the offerings of the pool's instance types, whether or not they have capacity now.
+	ListOfferings(ctx context.Context, pool Pool) ([]Offering, error)
+	// LaunchInstances is idempotent in request.Token, and may launch fewer than request.Count. An error means an unknown outcome.
+	LaunchInstances(ctx context.Context, pool Pool, request LaunchRequest) (LaunchResult, error)
+	// ListInstances returns the instances that have all of the pool's tags. It may be outdated by hostpool.ConsistencyDelay.
+	ListInstances(ctx context.Context, pool Pool) ([]Instance, error)
+	// TerminateInstance is idempotent. It must not terminate an instance that lacks the pool's tags.
+	TerminateInstance(ctx context.Context, pool Pool, id string) error
+}
+
+// Pool is the part of a pool's spec that concerns its provider.
+type Pool struct {
+	// Tags has TagCluster and TagPool.
+	Tags          map[string]string `json:"tags"`
+	Options       map[string]string `json:"options,omitempty"`
+	InstanceTypes []string          `json:"instance_types,omitempty"`
+}
+
+// Offering has the capacities that the agent of such an instance is expected to have.
+type Offering struct {
+	hostpool.Offering
+	MemoryBytes int64 `json:"memory_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"`
+}
+
+// LaunchRequest is equal in every repetition of a launch.
+type LaunchRequest struct {
+	// Token is the idempotency token, and the value of each instance's TagLaunch.
+	Token string `json:"token"`
+	Count int    `json:"count"`
+	// Offerings is in order of preference. They have one zone and one lifecycle.
+	Offerings []hostpool.Offering `json:"offerings"`
+	// JoinToken and Seeds are the content of the agent's --token-file and its --join.
+	JoinToken string   `json:"join_token"`
+	Seeds     []string `json:"seeds"`
+}
+
+// LaunchResult is the final outcome of a launch.
+type LaunchResult struct {
+	Instances []Instance         `json:"instances,omitempty"`
+	Failures  []hostpool.Failure `json:"failures,omitempty"`
+}
+
+// Instance is one machine.
+type Instance struct {
+	ID string `json:"id"`
+	// Launch is the value of TagLaunch.
+	Launch string `json:"launch"`
+	hostpool.Offering
+	// Address is that of the agent's --listen. It may be missing at first, and the host cannot join without it.
+	Address      netip.Addr `json:"address,omitzero"`
+	IsTerminated bool       `json:"terminated,omitempty"`
+}
