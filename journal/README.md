@@ -96,7 +96,6 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 
 - [Consensus: one event loop and one writer](consensus/consensus-event-loop.md)
 - [Reports about voters and releases that led to no change](consensus/consensus-limits.md)
-- [A crash during a partition between two zones stops some groups](consensus/crash-in-a-partial-partition.md)
 - [Dead hubs delay a revocation](consensus/dead-hubs.md)
 - [A revoked host is released late when four hosts stay](consensus/fifth-voter-release.md)
 - [The guest of a deleted VM kept running](consensus/guest-without-group.md)
@@ -108,6 +107,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A partition between two zones restarted healthy VMs](consensus/partial-partitions.md)
 - [Peer transport](consensus/peer-transport.md)
 - [A relayed commit made the pause 0.5 s](consensus/relayed-commit.md)
+- [One relay in the transport, in place of a rule for each partial partition](consensus/relays.md)
 - [A test expected a host to stay that no group needed](consensus/release-without-successor.md)
 - [Two short cuts that counted as one long one](consensus/repeated-disk-cuts.md)
 - [VMs restarted on hosts that reached none of their replicas](consensus/restart-cut-from-the-disk.md)

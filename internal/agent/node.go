@@ -205,6 +205,9 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Liveness = monitor
 	n.cleanup.pushCloser(monitor.Close)
 	quorumcheck.Serve(t, monitor)
+	t.EnableRelays(func(peer ids.HostID) []ids.HostID {
+		return hoststate.View{Members: config.Members, Liveness: monitor}.ListRelays(member.ID, peer)
+	})
 	raftDirectory, diskDirectory := datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.Disks.GetPath(config.FS, config.DataDirectory)
 	ballast, err := health.OpenBallast(config.FS, raftDirectory)
 	if err != nil {
@@ -330,7 +333,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 
 	n.Reconciler = reconciler.Start(reconciler.Config{
 		Transport: t, Groups: n.Groups, Liveness: monitor, Placer: placer, Catalog: catalogClient,
-		Provisioner: provisioner, IsCutFromGateways: n.Health.IsCutFromGateways, ListUnconfirmedVMs: n.Supervisor.ListUnconfirmedVMs, Logger: logger,
+		Provisioner: provisioner, ListUnconfirmedVMs: n.Supervisor.ListUnconfirmedVMs, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Reconciler.Close)
 	poolReporter := poolcontrol.StartReporter(n.Controller, config.PoolInstance)

@@ -1,5 +1,7 @@
 # A VM that was cut from its disk was never evicted
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** an independent test of the fix for [zone majorities](zone-majority.md) (a model).
 
 **Symptom.** One zone had all replicas, and the others no room. It was cut from the owners' zone. Their VMs stayed `running` without a write for 90 s; before that fix they restarted after 7 s.

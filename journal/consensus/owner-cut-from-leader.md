@@ -1,5 +1,7 @@
 # One cut link kept a VM down after its host had rebooted
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** two independent tests of failover (models). The VM stayed `running` and down until the link between its host and its group's leader returned.
 
 **Cause.** Only the owner's answer to a sync proves a restart, and only the leader sent syncs. The other voters heard the host, so they

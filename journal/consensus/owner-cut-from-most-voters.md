@@ -1,5 +1,7 @@
 # Two cut links restarted a healthy VM
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** an independent check of client histories (a model), in three runs that cut five random links between nine hosts.
 
 **Symptom.** An owner was cut from most of its voters, by two links or by a link and a partition between zones. It reached other hosts and the gateways, and was evicted after 4 s.

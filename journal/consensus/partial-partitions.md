@@ -1,5 +1,7 @@
 # A partition between two zones restarted healthy VMs
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** an independent check of client histories (a model). With zones b and c cut from each other, and zone a reaching both,
 2 to 5 of 12 evacuated VMs were evicted from their healthy targets, and up to 5 of 12 that never moved.
 

@@ -1,5 +1,7 @@
 # Two short cuts that counted as one long one
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** an independent test of evictions (a model). An owner was cut from its replicas three times for 12 s, under a second apart. Some VMs with a failover timeout of 20 s restarted.
 
 **Cause.** Only a check that found the disk reachable ended the [cut](owner-cut-from-its-disk.md), and voters asked for checks only while they had lost the owner.

@@ -1,5 +1,7 @@
 # VMs restarted on hosts that reached none of their replicas
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** an independent test of the core (a model). Two zones were cut from each other, the replicas had moved to the writer's side, and its host crashed.
 Three of six VMs went to the far zone and stayed `pending` until the partition ended, beside hosts with room that reached both copies.
 

@@ -1,5 +1,7 @@
 # Two cut links restarted a VM with three voters
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** a check of client histories (a model's), which cut five random links between nine hosts and counts any restart as needless.
 
 **Trace.** The VM had moved to its owner 0.1 s before the cuts. Two of them separated that owner from the leader and from one other host. The leader evicted it 4.0 s later, without the 0.5 s that a question

@@ -1,5 +1,7 @@
 # One zone's majority restarted a healthy VM
 
+A [relay in the transport](relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** an independent check of client histories (a model), with three voters.
 
 **Symptom.** Two zones were cut from each other, and both reached the third. A VM was evicted from a healthy host after 4 s.

@@ -1,5 +1,7 @@
 # An owner without gateways that kept its VMs
 
+A [relay in the transport](../consensus/relays.md) has replaced the rules for cut links in this entry.
+
 **Found by** an independent test of evictions (a model). An owner lost everything outside its zone, whose other hosts were full. Its VMs stayed `running` and unreachable beside empty hosts.
 
 **Cause.** One voter's contact and a working disk [keep an owner](../consensus/owner-cut-from-most-voters.md). Nothing asked about its clients. Before that rule, the same happened only under a leader that heard the owner.

@@ -77,3 +77,8 @@ The 32 s stall came from a peak that counted for up to a minute, whatever had ca
 
 A tracker held only "avoided", so one returned probe ended an evacuation. It now holds the severity that it has reached, unless most hosts become degraded. Slow hosts drain in batches by
 their rank among the gossiped ones. The existing limit for lost gateways was unsuitable: it stops all evacuations once more than 1% of the hosts have the condition.
+
+## A starvation that begins with a stop of over 4 s
+
+A crash can be told from it, because a starved host's kernel acknowledges. A freeze cannot: in both cases the kernel answers and no process of the host does, and a CPU limit
+on the agent's cgroup stops the keeper too. So the choice is between these VMs and a restart within 10 s of every freeze, which the scenarios require. The default stays. A VM's `failover_timeout` makes the other choice.

@@ -89,6 +89,8 @@ type outgoingHeartbeat struct {
 type effects struct {
 	heartbeats []outgoingHeartbeat
 	changed    []ids.HostID
+	// late hosts have missed a heartbeat, so their paths may be cut.
+	late []ids.HostID
 }
 
 // Monitor tracks the status of watched hosts. Its methods are safe for concurrent use.
@@ -317,6 +319,7 @@ func (m *Monitor) handleTimer() {
 			}
 			if silence > maxEchoAge {
 				flags = flagReplyRequested
+				pending.late = append(pending.late, host)
 			}
 		}
 		if isTick {
@@ -450,6 +453,9 @@ func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer,
 }
 
 func (m *Monitor) applyEffects(pending effects) {
+	for _, host := range pending.late {
+		m.transport.SearchRoute(host)
+	}
 	for _, outgoing := range pending.heartbeats {
 		m.transport.SendDatagram(outgoing.to, outgoing.heartbeat.encode())
 	}

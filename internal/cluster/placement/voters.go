@@ -94,18 +94,6 @@ func (p *Placer) GetZone(host ids.HostID) string {
 	return member.Zone
 }
 
-// FindMajorityZone returns the zone that has more than half of voters, if there is one.
-func (p *Placer) FindMajorityZone(voters []ids.HostID) (zone string, found bool) {
-	zoneCounts := map[string]int{}
-	for _, voter := range voters {
-		zone = p.GetZone(voter)
-		if zoneCounts[zone]++; 2*zoneCounts[zone] > len(voters) {
-			return zone, true
-		}
-	}
-	return "", false
-}
-
 func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 	required := slices.DeleteFunc(slices.Clone(request.Required), p.IsUnfitVoter)
 	// An owner that is cut from the only zone of its disk cannot run, so that zone must be able to evict it.

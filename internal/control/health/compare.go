@@ -71,19 +71,6 @@ func (m *Monitor) handleCompare(ctx context.Context, _ ids.HostID, request compa
 	return isReached.Load(), nil
 }
 
-// IsCutFromGateways reports whether member is degraded for lack of a gateway. That state outlasts the symptom, so
-// the result is false if member answers that the symptom has ended.
-func (m *Monitor) IsCutFromGateways(ctx context.Context, member membership.Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	kinds := []Kind{KindGatewaysUnreachable, KindGatewayUnreachable}
-	return slices.ContainsFunc(kinds, func(kind Kind) bool { return member.Conditions&(1<<kind) != 0 }) &&
-		slices.ContainsFunc(kinds, func(kind Kind) bool {
-			lacksSymptom, err := compareMethod.Call(ctx, m.Transport, member.ID, compareRequest{Kind: kind})
-			return err != nil || !lacksSymptom
-		})
-}
-
 // isGatewayStable reports whether gateway keeps its paths to the agents. An overloaded one loses other hosts at each
 // moment, which no sample of hosts shows, and would lose the target of a move as well.
 func (m *Monitor) isGatewayStable(ctx context.Context, gateway ids.HostID) bool {

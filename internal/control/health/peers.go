@@ -152,6 +152,11 @@ func (m *Monitor) advancePeersLocked(needsWitnesses bool) {
 			unreachable = append(unreachable, peer)
 		}
 	}
+	for _, peer := range m.Transport.ListRelayedPeers() {
+		if !hoststate.GetGossipedState(m.Members, peer).IsDegraded() && !slices.Contains(unreachable, peer) {
+			unreachable = append(unreachable, peer)
+		}
+	}
 	m.replaceWitnessesLocked()
 	m.judgeWitnessesLocked()
 	if m.symptoms[KindLargePacketsLost] != nil || m.symptoms[KindPeersUnreachable] != nil {

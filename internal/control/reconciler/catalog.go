@@ -123,9 +123,6 @@ func (r *Reconciler) reconcileShard(ctx context.Context, shard catalog.Shard) er
 	if !info.IsLeader {
 		return nil
 	}
-	if len(r.listFailedHosts(watched...)) > 0 {
-		r.contactQueue.Add(info.Group)
-	}
 	request := r.classifyVoters(info)
 	request.Count = catalog.VoterCount
 	voters, shortage := r.chooseVoters(ctx, request, info)

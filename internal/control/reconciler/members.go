@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 )
@@ -25,7 +26,7 @@ const contactTimeout = 600 * time.Millisecond
 
 var (
 	errShortOfVoters = errors.New("no usable host can replace a voter")
-	errCutLink       = errors.New("two running voters have no contact with each other")
+	errDisputedVoter = errors.New("the other voters do not confirm the failure of a voter")
 )
 
 var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
@@ -162,17 +163,23 @@ func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterReq
 func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
 	disputed := r.listDisputedVoters(ctx, info)
 	if len(disputed) == 0 {
-		voters, err := r.replaceUnhealthyVoters(ctx, request, info)
-		if !r.givesZoneMajority(info.Voters, voters) || !r.hasCutLink(ctx, info) {
-			return voters, err
-		}
+		return r.replaceUnhealthyVoters(ctx, request, info)
 	}
-	// During a partial partition the leader only fills vacancies and ends a zone's majority. The error makes it ask the other voters again.
+	// While a failure is disputed, the leader only fills vacancies and ends a zone's majority. The error makes it ask the other voters again.
 	request.Current = slices.Concat(request.Current, disputed)
 	request.Excluded = slices.DeleteFunc(slices.Clone(request.Excluded), func(host ids.HostID) bool { return slices.Contains(disputed, host) })
 	request.Required = slices.DeleteFunc(slices.Clone(request.Current), func(host ids.HostID) bool { return !slices.Contains(info.Voters, host) })
 	voters, err := r.replaceUnhealthyVoters(ctx, request, info)
-	return voters, errors.Join(err, errCutLink)
+	return voters, errors.Join(err, errDisputedVoter)
+}
+
+// listDisputedVoters returns the staying voters that have failed in the local view, but not in that of the other voters.
+// A leader that replaced them would give its own side of a fault the majority, which then evicts healthy owners.
+func (r *Reconciler) listDisputedVoters(ctx context.Context, info multiraft.GroupInfo) []ids.HostID {
+	failed := slices.DeleteFunc(slices.Clone(info.Voters), func(host ids.HostID) bool {
+		return !r.Liveness.GetStatus(host).Failed || hoststate.GetGossipedState(r.Placer.Members, host).IsLeaving()
+	})
+	return quorumcheck.ListDisputedHosts(ctx, r.Transport, r.Liveness, info.Voters, failed)
 }
 
 func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {

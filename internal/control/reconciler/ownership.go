@@ -27,6 +27,9 @@ const (
 	// A guest that keeps failing is restarted after restartBackoff, doubled per further failure.
 	restartBackoff    = 250 * time.Millisecond
 	maxRestartBackoff = 30 * time.Second
+	// maxDisputeTime is how long an eviction waits while only a minority of the voters has contact with the owner. The
+	// others can find a relay meanwhile.
+	maxDisputeTime = 15 * time.Second
 )
 
 func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error {
@@ -129,7 +132,7 @@ func (r *Reconciler) syncOwner(ctx context.Context, record vmrecord.Record, info
 	if errors.Is(err, supervisor.ErrOtherIncarnation) {
 		return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, vmrecord.CauseAgentRestart))
 	}
-	if err == nil && info.IsLeader {
+	if err == nil {
 		r.withState(record.ID, func(state *vmState) { state.syncedRecord, state.syncedVoters = record, info.Voters })
 	}
 	return err
@@ -148,8 +151,8 @@ func (r *Reconciler) superviseFailedOwner(ctx context.Context, record vmrecord.R
 	// timeout once they are connected again. After a crash that time has passed already.
 	silence := r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters)
 	if silence >= timeout {
-		if r.canOwnerServe(ctx, record, info, silence < timeout+partitionRepairTimeout) {
-			return fmt.Errorf("the leader of VM %s has lost host %s, which other hosts hear", record.Spec.Name, record.Owner.Name)
+		if silence < timeout+maxDisputeTime && r.isOwnerDisputed(ctx, record, info) {
+			return fmt.Errorf("the leader of VM %s has lost host %s, but the other voters do not agree", record.Spec.Name, record.Owner.Name)
 		}
 		return r.evictFailedOwner(ctx, record, info, cause, timeout)
 	}
@@ -160,6 +163,10 @@ func (r *Reconciler) superviseFailedOwner(ctx context.Context, record vmrecord.R
 		return r.proposeCommand(ctx, record.ID, vmrecord.SetSilenceTime(record.Epoch, silenceTime))
 	}
 	return nil
+}
+
+func (r *Reconciler) isOwnerDisputed(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) bool {
+	return len(quorumcheck.ListDisputedHosts(ctx, r.Transport, r.Liveness, info.Voters, []ids.HostID{record.Owner.Host})) > 0
 }
 
 func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause, timeout time.Duration) error {
@@ -191,7 +198,7 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
 	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
 	demand.AvoidedHost, demand.AllowsRelocation = findFailedHost(record), demand.Displaced
-	owner, err := r.reserveNearDisk(ctx, demand)
+	owner, err := r.Placer.ReserveMemory(ctx, demand)
 	if errors.Is(err, placement.ErrNoCapacity) && record.CanDeferResources() {
 		return r.proposeCommand(ctx, record.ID, vmrecord.DeferResources(record.Epoch, err.Error()))
 	}

@@ -24,7 +24,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -51,9 +50,7 @@ type Config struct {
 	Provisioner *provision.Provisioner
 	// ListUnconfirmedVMs returns the VMs with a local guest whose groups do not answer.
 	ListUnconfirmedVMs func() []ids.VMID
-	// IsCutFromGateways reports whether a host currently lacks a gateway.
-	IsCutFromGateways func(context.Context, membership.Member) bool
-	Logger            *slog.Logger
+	Logger             *slog.Logger
 }
 
 // vmState is what a host remembers about a VM of whose VM or address group it has a replica.
@@ -76,7 +73,6 @@ type vmState struct {
 	suspension suspension
 	// leaseExpiry is when the last route lease of the deleted VM ends, or zero if that is not known yet.
 	leaseExpiry time.Time
-	diskCut     diskCut
 }
 
 // Reconciler runs until it is closed.
@@ -90,9 +86,8 @@ type Reconciler struct {
 	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
 	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
 	fenceQueue                                                             *workqueue.Queue[struct{}]
-	addressQueue, separationQueue, diskCutQueue                            *workqueue.Queue[ids.VMID]
+	addressQueue, separationQueue                                          *workqueue.Queue[ids.VMID]
 	rebuildQueue, hostAdditionQueue, hostRemovalQueue                      *workqueue.Queue[catalog.Shard]
-	contactQueue                                                           *workqueue.Queue[ids.GroupID]
 	orphanQueue                                                            *workqueue.Queue[ids.VMID]
 	orphanSlots                                                            *semaphore.Weighted
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
@@ -126,8 +121,6 @@ func Start(config Config) *Reconciler {
 	r.hostRemovalQueue = workqueue.New(r.Logger.With("queue", "host removal"), r.removeFailedHosts)
 	r.orphanQueue, r.orphanSlots = workqueue.New(r.Logger.With("queue", "orphans"), r.resolveOrphan), semaphore.NewWeighted(maxOrphanResolutionCount)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
-	r.contactQueue = newLimitedQueue(r, "contacts", r.reconcileContacts)
-	r.diskCutQueue = newQueue(r, "disk cut", r.reconcileDiskCut)
 	r.fenceQueue = newQueue(r, "fences", r.exchangeFences)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
@@ -135,8 +128,6 @@ func Start(config Config) *Reconciler {
 	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
 	r.Catalog.OnSettingsChange(r.NoteFleetChange)
 	republishMethod.Handle(r.Transport, r.handleRepublish)
-	syncOwnerMethod.Handle(r.Transport, r.handleSyncOwner)
-	lostOwnerMethod.Handle(r.Transport, r.handleLostOwner)
 	separationMethod.Handle(r.Transport, r.handleSeparation)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
@@ -168,7 +159,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.contactQueue, r.diskCutQueue, r.orphanQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.orphanQueue} {
 		queue.Close()
 	}
 }
@@ -267,9 +258,6 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	if r.isSeparated(vm) {
 		r.separationQueue.Add(vm)
 	}
-	if r.Liveness.GetStatus(record.Owner.Host).Failed {
-		r.diskCutQueue.Add(vm)
-	}
 	if address.Suspended || r.Liveness.GetStatus(address.Owner).Suspect {
 		r.suspensionQueue.Add(vm)
 	}
@@ -277,9 +265,6 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 		r.ownershipQueue.Add(vm)
 		r.memberQueue.Add(vm)
 		r.publishQueue.Add(vm)
-		if len(r.listFailedHosts(hosts...)) > 0 {
-			r.contactQueue.Add(info.Group)
-		}
 		if hasAddress && isAddressOutdated(address, record) {
 			r.addressQueue.Add(vm)
 		}

@@ -18,7 +18,7 @@ func (t *Transport) GetAckAge(peer ids.HostID) (age time.Duration, isKnown bool)
 	t.mu.RLock()
 	c := t.connections[connectionKey{peer, linksched.ClassControl}]
 	t.mu.RUnlock()
-	if c == nil {
+	if c == nil || c.relay.Load() != 0 {
 		return 0, false
 	}
 	c.mu.Lock()

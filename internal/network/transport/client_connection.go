@@ -37,8 +37,10 @@ type clientConnection struct {
 	queue     *frameQueue
 	// userCount counts running calls and sends. It increases only under Transport.mu.
 	userCount atomic.Int64
-	ctx       context.Context // its cause is the error of pending calls
-	cancel    context.CancelCauseFunc
+	// relay is the ids.HostID through which the connection runs, or 0.
+	relay  atomic.Uint64
+	ctx    context.Context // its cause is the error of pending calls
+	cancel context.CancelCauseFunc
 
 	mu         sync.Mutex
 	lastCallID uint64
@@ -154,7 +156,9 @@ func (c *clientConnection) getError() error {
 
 func (c *clientConnection) runConnection() {
 	t, startTime := c.transport, time.Now()
-	secure, err := t.dialPeer(c.ctx, c.key.peer, frameHello, "", c.key.class)
+	relay := t.selectConnectionRelay(c.key.peer)
+	c.relay.Store(uint64(relay))
+	secure, err := t.dialPeer(c.ctx, c.key.peer, relay, frame{kind: frameHello, value: uint64(c.key.class)})
 	if err != nil {
 		_ = workqueue.Sleep(c.ctx, minDialDuration-time.Since(startTime))
 		c.failConnection(err)
@@ -217,6 +221,11 @@ func (c *clientConnection) hasPendingCalls() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.calls) > 0
+}
+
+// isIdle must be called with Transport.mu held.
+func (c *clientConnection) isIdle() bool {
+	return c.userCount.Load() == 0 && len(c.queue.nonEmpty) == 0 && !c.hasPendingCalls()
 }
 
 // unregisterIfUnused guarantees that an idle close loses no call and no message.

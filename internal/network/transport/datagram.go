@@ -23,15 +23,23 @@ const (
 	datagramProbe                  // send time (8), in nanoseconds since the sender's start
 	datagramProbeReply             // that send time plus the time that the probe spent in the responder (8)
 	datagramPathProbe              // payload
+	datagramForward                // target (8), and a packet that is sealed for it
+	datagramRelayed                // relay (8), and the plaintext of a datagram of another kind
+	datagramRouteProbe             // empty; answered over the same path
+	datagramRouteReply             // empty
 )
 
 // maxProbeRoundTrip excludes replies that are stale or belong to an earlier process.
 const maxProbeRoundTrip = 10 * time.Second
 
 // SendDatagram seals payload and sends it over UDP in ClassControl. It does not retain payload and
-// does not wait for the network.
+// does not wait for the network. While the direct path is in doubt, copies go through relays.
 func (t *Transport) SendDatagram(to ids.HostID, payload []byte) {
-	t.sendPacket(to, append([]byte{datagramApplication}, payload...))
+	plaintext := append([]byte{datagramApplication}, payload...)
+	t.sendPacket(to, plaintext)
+	for _, relay := range t.selectDatagramRelays(to) {
+		t.sendPacketThrough(relay, to, plaintext)
+	}
 }
 
 // HandleDatagram registers or replaces the handler of datagrams. It runs on the reader of the UDP
@@ -43,7 +51,7 @@ func (t *Transport) HandleDatagram(handler func(from ids.HostID, payload []byte)
 // pathProbeHandlerName is the key of HandlePathProbe in Transport.datagramHandler.
 const pathProbeHandlerName = "path-probe"
 
-// SendPathProbe is SendDatagram for the handler of HandlePathProbe.
+// SendPathProbe is SendDatagram for the handler of HandlePathProbe. It takes only the direct path.
 func (t *Transport) SendPathProbe(to ids.HostID, payload []byte) {
 	t.sendPacket(to, append([]byte{datagramPathProbe}, payload...))
 }
@@ -54,11 +62,14 @@ func (t *Transport) HandlePathProbe(handler func(from ids.HostID, payload []byte
 }
 
 func (t *Transport) sendPacket(to ids.HostID, plaintext []byte) {
+	t.writePacket(to, t.sealer.Seal(make([]byte, 0, len(plaintext)+datagram.Overhead), plaintext, to))
+}
+
+func (t *Transport) writePacket(to ids.HostID, packet []byte) {
 	address, ok := t.resolveAddress(to)
 	if !ok {
 		return
 	}
-	packet := t.sealer.Seal(make([]byte, 0, len(plaintext)+datagram.Overhead), plaintext, to)
 	if _, err := t.packetConn.WriteTo(packet, net.UDPAddrFromAddrPort(address)); err == nil {
 		t.config.Scheduler.RecordSent(linksched.ClassControl, to, len(packet)+linksched.UDPOverhead)
 	}
@@ -84,13 +95,18 @@ func (t *Transport) receiveDatagrams() {
 		if err != nil || len(plaintext) == 0 || t.config.Authority.IsHostRemoved(from) {
 			continue
 		}
+		if plaintext[0] == datagramRelayed && len(plaintext) > 1+hostIDBytes {
+			relay, inner := ids.HostID(binary.BigEndian.Uint64(plaintext[1:])), plaintext[1+hostIDBytes:]
+			t.dispatchDatagram(from, relay, inner[0], inner[1:], arrivalTime)
+			continue
+		}
 		// The source address is not authenticated, so it never replaces a known address.
 		if _, known := t.resolveAddress(from); !known {
 			if address, ok := source.(*net.UDPAddr); ok {
 				t.learnAddress(from, netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), uint16(address.Port)))
 			}
 		}
-		t.dispatchDatagram(from, plaintext[0], plaintext[1:], arrivalTime)
+		t.dispatchDatagram(from, 0, plaintext[0], plaintext[1:], arrivalTime)
 	}
 }
 
@@ -106,9 +122,19 @@ func (t *Transport) readPacket(buffer []byte) (length int, source net.Addr, arri
 	return length, source, time.Now(), err
 }
 
-func (t *Transport) dispatchDatagram(from ids.HostID, kind byte, body []byte, arrivalTime time.Time) {
+// dispatchDatagram handles a datagram that has come through relay, which is 0 for the direct path.
+func (t *Transport) dispatchDatagram(from, relay ids.HostID, kind byte, body []byte, arrivalTime time.Time) {
 	switch {
+	case kind == datagramForward && len(body) > hostIDBytes && relay == 0:
+		t.writePacket(ids.HostID(binary.BigEndian.Uint64(body)), body[hostIDBytes:])
+	case kind == datagramRouteProbe:
+		t.sendPacketThrough(relay, from, []byte{datagramRouteReply})
+	case kind == datagramRouteReply:
+		t.recordRouteReply(from, relay)
 	case kind == datagramApplication:
+		if relay != 0 {
+			t.adoptRelay(from, relay)
+		}
 		if handler, ok := t.datagramHandler.getHandler(""); ok {
 			handler(from, bytes.Clone(body))
 		}
@@ -117,7 +143,7 @@ func (t *Transport) dispatchDatagram(from ids.HostID, kind byte, body []byte, ar
 			handler(from, body)
 		}
 	case kind == datagramProbe && len(body) == 8:
-		t.sendProbePacket(from, datagramProbeReply, time.Duration(binary.BigEndian.Uint64(body))+time.Since(arrivalTime))
+		t.sendProbePacket(relay, from, datagramProbeReply, time.Duration(binary.BigEndian.Uint64(body))+time.Since(arrivalTime))
 	case kind == datagramProbeReply && len(body) == 8:
 		if roundTrip := arrivalTime.Sub(t.startTime) - time.Duration(binary.BigEndian.Uint64(body)); roundTrip < maxProbeRoundTrip {
 			t.config.Scheduler.RecordRoundTrip(from, roundTrip)
@@ -125,8 +151,8 @@ func (t *Transport) dispatchDatagram(from ids.HostID, kind byte, body []byte, ar
 	}
 }
 
-func (t *Transport) sendProbePacket(to ids.HostID, kind byte, timestamp time.Duration) {
-	t.sendPacket(to, binary.BigEndian.AppendUint64([]byte{kind}, uint64(timestamp)))
+func (t *Transport) sendProbePacket(relay, to ids.HostID, kind byte, timestamp time.Duration) {
+	t.sendPacketThrough(relay, to, binary.BigEndian.AppendUint64([]byte{kind}, uint64(timestamp)))
 }
 
 func (t *Transport) sendProbes() {
@@ -134,7 +160,7 @@ func (t *Transport) sendProbes() {
 		select {
 		case peer := <-t.config.Scheduler.GetProbeRequests():
 			if peer != t.config.Host {
-				t.sendProbePacket(peer, datagramProbe, time.Since(t.startTime))
+				t.sendProbePacket(t.selectConnectionRelay(peer), peer, datagramProbe, time.Since(t.startTime))
 			}
 		case <-t.ctx.Done():
 			return

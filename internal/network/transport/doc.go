@@ -14,10 +14,17 @@
 // A connection fails when the peer's kernel stops acknowledging data (see SystemNetwork). A frozen
 // process does not fail its connections; callers need a context deadline for that.
 //
+// # Relays
+//
+// With EnableRelays, a late heartbeat or a slow dial starts rounds of probes to the peer: directly, and through a few
+// other hosts. Datagrams are copied through a relay at once. Connections move to one after four rounds in which only
+// relays have answered, and back after four in which the direct path has. A path has at most one relay, which passes on
+// bytes that are encrypted between the two ends. Callers see only that a connection fails when the path changes.
+//
 // # Guarantees
 //
 // A call runs at most once and is never retried. Messages to one peer are handled in the order of
-// Send, but any of them may be lost. Datagrams may be lost or reordered.
+// Send, but any of them may be lost. Datagrams may be lost, reordered or duplicated.
 //
 // # Wire format
 //
@@ -26,6 +33,6 @@
 //
 //	kind (1) | name length (1) | payload length (4) | value (8) | name | payload
 //
-// The dialer's first frame is frameHello or frameOpenStream. frame.go lists the kinds and the
+// The dialer's first frame is frameHello, frameOpenStream or frameOpenRelay. frame.go lists the kinds and the
 // meaning of their fields. An unknown kind or an oversized payload closes the connection.
 package transport

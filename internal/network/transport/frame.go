@@ -35,6 +35,7 @@ const (
 	frameCredit                          // value: further stream bytes that the peer may send
 	framePriority                        // value: class in the high 32 bits, signed rank in the low 32
 	frameEnd                             // value: endWrite or endStream
+	frameOpenRelay                       // as frameHello; name: the target's HostID (8). After frameResponse the socket leads to the target.
 )
 
 type frame struct {

@@ -26,9 +26,15 @@ const (
 	maxPendingHandshakes = 1024
 )
 
-// dialPeer opens a connection and sends its first frame.
-func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind, name string, class linksched.Class) (*secureConn, error) {
-	socket, err := t.dialSocket(ctx, to)
+// dialPeer opens a connection through relay, which is 0 for the direct path, and sends hello with the local address.
+func (t *Transport) dialPeer(ctx context.Context, to, relay ids.HostID, hello frame) (*secureConn, error) {
+	var socket net.Conn
+	var err error
+	if relay != 0 {
+		socket, err = t.dialThroughRelay(ctx, relay, to, linksched.Class(hello.value))
+	} else {
+		socket, err = t.dialSocket(ctx, to)
+	}
 	if err != nil {
 		return nil, describeError(ErrUnreachable, to, err)
 	}
@@ -41,7 +47,8 @@ func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind,
 		err = conn.switchToRecords(handshake)
 	}
 	if err == nil {
-		err = conn.writeFrames(frame{kind: kind, value: uint64(class), name: name, payload: []byte(t.config.Address.String())})
+		hello.payload = []byte(t.config.Address.String())
+		err = conn.writeFrames(hello)
 	}
 	if err != nil {
 		conn.Close()
@@ -65,6 +72,7 @@ func (t *Transport) dialSocket(ctx context.Context, to ids.HostID) (net.Conn, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	defer time.AfterFunc(dialSearchDelay, func() { t.SearchRoute(to) }).Stop()
 	return t.dialAddress(ctx, to, address)
 }
 
@@ -149,7 +157,7 @@ func (t *Transport) authenticatePeer(conn *secureConn, handshake *record.Handsha
 	return from, hello, err
 }
 
-// servePeer returns nil if it passed the ownership of conn to a Stream.
+// servePeer returns nil if it has closed conn, or passed its ownership to a Stream.
 func (t *Transport) servePeer(conn *secureConn, from ids.HostID, hello frame) error {
 	class, err := parseClass(hello.value)
 	if err != nil {
@@ -168,6 +176,8 @@ func (t *Transport) servePeer(conn *secureConn, from ids.HostID, hello frame) er
 		return t.serveCalls(t.newFrameConn(conn, from, class), from)
 	case frameOpenStream:
 		return t.acceptStream(conn, from, hello.name, class)
+	case frameOpenRelay:
+		return t.serveRelay(conn, from, hello.name, class)
 	}
 	return fmt.Errorf("first frame of host %s has kind %d", from, hello.kind)
 }

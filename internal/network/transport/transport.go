@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/datagram"
@@ -83,6 +84,8 @@ type Transport struct {
 	receiveBudget   receiveBudget
 	admissions      admissionLog
 	isStarting      atomic.Bool
+	// routes.mu precedes mu in the lock order.
+	routes routeTable
 
 	mu               sync.RWMutex
 	closed           bool
@@ -153,6 +156,7 @@ func New(config Config) (*Transport, error) {
 		localMessages:    newFrameQueue(),
 		connections:      map[connectionKey]*clientConnection{},
 		learnedAddresses: map[ids.HostID]netip.AddrPort{},
+		routes:           routeTable{routes: map[ids.HostID]*route{}, rounds: retry.NewBudget(searchRoundsPerSecond, searchRoundBurstCount)},
 		fullPacketBytes:  findFullPacketBytes(config),
 		segmentLimits:    segmentLimits{limitedPeers: map[ids.HostID]bool{}},
 	}

@@ -241,6 +241,7 @@ func TestRecoveryBesideTwoHistoriesNeedsANamedSource(t *testing.T) {
 // The link fails once the VM's group has its new generation, so the plan has seen the copy that it cannot use.
 func TestHostThatFallsSilentAfterThePlanBlocksTheVM(t *testing.T) {
 	runSilentVolumeCluster(t, func(_ *testing.T, s silentVolumeCluster) {
+		s.DisableRelays()
 		s.Heal()
 		time.Sleep(gossipTimeout)
 		groups := s.survivor.GetNode().Groups

@@ -113,12 +113,13 @@ type Cluster struct {
 	log      logBuffer
 	logger   *slog.Logger
 	// tasks holds every goroutine of the harness. They end after closed is closed.
-	tasks          sync.WaitGroup
-	closed         chan struct{}
-	violationCount atomic.Int32
-	stepCount      atomic.Int64
-	groupSize      atomic.Int32
-	trigger        atomic.Pointer[Trigger]
+	tasks             sync.WaitGroup
+	closed            chan struct{}
+	violationCount    atomic.Int32
+	stepCount         atomic.Int64
+	groupSize         atomic.Int32
+	areRelaysDisabled atomic.Bool
+	trigger           atomic.Pointer[Trigger]
 	// interceptViolation, if set, takes the violations that a test has planted.
 	interceptViolation atomic.Pointer[func(message string)]
 

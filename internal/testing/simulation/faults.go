@@ -68,6 +68,16 @@ func (c *Cluster) BlockLink(first, second *Host) {
 	c.blockTraffic(pair[1:], pair[:1])
 }
 
+// DisableRelays makes each blocked link a fault that no relay hides, as if the search for one failed. It must precede the faults.
+func (c *Cluster) DisableRelays() {
+	c.areRelaysDisabled.Store(true)
+	for _, host := range c.ListRunningHosts() {
+		host.GetNode().API.Transport.EnableRelays(listNoRelays)
+	}
+}
+
+func listNoRelays(ids.HostID) []ids.HostID { return nil }
+
 // BlockZonePair blocks every link between two zones until Heal. It permits no restart.
 func (c *Cluster) BlockZonePair(firstZone, secondZone string) {
 	for _, first := range c.ListHosts() {

@@ -281,6 +281,9 @@ func (h *Host) startProcessLocked() error {
 		link.Close()
 		return err
 	}
+	if c.areRelaysDisabled.Load() {
+		peers.EnableRelays(listNoRelays)
+	}
 	h.process.Store(p)
 	c.notifyFleetChange()
 	c.tasks.Go(func() {

@@ -296,6 +296,7 @@ func TestRepeatedRecoveryStillReportsALostDisk(t *testing.T) {
 
 func TestAgentThatIsCutFromTheHoldersReportsNoLostDisk(t *testing.T) {
 	runParallelCluster(t, Options{HostCount: 7, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		c.DisableRelays()
 		createVMs(c, 1)
 		vm, err := getAPIHost(c).GetVM(subjectVM)
 		c.RequireNoError(err)

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/control/health"
 )
 
 func TestOneWayCutBetweenTwoZonesRestartsNoVM(t *testing.T) {
@@ -58,6 +61,22 @@ func TestGroupSurvivesCrashOfOnlyContactOfVoter(t *testing.T) {
 		time.Sleep(restartLimit)
 		c.RequireNoError(getError(getAPIHost(c, disputed).GetVM(subjectVM)))
 		waitUntilNoVote(c, 20*time.Second, disputed, witness)
+		restoreCluster(c)
+	})
+}
+
+func TestRelayedPairIsReportedAndSuspectsNobody(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		voters := getVMHosts(c, subjectVM).voters
+		monitor := voters[0].GetNode().Liveness
+		defer monitor.Subscribe(func(host ids.HostID) {
+			if monitor.GetStatus(host).Suspect {
+				t.Errorf("%s suspects host %s", voters[0].Name, host)
+			}
+		})()
+		c.BlockLink(voters[0], voters[1])
+		waitUntilCondition(c, voters[2], voters[0], health.KindPeerUnreachable)
 		restoreCluster(c)
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -97,6 +98,7 @@ func TestCutLinkBetweenTargetAndLeaderDoesNotProlongPause(t *testing.T) {
 
 func TestMigrationRefusesTargetThatMostVotersCannotReach(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.DisableRelays()
 		createVMs(c, 1)
 		hosts := getVMHosts(c, subjectVM)
 		target := getAPIHost(c, hosts.voters...)
@@ -164,7 +166,7 @@ func TestVotersDoNotFollowReplicasIntoOneZoneDuringPartition(t *testing.T) {
 }
 
 // The crashed host is in the zone that connects the other two, or in one of those.
-func TestCrashInPartitionBetweenTwoZonesStopsOnlyGroupsWithoutConnectedMajority(t *testing.T) {
+func TestEveryGroupReplacesAHostThatCrashesInAPartitionBetweenTwoZones(t *testing.T) {
 	for crashedIndex, name := range []string{"connecting zone", "cut zone"} {
 		t.Run(name, func(t *testing.T) {
 			runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(t *testing.T, c *Cluster) {
@@ -177,17 +179,8 @@ func TestCrashInPartitionBetweenTwoZonesStopsOnlyGroupsWithoutConnectedMajority(
 				time.Sleep(30 * time.Second)
 				after := listLedGroups(c)
 				for group, voters := range before {
-					var zoneCounts [3]int
-					for index, host := range hosts {
-						if index != crashedIndex && slices.Contains(voters, host.GetID()) {
-							zoneCounts[index%3]++
-						}
-					}
-					isRepaired := len(after[group]) == len(voters) && !slices.Contains(after[group], hosts[crashedIndex].GetID())
-					if zoneCounts == [3]int{0, 2, 2} {
-						t.Logf("group %s has no connected majority; repaired: %t", group, isRepaired)
-					} else if !isRepaired {
-						t.Errorf("group %s with %v voters left per zone has voters %v, expected a replacement of %s", group, zoneCounts, after[group], hosts[crashedIndex].GetID())
+					if len(after[group]) != len(voters) || slices.Contains(after[group], hosts[crashedIndex].GetID()) {
+						t.Errorf("group %s has voters %v, expected a replacement of %s", group, after[group], hosts[crashedIndex].GetID())
 					}
 				}
 				restoreCluster(c)
@@ -207,4 +200,39 @@ func listLedGroups(c *Cluster) map[ids.GroupID][]ids.HostID {
 		}
 	}
 	return voters
+}
+
+func TestEveryGroupSurvivesACrashInAPartitionBetweenTwoZones(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 24)
+		hosts := c.ListHosts()
+		c.BlockZonePair(hosts[1].Zone, hosts[2].Zone)
+		before := listLedGroups(c)
+		// The crashed host is the only voter of some group in the zone that connects the other two.
+		index := slices.IndexFunc(hosts, func(host *Host) bool { return host.Zone == hosts[0].Zone && isOnlyConnectingVoter(c, host, before) })
+		if index < 0 {
+			t.Fatal("no group has two voters in each of the partitioned zones")
+		}
+		hosts[index].Crash()
+		time.Sleep(30 * time.Second)
+		if after := listLedGroups(c); len(after) < len(before) {
+			t.Errorf("%d groups have a leader, expected all %d", len(after), len(before))
+		}
+		restoreCluster(c)
+	})
+}
+
+func isOnlyConnectingVoter(c *Cluster, host *Host, groups map[ids.GroupID][]ids.HostID) bool {
+	for _, voters := range groups {
+		zoneCounts := map[string]int{}
+		for _, other := range listOtherHosts(c, host) {
+			if slices.Contains(voters, other.GetID()) {
+				zoneCounts[other.Zone]++
+			}
+		}
+		if slices.Contains(voters, host.GetID()) && zoneCounts[host.Zone] == 0 && !slices.Contains(slices.Collect(maps.Values(zoneCounts)), 3) {
+			return true
+		}
+	}
+	return false
 }

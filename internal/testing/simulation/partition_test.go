@@ -34,6 +34,7 @@ func TestOneCutLinkMakesNoCatalogShardUnavailable(t *testing.T) {
 // The caller reaches only the VM's hosts. A new generation would discard the catalog's history and tombstones.
 func TestRecoveryDoesNotReplaceMembersThatOtherAgentsReach(t *testing.T) {
 	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+		c.DisableRelays()
 		createVMs(c, 1)
 		caller := c.ListHosts()[5]
 		caller.AllowRestarts()

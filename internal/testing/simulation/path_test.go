@@ -48,6 +48,7 @@ func TestPostcopyIsRelayedWhileOnlyItsTwoHostsAreCut(t *testing.T) {
 	for name, breakPath := range map[string]func(*Cluster, *Host, *Host){"all packets": (*Cluster).BlockLink, "large packets": dropLargePackets} {
 		t.Run(name, func(t *testing.T) {
 			runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+				c.DisableRelays()
 				source, target, result := holdPostcopy(c)
 				breakPath(c, source, target)
 				source.SetFailpoint(failpoint.Postcopy, nil)

@@ -95,6 +95,7 @@ func TestGroupsThatMissedPurgeOfAbandonedCreationAreRemoved(t *testing.T) {
 	for name, isMemberLost := range map[string]bool{"members-stay": false, "member-is-gone": true} {
 		t.Run(name, func(t *testing.T) {
 			runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+				c.DisableRelays()
 				creator, chosen := c.ListHosts()[0], c.ListHosts()[5:]
 				time.Sleep(time.Second)
 				for _, host := range chosen {

@@ -27,6 +27,7 @@ func waitUntilCachedBytes(c *Cluster, host *Host, expected int64) {
 
 func TestGuestRunsOnResidentCopyThatAbortedMovesHavePatched(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.DisableRelays()
 		createVMs(c, 1)
 		holder, source := waitUntilStandbyFilled(c, subjectVM), getVMHosts(c, subjectVM).owner
 		for range 2 {

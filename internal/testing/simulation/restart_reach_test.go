@@ -8,7 +8,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 )
 
-func TestVMRestartsOnHostThatReachesItsDisk(t *testing.T) {
+func TestVMThatRestartsOnAHostCutFromItsDiskWrites(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 5, HostCount: 9}, func(_ *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		hosts := getVMHosts(c, subjectVM)
@@ -28,8 +28,9 @@ func TestVMRestartsOnHostThatReachesItsDisk(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		owner.Crash()
 		waitUntilBootCount(c, subjectVM, 2, restartLimit)
-		if restarted := getVMHosts(c, subjectVM).owner; restarted != connected {
-			c.t.Errorf("the VM restarted on %s, expected %s", restarted.Name, connected.Name)
-		}
+		requireAcknowledgedWrite(c, subjectVM)
+		time.Sleep(3 * restartLimit)
+		requireBootCount(c, subjectVM, 2)
+		requireAcknowledgedWrite(c, subjectVM)
 	})
 }

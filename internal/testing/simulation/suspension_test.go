@@ -86,6 +86,7 @@ func TestRouteIsSuspendedOnlyByMajorityAndOncePerSilence(t *testing.T) {
 	for extraCount, expectedChangeCount := range []uint64{0, 2} {
 		t.Run([]string{"minority", "majority"}[extraCount], func(t *testing.T) {
 			runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+				c.DisableRelays()
 				hosts := createVMApartFromVoters(c)
 				leaderIndex := slices.IndexFunc(hosts.voters, func(host *Host) bool {
 					for _, info := range host.GetNode().Groups.ListLocalGroups() {

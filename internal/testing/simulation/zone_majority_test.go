@@ -143,7 +143,7 @@ func TestWritesResumeIfVotingOwnerIsCutFromBothOtherVoters(t *testing.T) {
 }
 
 // The volumes without a replica are full, so no repair can bring one within the owner's reach.
-func TestOwnerThatIsCutFromItsDiskIsEvictedUnderAnyLeader(t *testing.T) {
+func TestOwnerThatIsCutFromItsDiskWritesThroughRelays(t *testing.T) {
 	for _, cutCount := range []int{2, 3} {
 		t.Run(fmt.Sprint("cut replicas=", cutCount), func(t *testing.T) {
 			runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
@@ -151,7 +151,6 @@ func TestOwnerThatIsCutFromItsDiskIsEvictedUnderAnyLeader(t *testing.T) {
 				hosts := getVMHosts(c, subjectVM)
 				owner, full := getAPIHost(c, hosts.voters...), listOtherHosts(c, hosts.replicas...)
 				moveVM(c, subjectVM, owner)
-				c.AllowRestart(subjectVM)
 				for _, host := range full {
 					host.SetStorageFault(StorageFault{IsFullAtWrite: true})
 				}
@@ -159,8 +158,10 @@ func TestOwnerThatIsCutFromItsDiskIsEvictedUnderAnyLeader(t *testing.T) {
 				for _, host := range cut[:cutCount] {
 					c.BlockLink(owner, host)
 				}
-				waitUntilBootCount(c, subjectVM, 2, 3*restartLimit)
-				requireAcknowledgedWrite(c, subjectVM)
+				for range 3 {
+					time.Sleep(restartLimit)
+					requireFirstBootWrites(c, subjectVM)
+				}
 				for _, host := range full {
 					host.SetStorageFault(StorageFault{})
 				}
@@ -170,8 +171,8 @@ func TestOwnerThatIsCutFromItsDiskIsEvictedUnderAnyLeader(t *testing.T) {
 	}
 }
 
-func TestOwnerThatMostVotersHaveLostIsEvictedIfItAloneLacksGateways(t *testing.T) {
-	for name, bootCount := range map[string]int{"owner": 2, "all hosts": 1} {
+func TestOwnerThatIsCutFromMostVotersEvacuatesLiveIfItAloneLacksGateways(t *testing.T) {
+	for name, isAlone := range map[string]bool{"owner": true, "all hosts": false} {
 		t.Run(name, func(t *testing.T) {
 			runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
 				owner, witness := cutOwnerFromMostVoters(c, true)
@@ -188,13 +189,15 @@ func TestOwnerThatMostVotersHaveLostIsEvictedIfItAloneLacksGateways(t *testing.T
 					releases = append(releases, release)
 				}
 				cutHosts := c.ListHosts()
-				if bootCount > 1 {
-					c.AllowRestart(subjectVM)
+				if isAlone {
 					cutHosts = []*Host{owner}
 				}
 				cutFromGateways(c, c.gateways, cutHosts...)
 				time.Sleep(45 * time.Second)
-				requireBootCount(c, subjectVM, bootCount)
+				requireFirstBootWrites(c, subjectVM)
+				if hasMoved := getVMHosts(c, subjectVM).owner != owner; hasMoved != isAlone {
+					c.t.Errorf("the VM has moved: %t, expected %t", hasMoved, isAlone)
+				}
 				for _, release := range releases {
 					release()
 				}

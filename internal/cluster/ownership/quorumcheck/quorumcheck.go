@@ -5,14 +5,13 @@ package quorumcheck
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
 
@@ -25,64 +24,35 @@ const (
 	probeTimeout = 100 * time.Millisecond
 )
 
-type silenceRequest struct {
-	Host   ids.HostID   `cbor:"1,keyasint"`
-	Voters []ids.HostID `cbor:"2,keyasint"`
-}
-
-var silenceMethod = transport.Method[silenceRequest, time.Duration]{Name: "quorumcheck.silence", Class: linksched.ClassControl}
-
-// Serve answers from monitor. A host that is not being watched has no silence. A failure is reported only
-// after a probe, because the request may be the first message after the end of a partition.
-func Serve(t *transport.Transport, monitor *liveness.Monitor) {
-	serveReach(t, monitor)
-	contactsMethod.Handle(t, func(_ context.Context, _ ids.HostID, hosts []ids.HostID) ([]ids.HostID, error) {
-		return listContacts(t, monitor, hosts), nil
-	})
-	silenceMethod.Handle(t, func(ctx context.Context, _ ids.HostID, request silenceRequest) (time.Duration, error) {
-		if silence := monitor.GetWitnessedSilence(request.Host, request.Voters); silence < liveness.FailureTimeout {
-			return silence, nil
-		}
-		monitor.ProbeHost(request.Host)
-		if err := workqueue.Sleep(ctx, probeTimeout); err != nil {
-			return 0, err
-		}
-		return monitor.GetWitnessedSilence(request.Host, request.Voters), nil
-	})
-}
-
 // ConfirmSilence reports whether, within confirmationTimeout, the latest answers of a majority of the
 // group's voters show no contact with host for minSilence, during which each had contact with a majority.
 // A voter that does not answer delays no other.
 func ConfirmSilence(ctx context.Context, t *transport.Transport, group multiraft.GroupInfo, host ids.HostID, minSilence time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	var (
-		mu          sync.Mutex
-		polls       sync.WaitGroup
-		confirming  = map[ids.HostID]bool{}
-		isConfirmed bool
-	)
-	for _, voter := range group.Voters {
-		if voter == host {
-			continue
-		}
-		polls.Go(func() {
-			for ctx.Err() == nil {
-				silence, err := silenceMethod.Call(ctx, t, voter, silenceRequest{Host: host, Voters: group.Voters})
-				mu.Lock()
-				if delete(confirming, voter); err == nil && silence >= minSilence {
-					confirming[voter] = true
-				}
-				if len(confirming) > len(group.Voters)/2 {
-					isConfirmed = true
-					cancel()
-				}
-				mu.Unlock()
-				_ = workqueue.Sleep(ctx, pollInterval)
-			}
-		})
+	observers := slices.DeleteFunc(slices.Clone(group.Voters), func(voter ids.HostID) bool { return voter == host })
+	isConfirmed := func(answers reachability) bool { return answers.confirmsSilence(host, minSilence, len(group.Voters)) }
+	return isConfirmed(queryReachability(ctx, t, observers, reachabilityQuery{Targets: []ids.HostID{host}, Voters: group.Voters}, isConfirmed))
+}
+
+// IsCutFromMajority reports whether a majority of voters has no contact with the local host, and would therefore
+// evict it as an owner. It waits for at most liveness.FailureTimeout.
+func IsCutFromMajority(ctx context.Context, t *transport.Transport, monitor *liveness.Monitor, voters []ids.HostID) (bool, error) {
+	startTime := time.Now()
+	for _, voter := range voters {
+		defer monitor.Watch(voter)()
+		monitor.ProbeHost(voter)
 	}
-	polls.Wait()
-	return isConfirmed
+	isMajority := func(matches func(liveness.Status) bool) bool {
+		matching := slices.DeleteFunc(slices.Clone(voters), func(voter ids.HostID) bool { return voter == t.GetHost() || !matches(monitor.GetStatus(voter)) })
+		return 2*len(matching) > len(voters)
+	}
+	isPending := func(status liveness.Status) bool { return !status.HasContact || status.Silence > time.Since(startTime) }
+	for delay := time.Millisecond; isMajority(isPending); delay = min(2*delay, pollInterval) {
+		if isMajority(func(status liveness.Status) bool { return status.Failed }) && time.Since(startTime) >= probeTimeout {
+			return true, nil
+		}
+		if err := workqueue.Sleep(ctx, delay); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
 }

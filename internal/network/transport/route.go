@@ -1,0 +1,256 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/retry"
+	"evac/internal/base/workqueue"
+)
+
+const (
+	routeRoundTime = 200 * time.Millisecond
+	// slowRouteRoundTime applies once no path has answered for fastRoundCount rounds, as after a crash of the peer.
+	slowRouteRoundTime = time.Second
+	fastRoundCount     = 5
+	// directProbeCount probes in each of switchRoundCount rounds make it unlikely that a lossy path counts as cut.
+	directProbeCount = 3
+	switchRoundCount = 4
+	// relayCandidateCount is the number of relays that one round tries.
+	relayCandidateCount = 3
+	// searchLifetime is how long a search continues after the latest SearchRoute.
+	searchLifetime = 2 * time.Second
+	// maxDrainRoundCount bounds the wait for a relayed connection to become idle after the direct path has returned.
+	maxDrainRoundCount = 50
+	// These limit the rounds of all searches of a host. The burst covers a zone's share of 100 peers.
+	searchRoundsPerSecond, searchRoundBurstCount = 50, 250
+)
+
+// routeRound is what the probes of one round have shown.
+type routeRound struct {
+	hasDirectReply bool
+	// relays have returned a reply, in this order.
+	relays []ids.HostID
+}
+
+// routeState is the choice of the path to one peer. The zero value is the direct path.
+type routeState struct {
+	// relay is the latest host that has returned a reply, or 0.
+	relay ids.HostID
+	// isRelayed is true if new connections use relay.
+	isRelayed bool
+	// These count the consecutive rounds with a direct reply, with only relayed replies, and without any.
+	directCount, relayedCount, silentCount int
+}
+
+// applyRound keeps a relay that works. It leaves the direct path only for one that has answered while that has not.
+func (s routeState) applyRound(round routeRound) routeState {
+	next := routeState{relay: s.relay, isRelayed: s.isRelayed}
+	if len(round.relays) > 0 && !slices.Contains(round.relays, s.relay) {
+		next.relay = round.relays[0]
+	}
+	switch {
+	case round.hasDirectReply:
+		next.directCount = s.directCount + 1
+		next.isRelayed = s.isRelayed && next.directCount < switchRoundCount
+	case len(round.relays) > 0:
+		next.relayedCount = s.relayedCount + 1
+		next.isRelayed = s.isRelayed || next.relayedCount >= switchRoundCount
+	default:
+		if next.silentCount = s.silentCount + 1; next.silentCount >= fastRoundCount {
+			next.relay, next.isRelayed = 0, false
+		}
+	}
+	return next
+}
+
+// getConnectionRelay returns 0 for the direct path.
+func (s routeState) getConnectionRelay() ids.HostID {
+	if s.isRelayed {
+		return s.relay
+	}
+	return 0
+}
+
+// route exists while the direct path to a peer is in doubt.
+type route struct {
+	routeState
+	round routeRound
+	// candidates are tried in the current round, and untried in later ones.
+	candidates, untried []ids.HostID
+	searchTime, useTime time.Time
+}
+
+type routeTable struct {
+	rounds retry.Budget
+
+	mu         sync.Mutex
+	listRelays func(peer ids.HostID) []ids.HostID
+	routes     map[ids.HostID]*route
+}
+
+// EnableRelays lets the Transport reach a peer through another host while the direct path is cut. listRelays returns
+// the hosts that may relay to a peer, best first. It must neither block nor call the Transport.
+func (t *Transport) EnableRelays(listRelays func(peer ids.HostID) []ids.HostID) {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	t.routes.listRelays = listRelays
+}
+
+// SearchRoute reports that peer is late. The Transport then tests the direct path and relays for some seconds.
+func (t *Transport) SearchRoute(peer ids.HostID) {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	if r := t.ensureRouteLocked(peer, 0); r != nil {
+		r.searchTime, r.useTime = time.Now(), time.Now()
+	}
+}
+
+// ListRelayedPeers returns the peers that this host reaches only through a relay, in ascending order.
+func (t *Transport) ListRelayedPeers() (peers []ids.HostID) {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	for peer, r := range t.routes.routes {
+		if r.isRelayed {
+			peers = append(peers, peer)
+		}
+	}
+	slices.Sort(peers)
+	return peers
+}
+
+// ensureRouteLocked returns nil if no host may relay to peer. relay is one that is known to work, or 0.
+func (t *Transport) ensureRouteLocked(peer, relay ids.HostID) *route {
+	table := &t.routes
+	if r := table.routes[peer]; r != nil || table.listRelays == nil {
+		return r
+	}
+	r := &route{routeState: routeState{relay: relay}, searchTime: time.Now(), useTime: time.Now()}
+	if table.drawCandidatesLocked(peer, r); len(r.candidates) == 0 || !t.startGoroutine(func() { t.maintainRoute(peer, r) }) {
+		return nil
+	}
+	table.routes[peer] = r
+	return r
+}
+
+// drawCandidatesLocked selects the relays of the next round. A relay that has just answered needs no alternative.
+func (table *routeTable) drawCandidatesLocked(peer ids.HostID, r *route) {
+	if r.candidates = nil; r.relay != 0 {
+		if r.candidates = append(r.candidates, r.relay); r.silentCount == 0 {
+			return
+		}
+	}
+	if len(r.untried) == 0 {
+		r.untried = table.listRelays(peer)
+	}
+	count := min(relayCandidateCount, len(r.untried))
+	r.candidates, r.untried = append(r.candidates, r.untried[:count]...), r.untried[count:]
+}
+
+// selectDatagramRelays returns the hosts that get a copy of a datagram to peer. During the first round those are all
+// candidates, so that a heartbeat arrives before the peer is suspect.
+func (t *Transport) selectDatagramRelays(peer ids.HostID) []ids.HostID {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	r := t.routes.routes[peer]
+	if r == nil || r.directCount > 0 {
+		return nil
+	}
+	r.useTime = time.Now()
+	switch {
+	case r.relay != 0:
+		return []ids.HostID{r.relay}
+	case r.silentCount == 0:
+		return r.candidates
+	}
+	return nil
+}
+
+// selectConnectionRelay returns 0 for the direct path.
+func (t *Transport) selectConnectionRelay(peer ids.HostID) ids.HostID {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	if r := t.routes.routes[peer]; r != nil {
+		r.useTime = time.Now()
+		return r.getConnectionRelay()
+	}
+	return 0
+}
+
+// recordRouteReply records the answer to a probe through relay, which is 0 for the direct path.
+func (t *Transport) recordRouteReply(peer, relay ids.HostID) {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	switch r := t.routes.routes[peer]; {
+	case r == nil:
+	case relay == 0:
+		r.round.hasDirectReply = true
+	case !slices.Contains(r.round.relays, relay):
+		r.round.relays = append(r.round.relays, relay)
+	}
+}
+
+// adoptRelay makes the answers to a relayed datagram take its path, although this host may not have missed peer.
+func (t *Transport) adoptRelay(peer, relay ids.HostID) {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	if r := t.ensureRouteLocked(peer, relay); r != nil && r.relay == 0 {
+		r.relay = relay
+	}
+}
+
+// maintainRoute runs the rounds of r until it is no longer needed.
+func (t *Transport) maintainRoute(peer ids.HostID, r *route) {
+	table := &t.routes
+	for isNeeded := true; isNeeded; {
+		table.mu.Lock()
+		previous, candidates := r.routeState, r.candidates
+		table.mu.Unlock()
+		// The test of a relay that works is no search: it ends with the cut, and its failure would end the route.
+		isProbed := previous.relay != 0 || table.rounds.TrySpend()
+		if isProbed {
+			t.sendRouteProbes(peer, candidates)
+		}
+		delay := routeRoundTime
+		if previous.silentCount >= fastRoundCount && previous.relay == 0 {
+			delay = retry.AddJitter(slowRouteRoundTime)
+		}
+		if workqueue.Sleep(t.ctx, delay) != nil {
+			return
+		}
+		table.mu.Lock()
+		if isProbed {
+			r.routeState, r.round = r.applyRound(r.round), routeRound{}
+			table.drawCandidatesLocked(peer, r)
+		}
+		hasRelayedConnection := t.rerouteConnections(peer, r.routeState)
+		isInUse := r.relay != 0 && r.directCount == 0 && time.Since(r.useTime) < idleTimeout
+		if isNeeded = hasRelayedConnection || isInUse || time.Since(r.searchTime) < searchLifetime; !isNeeded {
+			delete(table.routes, peer)
+		}
+		table.mu.Unlock()
+	}
+}
+
+// rerouteConnections closes the multiplexed connections to peer that take another path than state, so that the next
+// call dials again. A relayed one may first finish its calls. Streams keep their paths until they fail.
+func (t *Transport) rerouteConnections(peer ids.HostID, state routeState) (hasRelayedConnection bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for key, c := range t.connections {
+		if key.peer != peer {
+			continue
+		}
+		relay := ids.HostID(c.relay.Load())
+		mayFinish := !state.isRelayed && state.directCount > 0 && state.directCount < maxDrainRoundCount && !c.isIdle()
+		if relay == state.getConnectionRelay() || mayFinish {
+			hasRelayedConnection = hasRelayedConnection || relay != 0
+			continue
+		}
+		delete(t.connections, key)
+		c.cancel(describeError(ErrConnectionLost, peer, errRouteChanged))
+	}
+	return hasRelayedConnection
+}
