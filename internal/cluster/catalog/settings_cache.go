@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -131,7 +132,8 @@ func (c *Client) FollowSettings() (stop func()) {
 	})
 	// The replica that answers refreshSettings may have restarted too, so the group itself is read once.
 	worker.Go(func() {
-		for delay := settingsRetryDelay; workqueue.Sleep(ctx, delay) == nil; delay = min(2*delay, settingsRefreshInterval) {
+		backoff := retry.Backoff{Min: settingsRetryDelay, Max: settingsRefreshInterval}
+		for attemptCount := 1; workqueue.Sleep(ctx, backoff.DrawDelay(attemptCount)) == nil; attemptCount++ {
 			ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 			_, err := c.readSettings(ctx)
 			if cancel(); err == nil {

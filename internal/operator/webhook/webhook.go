@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
@@ -22,6 +21,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 )
@@ -112,15 +112,16 @@ func (s *Sender) GetStats() Stats {
 
 // deliverShard has its own backoff, because every new event would end that of the queue.
 func (s *Sender) deliverShard(ctx context.Context, shard catalog.Shard) error {
-	delay, backoff := batchDelay, minBackoff
+	delay, failureCount := batchDelay, 0
 	for s.catalog.CountUndeliveredEvents(shard) > 0 && workqueue.Sleep(ctx, delay) == nil {
 		err := s.deliverBatch(ctx, shard)
 		if err == nil || ctx.Err() != nil {
-			delay, backoff = batchDelay, minBackoff
+			delay, failureCount = batchDelay, 0
 			continue
 		}
 		s.failureCount.Add(1)
-		delay, backoff = backoff/2+rand.N(backoff/2), min(2*backoff, maxBackoff)
+		failureCount++
+		delay = retry.Backoff{Min: minBackoff, Max: maxBackoff}.DrawDelay(failureCount)
 		s.logger.Warn("webhook delivery failed", "shard", shard, "retry_delay", delay, "error", err)
 	}
 	return nil
