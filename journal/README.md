@@ -200,6 +200,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A copied tail that could not leave its host](disks/second-tail-copy.md)
 - [A stalled tail holder that blocks a resync](disks/stalled-tail-holder.md)
 - [Copies of the tail got no share of the link](disks/starved-tail-copy.md)
+- [Successors of the first protocol's regression tests](disks/successors-of-the-old-tests.md)
 - [A former holder with a gap that could not copy a tail](disks/tail-copy-after-interrupted-resync.md)
 - [A discarded write that blocked the copy of a tail](disks/tail-copy-over-discarded-write.md)
 - [A tail that could not leave its holder](disks/tail-copy.md)

@@ -14,6 +14,7 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/objectstore"
@@ -78,6 +79,18 @@ func (r *scenarioRun) runClusterCommand(name string, arguments []string) bool {
 		for _, peer := range r.getHosts(arguments[1:]...) {
 			if r.network.SetBlocked(r.hosts[arguments[0]].id, peer.id, name != "unblock"); name != "block" {
 				r.network.SetBlocked(peer.id, r.hosts[arguments[0]].id, name == "cut")
+			}
+		}
+	case "watch": // HOST...; the voters exchange heartbeats with them, as they would with other voters
+		for _, voter := range r.getHosts(voterNames...) {
+			for _, host := range r.getHosts(arguments...) {
+				voter.config.Liveness.Watch(host.id)
+			}
+		}
+	case "cut-leader": // HOST...
+		for _, voter := range r.getHosts(voterNames...) {
+			if _, info, _ := diskrecord.Type.GetLocal(voter.config.Groups, r.disk.id); info.IsLeader {
+				r.runCommand("cut", append([]string{voter.name}, arguments...))
 			}
 		}
 	case "heal":
@@ -240,6 +253,13 @@ func (r *scenarioRun) runStoreCommand(name string, arguments []string) bool {
 	case "checkpoint":
 		_, err := r.getObserver().service.UploadCheckpoint(r.newContext(waitTimeout), r.disk.id)
 		r.requireSuccess(err)
+	case "pin": // ID
+		_, err := r.getObserver().service.PinCheckpoint(r.newContext(waitTimeout), r.disk.id, arguments[0])
+		r.requireSuccess(err)
+	case "interrupt-objects": // every read of the existing objects with blocks ends early
+		for _, object := range r.bucket.ListObjects() {
+			r.bucket.SetInterrupted(object.Name, strings.HasSuffix(object.Name, ".blocks"))
+		}
 	case "objects": // SUFFIX deleted|truncated|damaged [first|last]
 		objects := slices.DeleteFunc(r.bucket.ListObjects(), func(object objectstore.ObjectInfo) bool { return !strings.HasSuffix(object.Name, arguments[0]) })
 		for index, object := range objects {

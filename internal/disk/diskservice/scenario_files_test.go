@@ -13,3 +13,4 @@ func TestScenariosOfStorage(t *testing.T)     { runScenarios(t, "storage") }
 func TestScenariosOfNotices(t *testing.T)     { runScenarios(t, "notices") }
 func TestScenariosOfCheckpoints(t *testing.T) { runScenarios(t, "checkpoints") }
 func TestScenariosOfRecoveries(t *testing.T)  { runScenarios(t, "recoveries") }
+func TestScenariosOfPartitions(t *testing.T)  { runScenarios(t, "partitions") }
