@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
@@ -81,8 +82,8 @@ type hostSignature struct {
 	isStable, isSuspect bool
 }
 
-func newController(config Config, disk ids.VMID) *controller {
-	return &controller{node: config.Node, disk: disk, wake: workqueue.NewSignal(), placer: newReplicaPlacer(config, disk)}
+func newController(config Config, disk ids.VMID, searches retry.Budget) *controller {
+	return &controller{node: config.Node, disk: disk, wake: workqueue.NewSignal(), placer: newReplicaPlacer(config, disk, searches)}
 }
 
 // maintainDisk performs one pass, and returns the delay until the next. Zero waits for an event.
@@ -147,7 +148,9 @@ func (c *controller) startRelocation(ctx context.Context, o observation, voters 
 	if !slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return r.state.IsStable() && o.isComplete(r) }) {
 		interval = urgentRelocationInterval
 	}
-	if time.Since(c.relocationTime) >= interval && !c.isRelocating.Swap(true) {
+	isDue := time.Since(c.relocationTime) >= interval && !c.isRelocating.Load()
+	if isDue && (interval == urgentRelocationInterval || c.placer.searches.TrySpend()) {
+		c.isRelocating.Store(true)
 		c.relocationTime = time.Now()
 		c.relocations.Go(func() {
 			defer c.isRelocating.Store(false)

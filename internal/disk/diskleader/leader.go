@@ -11,13 +11,18 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/diskpeers"
 )
+
+// These limit the searches of one host for a better link or placement of the disks that have a lasting copy.
+const searchesPerSecond, searchBurstCount = 10, 40
 
 // Config configures a Leader.
 type Config struct {
@@ -35,6 +40,9 @@ type Leader struct {
 	cancel        context.CancelFunc
 	subscriptions []func()
 	goroutines    sync.WaitGroup
+	// passSlots and searches bound the work that one fault makes due for many disks at once.
+	passSlots retry.StepSlots
+	searches  retry.Budget
 
 	// mu guards controllers, and orders the start of goroutines before the wait in Close.
 	mu          sync.Mutex
@@ -43,7 +51,7 @@ type Leader struct {
 
 // Start follows the local disk groups until Close.
 func Start(config Config) *Leader {
-	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller)}
+	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller), passSlots: retry.NewStepSlots(), searches: retry.NewBudget(searchesPerSecond, searchBurstCount)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.subscriptions = []func(){
 		config.Node.Groups.OnChange(ids.KindDisk, l.handleGroupChange), config.Node.Hosts.Liveness.Subscribe(l.handleHostChange),
@@ -77,7 +85,7 @@ func (l *Leader) handleGroupChange(group ids.GroupID) {
 			running.wake.Notify()
 		}
 	} else if info.IsLeader && l.ctx.Err() == nil {
-		started := newController(l.config, disk)
+		started := newController(l.config, disk, l.searches)
 		l.controllers[disk] = started
 		l.goroutines.Go(func() { l.runController(started) })
 	}
@@ -112,15 +120,19 @@ func (l *Leader) runController(c *controller) {
 	defer c.relocations.Wait()
 	defer c.watches.SetHosts(l.config.Node.Hosts.Liveness, nil)
 	for {
-		record, info, _ := diskrecord.Type.GetLocal(l.config.Node.Groups, c.disk)
-		if !info.IsLeader || !record.Log.IsEnabled {
-			if l.removeIdleController(c) {
-				return
-			}
-		} else if !c.wake.Wait(l.ctx, c.maintainDisk(l.ctx, record, info.Voters)) {
+		if delay, isLeader := l.runPass(c); isLeader && !c.wake.Wait(l.ctx, delay) || !isLeader && l.removeIdleController(c) {
 			return
 		}
 	}
+}
+
+func (l *Leader) runPass(c *controller) (delay time.Duration, isLeader bool) {
+	defer l.passSlots.AcquireSlot(l.ctx)()
+	record, info, _ := diskrecord.Type.GetLocal(l.config.Node.Groups, c.disk)
+	if !info.IsLeader || !record.Log.IsEnabled {
+		return 0, false
+	}
+	return c.maintainDisk(l.ctx, record, info.Voters), true
 }
 
 // removeIdleController returns false if the group has changed again.

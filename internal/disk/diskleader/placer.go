@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
@@ -31,12 +32,14 @@ type replicaPlacer struct {
 	backoffs, formerBackoffs map[ids.HostID]diskpeers.Backoff
 	// search delays the next search for a better placement.
 	search diskpeers.Backoff
+	// searches is shared by the disks of the host.
+	searches retry.Budget
 	// sharedDisks has the latest complete answer about the disks that have no replica outside the hosts of this one.
 	sharedDisks []diskrisk.Disk
 }
 
-func newReplicaPlacer(config Config, disk ids.VMID) replicaPlacer {
-	return replicaPlacer{Config: config, disk: disk, backoffs: map[ids.HostID]diskpeers.Backoff{}, formerBackoffs: map[ids.HostID]diskpeers.Backoff{}}
+func newReplicaPlacer(config Config, disk ids.VMID, searches retry.Budget) replicaPlacer {
+	return replicaPlacer{Config: config, disk: disk, searches: searches, backoffs: map[ids.HostID]diskpeers.Backoff{}, formerBackoffs: map[ids.HostID]diskpeers.Backoff{}}
 }
 
 // additions has the request for which each host was chosen.

@@ -105,7 +105,8 @@ func (o observation) isComplete(r replicaObservation) bool {
 		return false
 	}
 	isRefuted := r.status.HoleCount > 0 && !r.status.IsBackedBy(o.record.Checkpoints) && !r.status.HasOnlyBlockHoles
-	return r.Complete && !isRefuted || o.hasHistory(r)
+	isCheckpointed := o.record.Checkpoints.CanReplaceWritesThrough(r.status.Backing.Stamp) && !r.status.Backing.HasStoreFailed
+	return r.Complete && !isRefuted || o.hasHistory(r) || isCheckpointed && !r.status.Applied.IsBefore(o.record.Log.Start)
 }
 
 // isBacked reports whether Replica.Backing is to be set.
@@ -270,9 +271,10 @@ func (o observation) findAbandonedHost() (host ids.HostID, isFound bool) {
 // listDeletableHosts keeps a silent replica until it has been replaced, because it needs only the missed blocks if it returns.
 // A replica with a recent notice and no successor stays, because its host may be one of three senders of the last copy.
 func (o observation) listDeletableHosts() []ids.HostID {
+	isReplaced := len(o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && r.hasAnswered() && o.isComplete(r) })) >= diskrecord.TargetReplicaCount
 	isCrowded := len(o.replicas) >= crowdedReplicaCount && len(o.listLastingCopies()) >= diskrecord.MinCopyCount
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
-		isUnneeded := r.IsLeaving || r.isMissing || isCrowded && !r.isUsable()
+		isUnneeded := r.IsLeaving || r.isMissing || (isCrowded || isReplaced) && !r.isUsable()
 		return isUnneeded && !o.record.Log.HasMember(r.Host) && (!r.isNoticeRecent || o.isAtFullStrength())
 	}))
 }

@@ -96,7 +96,7 @@ func (p *replicaPlacer) improvePlacement(ctx context.Context, o observation, vot
 	delay := min(max(2*p.search.Delay, minSearchInterval), maxSearchInterval)
 	p.search = diskpeers.Backoff{Delay: delay, EndTime: now.Add(delay)}
 	spares := slices.DeleteFunc(p.Node.Hosts.ListMembers(hoststate.State.CanHoldReplica), func(member membership.Member) bool { return o.record.HasReplica(member.ID) })
-	if isFirstCall || len(spares) == 0 {
+	if isFirstCall || len(spares) == 0 || !p.searches.TrySpend() {
 		return delay
 	}
 	risk := p.assessRisk(ctx, o.record, o.record.ListHosts())

@@ -24,6 +24,8 @@ type Backing struct {
 	FetchTime time.Duration `cbor:"3,keyasint,omitempty"`
 	// IsVerifying reports objects that other hosts have yet to read for the replica.
 	IsVerifying bool `cbor:"4,keyasint,omitempty"`
+	// HasStoreFailed reports that the replica's reads of the store fail.
+	HasStoreFailed bool `cbor:"5,keyasint,omitempty"`
 }
 
 // IsBackedBy reports whether the replica has holes, and the latest of checkpoints covers them.

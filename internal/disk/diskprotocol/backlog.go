@@ -13,7 +13,7 @@ import (
 
 var (
 	// BacklogMethod describes a host as a source or a receiver of the fills of one disk.
-	BacklogMethod = transport.Method[BacklogRequest, Backlog]{Name: "disk.v4.backlog", Class: linksched.ClassControl}
+	BacklogMethod = transport.Method[BacklogRequest, Backlog]{Name: "disk.v4.backlog", Class: linksched.ClassControl, IsSerial: true}
 	// ClaimMethod reserves the host's link for a fill, and reports whether it was still idle. It succeeds for only one of
 	// several leaders that have seen the host idle.
 	ClaimMethod = transport.Method[BacklogRequest, bool]{Name: "disk.v4.claim", Class: linksched.ClassControl}

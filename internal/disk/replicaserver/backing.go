@@ -34,10 +34,11 @@ func (t *tracker) describeBacking(status replicastore.CopyStatus) diskprotocol.B
 	}
 	isIntact := t.verification.isVerified(status) && status.DamagedExtentCount == 0
 	return diskprotocol.Backing{
-		Stamp:       holes.GetBounds().Through,
-		IsConfirmed: isIntact && time.Since(t.checkpoints.GetConfirmationTime()) < confirmationLifetime,
-		FetchTime:   t.estimateFetchTime(status, record),
-		IsVerifying: t.mustVerifyObjects(status, record) && t.backing.verifiedVersion.Load() == 0,
+		Stamp:          holes.GetBounds().Through,
+		IsConfirmed:    isIntact && time.Since(t.checkpoints.GetConfirmationTime()) < confirmationLifetime,
+		HasStoreFailed: !t.checkpoints.HasObjectStore() || t.checkpoints.GetReadFailure() != nil,
+		FetchTime:      t.estimateFetchTime(status, record),
+		IsVerifying:    t.mustVerifyObjects(status, record) && t.backing.verifiedVersion.Load() == 0,
 	}
 }
 
