@@ -55,6 +55,9 @@ func (d *Disk) HasObjectStore() bool { return d.client.HasObjectStore() }
 // HasUploadFailed reports whether the last upload that was due has failed.
 func (d *Disk) HasUploadFailed() bool { return d.uploader.task.failure.Load() != nil }
 
+// HasReadFailed reports whether the last ReadCheckpoint has failed.
+func (d *Disk) HasReadFailed() bool { return d.readFailure.Load() != nil }
+
 // GetReadFailure is nil unless the last ReadCheckpoint has failed, or the store fails now.
 func (d *Disk) GetReadFailure() *Failure { return d.client.includeStoreFailure(d.readFailure.Load()) }
 

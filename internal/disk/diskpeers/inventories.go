@@ -25,7 +25,7 @@ func (n Node) PollInventories(ctx context.Context, disk ids.VMID, record diskrec
 	}
 	inventories, _ := CollectResults(ctx, hosts, func(ctx context.Context, host ids.HostID) (diskprotocol.Inventory, error) {
 		inventory, err := CallHost(ctx, n, diskprotocol.InventoryMethod, host, diskprotocol.StatusRequest{Disk: disk, Version: record.GetVersion(), BranchID: record.GetBranchID()})
-		return inventory, errors.Join(err, inventory.Coverage.Validate())
+		return inventory, errors.Join(err, inventory.Coverage.Validate(), inventory.Unreadable.Validate())
 	}, func(map[ids.HostID]diskprotocol.Inventory) bool { return false })
 	return inventories
 }

@@ -22,8 +22,11 @@ func TestInventoryIncludesOnlyWhatItHasVerifiedAndApplied(t *testing.T) {
 	}{
 		"same lost block":  {Inventory{Coverage: lackBlock(5, 9), IsVerified: true}, Inventory{Coverage: lackBlock(5, 8)}, true},
 		"other lost block": {Inventory{Coverage: lackBlock(5, 9), IsVerified: true}, Inventory{Coverage: lackBlock(6, 8)}, false},
-		"not verified":     {Inventory{Coverage: lackBlock(5, 9)}, Inventory{Coverage: lackBlock(5, 8)}, false},
-		"behind":           {Inventory{Coverage: lackBlock(5, 7), IsVerified: true}, Inventory{Coverage: lackBlock(5, 8)}, false},
+		"read error": {
+			Inventory{Coverage: lackBlock(5, 9), IsVerified: true}, Inventory{Coverage: lackBlock(5, 8), Unreadable: lackBlock(5, 8).Holes}, false,
+		},
+		"not verified": {Inventory{Coverage: lackBlock(5, 9)}, Inventory{Coverage: lackBlock(5, 8)}, false},
+		"behind":       {Inventory{Coverage: lackBlock(5, 7), IsVerified: true}, Inventory{Coverage: lackBlock(5, 8)}, false},
 		"committed entry": {
 			Inventory{Coverage: lackBlock(5, 8), Pending: listEntry(9), IsVerified: true}, Inventory{Coverage: lackBlock(5, 8), Pending: listEntry(9)}, false,
 		},

@@ -69,6 +69,12 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	if err != nil {
 		return Delayed, err
 	}
+	// It spares the fill the extents that later writes have replaced, and ends holes that no source can fill.
+	if len(target.GetCoverage(diskrecord.Stamp{}).Holes) > 0 {
+		if err := target.CloseOverwrittenHoles(ctx); err != nil {
+			return Delayed, err
+		}
+	}
 	held := target.GetCoverage(diskrecord.Stamp{})
 	if len(held.Holes)+len(lost) == 0 {
 		f.Close()
@@ -80,7 +86,7 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	record := f.getRecord()
 	p := &pass{
 		Filler: f, target: target, hosts: record.ListHosts(), checkpointBytes: record.Checkpoints.Latest.StoredBytes,
-		situation: situation{holes: held.Holes, lost: lost},
+		situation: situation{holes: held.Holes, lost: lost, blockCount: target.GetSizeBytes() / replicastore.BlockSize},
 	}
 	if f.checkpoints.HasObjectStore() {
 		p.situation.checkpointed = getCheckpointed(record)
@@ -103,12 +109,6 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 		return Delayed, failure
 	}
 	f.receiver.removeFill(f.disk)
-	if err := target.CloseOverwrittenHoles(ctx); err != nil {
-		return Delayed, err
-	}
-	if len(held.Holes.Subtract(target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0 {
-		return Progressed, nil
-	}
 	if slices.ContainsFunc(p.situation.peers, func(other peer) bool { return !other.hasAnswered }) {
 		return Blocked, nil
 	}

@@ -87,7 +87,8 @@ func (p *pass) refreshSituation() situation {
 	checkpoints := p.getRecord().Checkpoints
 	current.lostInStore, current.hasCorruptCheckpoint = p.objects.getLostBlocks(checkpoints), checkpoints.Latest.HasCorruptBlocks
 	if failure := p.checkpoints.GetReadFailure(); failure != nil {
-		current.storeFailureTime = max(now.Sub(failure.StartTime), time.Nanosecond)
+		// The host's last request may have been long ago, so each fill tries the store.
+		current.storeFailureTime = max(min(now.Sub(failure.StartTime), now.Sub(p.startTime)), time.Nanosecond)
 	}
 	return current
 }
@@ -152,6 +153,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		p.receiver.countOffer(offer)
 		r.remainingBytes.Add(-sumDataBytes(offer))
 	}}
+	t.isSparse = !planned.needed.GetBounds().After.IsZero()
 	if err = t.run(ctx, planned.needed, sources); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -43,6 +43,8 @@ type situation struct {
 	storeFailureTime time.Duration
 	// lifetime is the remaining one of the local host.
 	lifetime time.Duration
+	// blockCount is the size of the disk.
+	blockCount int64
 }
 
 // job is a part of what a copy lacks, which is filled under one priority.
@@ -128,7 +130,8 @@ func (s situation) hasSource(needed coverage.Set) bool {
 		slices.ContainsFunc(s.peers, func(p peer) bool { return len(needed.Intersect(p.covered)) > 0 })
 }
 
-// computeRank counts an earlier replica that also lacks the part, so that the receivers of one disk take different ranks.
+// computeRank counts an earlier replica that also lacks the part, so that the receivers of one disk take different ranks. It also
+// counts a later one that lasts longer, unless the local copy is so far ahead that it would end first.
 func (s situation) computeRank(needed coverage.Set) copyrank.Rank {
 	precedingCount := 0
 	if s.isInStore(needed) {
@@ -138,11 +141,16 @@ func (s situation) computeRank(needed coverage.Set) copyrank.Rank {
 		hasPart := len(needed.Subtract(p.covered)) == 0
 		switch {
 		case !p.hasAnswered, copyrank.Outlasts(s.lifetime, p.lifetime):
-		case hasPart, p.isEarlier, copyrank.Outlasts(p.lifetime, s.lifetime):
+		case hasPart, p.isEarlier, copyrank.Outlasts(p.lifetime, s.lifetime) && !s.isFarAhead(needed, p):
 			precedingCount++
 		}
 	}
 	return copyrank.ComputeRank(precedingCount)
+}
+
+// isFarAhead reports whether p lacks the stamps of needed in over twice as many blocks as the local copy.
+func (s situation) isFarAhead(needed coverage.Set, p peer) bool {
+	return 2*needed.CountBlocks(s.blockCount) < coverage.NewDiskSet(needed.GetBounds()).Subtract(p.covered).CountBlocks(s.blockCount)
 }
 
 // computeTimeToDeadline returns the time until the last leaving source of needed ends, or hoststate.UnlimitedLifetime if none is leaving.

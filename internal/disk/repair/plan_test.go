@@ -62,6 +62,13 @@ func TestJobsFollowTheLastingCopiesOfEachPart(t *testing.T) {
 			situation{holes: whole, lifetime: time.Hour, peers: []peer{makePeer(0, 90, time.Minute), makePeer(0, 0, staying)}},
 			[]string{"0-90 rank 1"},
 		},
+		"a leaving receiver that has almost finished precedes a staying one": {
+			situation{
+				holes: whole.SelectBlocks(80, coverage.EndOfDisk), blockCount: 100, lifetime: time.Hour,
+				peers: []peer{makePeer(0, 90, time.Minute), makePeer(0, 0, staying)},
+			},
+			[]string{"0-90 rank 0"},
+		},
 		"only a leaving host has the later writes": {
 			situation{holes: whole, lifetime: staying, peers: []peer{makePeer(0, 40, staying), makePeer(0, 90, time.Minute)}},
 			[]string{"40-90 rank 0", "0-40 rank 1"},

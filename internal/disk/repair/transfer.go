@@ -51,6 +51,8 @@ type transfer struct {
 	target *replicastore.Copy
 	// maxOfferBytes is replicastore.FillRequest.MaxBytes.
 	maxOfferBytes int64
+	// isSparse means that few extents are expected to have data, so that the first request is for all.
+	isSparse bool
 	// hedgeDelay is the age at which a request is repeated to a source that has nothing else to do.
 	hedgeDelay time.Duration
 	// onMerge receives each offer once it is durable.
@@ -151,8 +153,8 @@ func (t *transfer) sendRequests(ctx context.Context, index int, fetch fetchFunc)
 			t.releaseClaim(claimed, replicastore.Offer{})
 			return err
 		}
-		t.releaseClaim(claimed, offer)
 		t.mergedCount.Add(1)
+		t.releaseClaim(claimed, offer)
 		t.onMerge(offer)
 		if offer.End < claimed.end {
 			windowExtentCount = offer.End/replicastore.ExtentBlockCount - claimed.first/replicastore.ExtentBlockCount
@@ -197,6 +199,9 @@ func (t *transfer) tryClaimLocked(index int, windowExtentCount int64, isExclusiv
 	}
 	if first == coverage.EndOfDisk {
 		return nil, nil
+	}
+	if t.isSparse && t.mergedCount.Load() == 0 {
+		windowExtentCount = maxWindowExtentCount
 	}
 	end := (first/replicastore.ExtentBlockCount + windowExtentCount) * replicastore.ExtentBlockCount
 	if end >= t.target.GetSizeBytes()/replicastore.BlockSize {

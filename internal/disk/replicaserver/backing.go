@@ -36,7 +36,7 @@ func (t *tracker) describeBacking(status replicastore.CopyStatus) diskprotocol.B
 	return diskprotocol.Backing{
 		Stamp:          holes.GetBounds().Through,
 		IsConfirmed:    isIntact && time.Since(t.checkpoints.GetConfirmationTime()) < confirmationLifetime,
-		HasStoreFailed: !t.checkpoints.HasObjectStore() || t.checkpoints.GetReadFailure() != nil,
+		HasStoreFailed: !t.checkpoints.HasObjectStore() || t.checkpoints.HasReadFailed(),
 		FetchTime:      t.estimateFetchTime(status, record),
 		IsVerifying:    t.mustVerifyObjects(status, record) && t.backing.verifiedVersion.Load() == 0,
 	}

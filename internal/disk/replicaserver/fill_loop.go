@@ -18,7 +18,7 @@ const (
 	maxBlockedDelay = 2 * time.Second
 	// maxExhaustedDelay replaces maxBlockedDelay while every replica answers.
 	maxExhaustedDelay = 30 * time.Second
-	// damageReportInterval is the least time between two reports for one disk.
+	// damageReportInterval is the least time between two reports for one disk, and between the scrubs that they start.
 	damageReportInterval = 10 * time.Minute
 )
 
@@ -38,9 +38,10 @@ func (t *tracker) fillCopy(ctx context.Context) {
 		if len(status.Coverage.Holes) > 0 && t.checkpoints.GetConfirmationTime().IsZero() && t.checkpoints.HasObjectStore() {
 			t.scheduler.RequestPoll()
 		}
-		if report := t.config.ReportDamage; report != nil && status.DamagedExtentCount > 0 && time.Since(reportTime) >= damageReportInterval {
+		if status.DamagedExtentCount > 0 && time.Since(reportTime) >= damageReportInterval {
 			reportTime = time.Now()
-			t.goroutines.Go(func() { report(ctx, t.disk, status.DamagedExtentCount) })
+			t.goroutines.Go(func() { t.reportDamage(ctx, status.DamagedExtentCount) })
+			t.goroutines.Go(func() { t.scrubAfterDamage(ctx, local) })
 		}
 		outcome, err := t.filler.RunPass(ctx, local)
 		isBlocked := outcome == repair.Blocked || outcome == repair.Exhausted
@@ -67,9 +68,10 @@ func (t *tracker) fillCopy(ctx context.Context) {
 	}
 }
 
-// getFillableCopy excludes a leaving copy outside the log whose first fill has not ended: other replicas need that link time.
+// getFillableCopy excludes a copy whose first fill has moved to another host. On a leaving host, the rank of the fill decides.
 func (t *tracker) getFillableCopy() (*replicastore.Copy, replicastore.CopyStatus, bool) {
 	local, status, record, isListed := t.getListedCopy()
-	isAbandoned := slices.Contains(record.ListLeavingHosts(), t.host) && !record.Log.HasMember(t.host) && lacksEarliestWrites(status)
-	return local, status, isListed && !status.IsReadOnly && !isAbandoned
+	isSurplus := slices.Contains(record.ListLeavingHosts(), t.host) && !t.config.Node.Hosts.GetState(t.host).IsLeaving()
+	hasMoved := isSurplus && !record.Log.HasMember(t.host) && lacksEarliestWrites(status)
+	return local, status, isListed && !status.IsReadOnly && !hasMoved
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/runtimetune"
@@ -18,8 +19,12 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// maxAllocationExtentCount bounds one response of diskprotocol.AllocationMethod.
-const maxAllocationExtentCount = 1 << 14
+const (
+	// maxAllocationExtentCount bounds one response of diskprotocol.AllocationMethod.
+	maxAllocationExtentCount = 1 << 14
+	// stalledSyncLatency is that of a host which counts as unable to store entries, so that also an idle disk replaces its replica.
+	stalledSyncLatency = 10 * time.Second
+)
 
 // requestHandler answers writers, readers and polls.
 type requestHandler struct {
@@ -105,6 +110,7 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	}
 	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
 	described.Backing = t.describeBacking(status)
+	described.IsReadOnly = described.IsReadOnly || h.replicas.engine.GetSyncLatency() >= stalledSyncLatency
 	return described, err
 }
 
@@ -141,9 +147,12 @@ func (t *tracker) buildInventory(local *replicastore.Copy) (diskprotocol.Invento
 	status, statusErr := local.GetStatus()
 	isVerified := t.verification.isVerified(status) // The verification may find the damage, so it precedes the list.
 	lost, err := local.ListLostBlocks(0, coverage.EndOfDisk)
+	recoverable, recoverableErr := local.ListRecoverableBlocks()
 	held := status.Coverage
-	held.Holes = held.Holes.Union(lost.Intersect(held.GetCovered()))
-	return diskprotocol.Inventory{Coverage: held, Pending: status.Pending, IsVerified: isVerified}, errors.Join(statusErr, err)
+	lost = lost.Intersect(held.GetCovered())
+	held.Holes = held.Holes.Union(lost)
+	return diskprotocol.Inventory{Coverage: held, Unreadable: lost.Intersect(recoverable), Pending: status.Pending, IsVerified: isVerified},
+		errors.Join(statusErr, err, recoverableErr)
 }
 
 func (h *requestHandler) handleEntry(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {

@@ -24,6 +24,8 @@ const (
 	scrubDuration = 3 * time.Hour
 	// minScrubBytesPerSecond ends the pass sooner on a host with little data.
 	minScrubBytesPerSecond = 4 << 20
+	// damageScrubBytesPerSecond applies to the scrub that damage starts, of which a host runs one at a time.
+	damageScrubBytesPerSecond = 256 << 20
 )
 
 // runScrub finds the damage that no guest reads while an intact copy still exists. It compares the digests of each
@@ -64,10 +66,24 @@ func (r *replicaSet) compareWithPeers(trackers []*tracker) {
 			if err != nil {
 				r.config.Node.Logger.Debug("the comparison of two disk replicas has ended early", "disk", t.disk, "peer", host, "error", err)
 			}
-			if r.outdatedExtentCount.Add(repairedCount); repairedCount > 0 && r.config.ReportDamage != nil {
-				r.config.ReportDamage(r.ctx, t.disk, repairedCount)
+			if r.outdatedExtentCount.Add(repairedCount); repairedCount > 0 {
+				t.reportDamage(r.ctx, repairedCount)
 			}
 		}
+	}
+}
+
+func (t *tracker) reportDamage(ctx context.Context, extentCount int64) {
+	if t.config.ReportDamage != nil {
+		t.config.ReportDamage(ctx, t.disk, extentCount)
+	}
+}
+
+// scrubAfterDamage reads the whole copy at once, because damage seldom comes alone.
+func (t *tracker) scrubAfterDamage(ctx context.Context, local *replicastore.Copy) {
+	if t.damageScrubs.Acquire(ctx, 1) == nil {
+		defer t.damageScrubs.Release(1)
+		_ = scrubCopy(ctx, local, damageScrubBytesPerSecond) // The copy has been deleted, or a replay will replace it.
 	}
 }
 

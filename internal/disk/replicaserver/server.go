@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
@@ -97,6 +98,7 @@ type replicaSet struct {
 	isReturning atomic.Bool
 	// outdatedExtentCount counts the extents that a comparison with another replica has repaired.
 	outdatedExtentCount atomic.Int64
+	damageScrubs        *semaphore.Weighted
 
 	checkpointClient *checkpointer.Client
 	scheduler        *checkpointer.Scheduler
@@ -120,7 +122,7 @@ func Open(config Config) (*Server, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	replicas := &replicaSet{
 		config: config, host: config.Node.Transport.GetHost(), engine: engine, receiver: repair.NewReceiver(config.Node),
-		ctx: ctx, trackers: make(map[ids.VMID]*tracker), checkpointClient: checkpointer.NewClient(config.Node, config.GetObjectStore),
+		damageScrubs: semaphore.NewWeighted(1), ctx: ctx, trackers: make(map[ids.VMID]*tracker), checkpointClient: checkpointer.NewClient(config.Node, config.GetObjectStore),
 	}
 	replicas.scheduler, replicas.marks = replicas.newCheckpointScheduler(), loadHighWaterMarks(config, engine)
 	initialMarks := maps.Clone(replicas.marks.table)

@@ -57,6 +57,25 @@ func (c *Copy) ListLostBlocks(first, end int64) (lost coverage.Set, err error) {
 	return lost, nil
 }
 
+// ListRecoverableBlocks returns the blocks of the damaged extents that are not corrupt, each with every stamp. They include those
+// whose reads fail, because an I/O error may pass.
+func (c *Copy) ListRecoverableBlocks() (recoverable coverage.Set, err error) {
+	buffer := acquireSlotBuffer()
+	defer buffer.releaseBuffer()
+	for _, extent := range c.replica.ListDamagedExtents() {
+		blocks, _, _, err := c.replica.readExtent(extent, buffer, selectAllBlocks)
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			if !block.Corrupt {
+				recoverable = recoverable.AppendRegion(block.Index, block.Index+1, coverage.Intervals{{Through: coverage.MaxStamp}})
+			}
+		}
+	}
+	return recoverable, nil
+}
+
 // FindStoredExtent returns the first extent from first on that has a slot, and the size of its data. It reads no file.
 func (c *Copy) FindStoredExtent(first int64) (extent, dataBytes int64, isFound bool) {
 	extent, value := committedView{replica: c.replica}.findRow(first, coverage.EndOfDisk, func(_ int64, value row) bool { return value.Slot != noSlot })
