@@ -106,7 +106,15 @@ after a delay of 300 ms, against 0.93 without a preemption. Intervals with suspe
 All three now end within 1.13 of the link rate. The lesson of both rounds is that a rule which raises a baseline needs a way back
 that does not depend on the queue draining. The review also noticed that a test file had been overwritten; the test is restored.
 
-Not solved: a latency to all peers that keeps varying by more than 3 ms, slower than an interval, still counts as a queue. So does
-a rise while unpaced traffic takes over 70% of the link.
+Not solved: a rise while unpaced traffic takes over 70% of the link still counts as a queue.
+
+## A latency that keeps changing
+
+With a latency that alternated between 1 and 11 ms every 0.5 s, a migration used 45% of an idle link in the link model. No rise lasted long enough for the pause
+above, and each lowered the rate several times. A quicker verdict had already failed, because a full queue also has a constant delay.
+
+The estimator now asks what the link has delivered. A link that is slower than the rate either holds the senders back, so that the throughput falls, or has a queue that
+grows within the interval. If neither is the case, the estimator only drains the delay and keeps the rate. The migration then uses 96% of the link. The rule needs no verdict about
+the cause, and no deadline: if the delay was a queue, it is gone after the drain. It has not run on a real network.
 
 A shorter lifetime of the baselines was not tried, because a long saturated transfer would then absorb its own queue.

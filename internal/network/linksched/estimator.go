@@ -19,6 +19,8 @@ const (
 	policedLossFraction = 0.08
 	// decreaseMargin offsets the bytes that a sender counts while they fill the queue.
 	decreaseMargin = 0.96
+	// deliveredFraction is the part of the admitted rate that counts as all of it.
+	deliveredFraction = 0.97
 	// maxDrainDuration limits the pause of the paced classes after a decrease.
 	maxDrainDuration = time.Second
 	// One decrease divides the rate by at most maxDecreaseFactor, down to minRateFraction of the
@@ -139,6 +141,9 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	}
 	e.lossFraction += (observed.lossFraction - e.lossFraction) * float64(roundsPerInterval*probeInterval) / float64(averageTimeConstant)
 	switch {
+	case observed.standingDelay > threshold && e.lossFraction <= policedLossFraction && e.isRateDelivered(throughput, observed):
+		// This is latency, or a queue that no longer grows. Draining it costs less than a lower rate would.
+		return e.drainQueue(now, observed)
 	case (observed.standingDelay > threshold || e.lossFraction > policedLossFraction) && isThroughputValid:
 		if e.lossFraction = 0; observed.standingDelay <= threshold {
 			// An interval of a slow link counts one or two whole quanta, and losses outlast their cause.
@@ -146,14 +151,26 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 		}
 		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
 		e.growth, e.confirmedTime = minGrowth, now
-		drainDuration = min(observed.latestDelay, maxDrainDuration)
-		e.drainedTime = now.Add(2 * drainDuration)
-		return drainDuration
+		return e.drainQueue(now, observed)
 	case observed.wasExhausted && observed.latestDelay < threshold && observed.lossFraction == 0 && now.Sub(e.drainedTime) > increaseHoldoff:
 		e.rate = min(e.rate*(1+e.growth), e.configuredRate)
 		e.growth = min(e.growth*growthFactor, maxGrowth)
 	}
 	return 0
+}
+
+// isRateDelivered reports whether the link has carried all that the rate admits. A link that is slower than that either
+// holds the senders back, or has a queue that grows during the interval.
+func (e *estimator) isRateDelivered(throughput float64, observed observation) bool {
+	growthFraction := float64(observed.latestDelay-observed.standingDelay) / float64(roundsPerInterval*probeInterval/2)
+	return observed.wasExhausted && throughput*(1-growthFraction) >= deliveredFraction*e.rate*targetUtilization
+}
+
+// drainQueue returns the time for which grants must stop.
+func (e *estimator) drainQueue(now time.Time, observed observation) time.Duration {
+	drainDuration := min(observed.latestDelay, maxDrainDuration)
+	e.drainedTime = now.Add(2 * drainDuration)
+	return drainDuration
 }
 
 // expireRate reports whether it restored the configured rate.

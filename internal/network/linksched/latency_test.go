@@ -3,8 +3,6 @@ package linksched
 import (
 	"testing"
 	"time"
-
-	"evac/internal/testing/knownbug"
 )
 
 func TestMigrationFillsLinkWhoseLatencyKeepsChanging(t *testing.T) {
@@ -16,10 +14,8 @@ func TestMigrationFillsLinkWhoseLatencyKeepsChanging(t *testing.T) {
 			f.link.setConditions(testRate, 0, time.Duration(step%2)*10*time.Millisecond)
 			share += f.measureMigrationShare(stepDuration) / stepCount
 		}
-		knownbug.ExpectFailure(t, "varying-latency-slows-moves", func(t testing.TB) {
-			if share < 0.7 {
-				t.Errorf("the migration has used %.2f of an otherwise idle link, expected at least 0.7", share)
-			}
-		})
+		if share < 0.7 {
+			t.Errorf("the migration has used %.2f of an otherwise idle link, expected at least 0.7", share)
+		}
 	})
 }
