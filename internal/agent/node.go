@@ -47,6 +47,7 @@ import (
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/memory"
+	"evac/internal/memory/bulkbudget"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
 	"evac/internal/network/pki"
@@ -59,6 +60,7 @@ import (
 	"evac/internal/operator/webhook"
 	"evac/internal/route/overlay"
 	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/cpuweight"
 )
 
 // Network is a host's end of the overlay.
@@ -89,6 +91,12 @@ type NodeConfig struct {
 	Announce func() error
 	// ReserveFraction is the part of the host's memory that only displaced VMs may use.
 	ReserveFraction float64
+	// BulkSlotCount is the size of the bulk budget, or zero for no limit.
+	BulkSlotCount int
+	// MeasureCPURate is hostcontrol.Config.MeasureCPURate.
+	MeasureCPURate func() float64
+	// GuestWeights is nil if guests get no scheduling groups.
+	GuestWeights cpuweight.Controller
 	// CPUCapacity is the number of virtual CPUs up to which the host accepts new VMs, or zero for any.
 	CPUCapacity    int
 	ExpectedNotice time.Duration
@@ -272,10 +280,11 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	if provider, ok := config.Drivers["qemu"].(driver.PlatformProvider); ok {
 		ledger.SetCPUs(config.CPUCapacity, provider.GetPlatform)
 	}
+	bulkBudget := bulkbudget.New(config.BulkSlotCount)
 	n.Standby, err = standby.Start(standby.Config{
 		Options: config.StandbyOptions, FS: config.FS, Directory: datadir.Standby.GetPath(config.FS, config.DataDirectory),
 		Transport: t, Members: config.Members, Ledger: ledger, NewRegion: config.NewRegion, Disks: n.Disks, GetObjectStore: n.Objects.GetStore, Logger: logger,
-		GetAddressPools: catalogClient.GetAddressPools,
+		GetAddressPools: catalogClient.GetAddressPools, BulkBudget: bulkBudget,
 	})
 	if err != nil {
 		return err
@@ -288,11 +297,11 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		AttachDisk: func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) supervisor.Disk {
 			return n.Disks.Attach(vm, sizeBytes, epoch)
 		},
-		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
+		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions, BulkBudget: bulkBudget}),
 		Drivers:    config.Drivers, OnGuestMemory: config.OnGuestMemory, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
 		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart, Keeper: config.Keeper,
-		VMNetwork: settings.VMNetwork,
+		VMNetwork: settings.VMNetwork, GuestWeights: config.GuestWeights,
 	})
 	updatePools := func() { n.Supervisor.SetAddressPools(catalogClient.GetPoolCopy()) }
 	catalogClient.OnSettingsChange(updatePools)
@@ -321,7 +330,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(backups.Close)
 	n.cleanup.pushCloser(rolloutstep.Start(backups, logger).Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
-		GetBackupFailure: backups.GetFailure, HasNoticeSource: config.HasNoticeSource,
+		GetBackupFailure: backups.GetFailure, HasNoticeSource: config.HasNoticeSource, MeasureCPURate: config.MeasureCPURate,
 		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,

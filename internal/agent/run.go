@@ -35,6 +35,7 @@ import (
 	"evac/internal/route/apiproxy"
 	"evac/internal/route/overlay"
 	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/cpuweight"
 	"evac/internal/vm/driver/process"
 	"evac/internal/vm/driver/qemu"
 	"evac/internal/vm/keeper"
@@ -206,6 +207,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 			return gossip.Join()
 		},
 		PoolInstance: pool.Instance, PoolProviders: config.PoolProviders,
+		BulkSlotCount: countBulkSlots(), GuestWeights: cpuweight.Open(logger), MeasureCPURate: measureCPURate,
 		StandbyOptions:  config.StandbyOptions,
 		CPUCapacity:     int(math.Ceil(config.CPUOvercommit * float64(runtime.NumCPU()))),
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
@@ -226,7 +228,10 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		return err
 	}
 	cleanup.pushFallible(node.Close)
-	defer node.Liveness.Close() // The failover must not wait for cleanup.
+	defer node.Liveness.Close()  // The failover must not wait for cleanup.
+	if !config.AllowOvercommit { // Hosts that share a machine do not own its CPUs.
+		cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { reportGuestCPUUse(ctx, node.Supervisor) }))
+	}
 	keysResult := make(chan error, 1)
 	cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { keysResult <- node.Keys.Run(ctx) }))
 	cleanup.pushCloser(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))

@@ -3,6 +3,10 @@ package agent
 import (
 	"os"
 	"runtime"
+	"time"
+
+	"evac/internal/base/runtimetune"
+	"evac/internal/memory/bulkbudget"
 )
 
 const (
@@ -12,6 +16,8 @@ const (
 	bytesPerProcessor = 100_000_000
 	// maxOversubscribedCount covers the bulk flows of one migration.
 	maxOversubscribedCount = 16
+	// cpuProbeDuration spans three default periods of a cgroup's CPU quota.
+	cpuProbeDuration = 300 * time.Millisecond
 )
 
 // LimitProcessors sets GOMAXPROCS to what a link of the given rate needs, unless the environment
@@ -22,4 +28,14 @@ func LimitProcessors(linkBytesPerSecond int64) {
 	if os.Getenv("GOMAXPROCS") == "" && linkBytesPerSecond > 0 {
 		runtime.GOMAXPROCS(minProcessorCount + min(int(linkBytesPerSecond/bytesPerProcessor), max(runtime.GOMAXPROCS(0), maxOversubscribedCount)))
 	}
+}
+
+// countBulkSlots follows LimitProcessors.
+func countBulkSlots() int {
+	return bulkbudget.ComputeSlotCount(runtime.NumCPU(), runtime.GOMAXPROCS(0))
+}
+
+// measureCPURate returns the CPU seconds per second that the bulk budget would obtain now.
+func measureCPURate() float64 {
+	return runtimetune.MeasureCPURate(countBulkSlots(), cpuProbeDuration)
 }

@@ -184,7 +184,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	flags.StringVar(&config.Member.Zone, "zone", "default", "failure zone of this host")
 	flags.Var(newBytesFlag(&config.Member.MemoryBytes), "memory", "memory for guests, such as 180GiB")
 	flags.Var(newBytesFlag(&config.Member.DiskBytes), "disk", "space for disk replicas and standby files, such as 8TiB")
-	flags.BoolVar(&config.AllowOvercommit, "allow-overcommit", false, "accept a --memory or --disk above what the machine has; guests and disks fail if it runs out")
+	flags.BoolVar(&config.AllowOvercommit, "allow-overcommit", false, "accept a --memory or --disk above what the machine has, and new VMs on busy CPUs; guests and disks fail if it runs out")
 	flags.Var(newRateFlag(&config.Member.LinkBytesPerSecond), "link", "rate of the network link, such as 25Gbit")
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
 	flags.StringSliceVar(&poolProviders, "pool-provider", nil, poolProviderUsage)

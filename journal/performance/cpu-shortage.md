@@ -40,6 +40,42 @@ A host with cores of its own may differ; that was not measured.
 
 **Fewer transfers at once.** Without the extra transfers for an underused link, pauses stayed within the variation, and so did the ratio, from 1.3 to 3.1.
 
+## A budget per host and a weight per guest
+
+A trace of a full host showed two queues. Eight migrations ran 256 bulk goroutines on 20 processors, and packet goroutines waited up to 174 ms among them. Guests, at nice +5,
+waited up to 90 ms at once for a core. All migrations and standby loads of a host now share slots for half of its CPUs, and each guest has a scheduling group.
+
+Longest pause of each run, alternately, with the data on a tmpfs. The drills had cores of their own, but the other 26 had a load average of 70 to 170, and the hypervisor took time from all.
+
+| `full-host`, 6 cores | Longest pause, ms | Median pause | Request p99 | Ratio |
+|---|---|---|---|---|
+| Before | 276, 285, 561 | 179, 169, 366 | 297, 280, 540 | 1.01, 1.05, 2.84 |
+| Budget alone | 232, 231, 231 | 142, 166, 133 | 165, 168, 215 | 1.58, 1.53, 2.19 |
+| Weights alone, with 10 slots instead of 3 | 139, 222, 142 | 63, 93, 91 | 128, 128, 135 | 1.28, 1.35, 1.44 |
+| Both | 151, 118, **202** | 72, 70, 133 | 98, 94, 167 | 1.25, 1.44, 2.04 |
+
+The third runs had the highest load. The weights give most of the gain. I had expected that neither would help alone, as in a prototype whose copies were in files; here they are resident.
+The budget's part beside the weights is within the noise, apart from the request p99 of the two quieter runs. The evacuation takes a quarter to a third longer, which is the CPU time that the guests now get.
+
+`postcopy-busy-cpus` has one flow per migration, so only the weights matter:
+
+| 4 cores | Longest pause, ms | Median pause | Request p99 |
+|---|---|---|---|
+| Before | 372, 195, 421, 391, 300 | 155, 120, 219, 220, 225 | 117, 78, 216, 210, 178 |
+| **A group for each agent and each guest, all side by side** | 173, 198, 121, 165, 142 | 63, 46, 59, 69, 65 | 78, 100, 109, 146, 161 |
+| A cgroup per host, with one for its agent and each guest inside | 265, 1,024 | 157, 396 | 265, 1,170 |
+| Nice -10 for the threads of a migrating guest | 215, 196 | 160, 151 | 138, 136 |
+
+This explains the failure of kernel priorities above: the groups must be siblings of whatever they compete with. In a drill that is the other hosts' processes, so drills use the
+kernel's automatic groups, which all have one parent. On a real host the competitors are the host's own guests, which are siblings in the unit's cgroup, and the unit has ten times the weight of other services.
+**The gain on a host with cores of its own was not measured.** Nesting was worse than nothing in the drill, probably because a busy guest draws its host's weight to one core and leaves the agent almost none on the others.
+
+The guests' cgroups are threaded. With the default type the unit's cgroup accepts no process once it has children, so systemd could not restart an agent beside its guests, and `DelegateSubgroup` needs systemd 254.
+A test program with the packaged unit, on Debian 12 with systemd 252 under QEMU, kept a child's cgroup and set its weight across a kill, a restart, and a stop and start.
+
+A fixed CPU reserve at admission would have to count virtual CPUs, most of which are idle. A host instead measures its guests over five minutes, and refuses new VMs above 75% of its CPU time.
+The hosts of drills and development clusters share a machine, say so with `--allow-overcommit`, and omit the check.
+
 ## The drain of an exiting agent
 
 Other hosts took the drain timeout of 10 minutes for a notice. With less than a quarter of the CPU time idle, replacements then waited 150 to 240 s, and
@@ -48,7 +84,7 @@ A fixed limit on the delay would still have added that limit to the restart of e
 
 ## What remains
 
-`postcopy-busy-cpus` asks for more than four of these cores have: gateways and clients take 1.2, guests 1.4 and agents 1.3. The agents' profile is flat,
+The commit is still inside the pause, so a saturated disk lengthens it. `postcopy-busy-cpus` asks for more than four of these cores have: gateways and clients take 1.2, guests 1.4 and agents 1.3. The agents' profile is flat,
 and page transfer is a sixth of it. When a source's link collapses on a busy machine, the estimator can still take the queue for scheduling delay; in one run
 of `busy-guests` a VM then changed its target twice.
 

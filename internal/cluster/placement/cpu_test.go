@@ -62,3 +62,23 @@ func TestHostThatStillProbesQEMUAcceptsAnEvacuatedGuest(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestBusyGuestsLeaveTheAgentItsCPUReserve(t *testing.T) {
+	for _, test := range []struct {
+		guestFraction         float64
+		demand                CPUDemand
+		expectedLack, refused bool
+	}{
+		{0.7, CPUDemand{Count: 1, MustFit: true}, false, false},
+		{0.8, CPUDemand{Count: 1, MustFit: true}, true, true},
+		{0.8, CPUDemand{Count: 1}, true, false},
+		{0.8, CPUDemand{MustFit: true}, false, false},
+	} {
+		ledger, demand := NewLedger(100, 0), Demand{VM: 1, MemoryBytes: 1, CPU: test.demand}
+		ledger.SetGuestCPUFraction(test.guestFraction)
+		lacksCPUs := ledger.GetMemoryLoad().lacksCPUs(demand)
+		if err := ledger.Reserve(demand); lacksCPUs != test.expectedLack || errors.Is(err, ErrNoCapacity) != test.refused {
+			t.Errorf("%+v: lacksCPUs is %t, and the error is %v", test, lacksCPUs, err)
+		}
+	}
+}

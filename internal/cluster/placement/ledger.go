@@ -77,11 +77,12 @@ type Ledger struct {
 	cpuCapacity   int
 	getPlatform   func() *vmrecord.HostPlatform
 
-	mu           sync.Mutex
-	closedReason string
-	reservations map[ids.VMID]reservation
-	allocations  map[*Demand]struct{}
-	caches       []*Cache
+	mu               sync.Mutex
+	closedReason     string
+	guestCPUFraction float64
+	reservations     map[ids.VMID]reservation
+	allocations      map[*Demand]struct{}
+	caches           []*Cache
 	// awaited is the demand of AwaitDemand, unless it has expired.
 	awaited reservation
 	// startFailures holds the expiry of each RecordStartFailure.
@@ -286,7 +287,7 @@ func (l *Ledger) admitLocked(demand Demand) error {
 
 func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 	load := MemoryLoad{CapacityBytes: l.capacityBytes, ReserveBytes: l.reserveBytes, ClosedReason: l.closedReason, BytesByPriority: map[int32]int64{}}
-	if load.CPU.Capacity = l.cpuCapacity; l.getPlatform != nil {
+	if load.CPU.Capacity, load.CPU.GuestFraction = l.cpuCapacity, l.guestCPUFraction; l.getPlatform != nil {
 		load.CPU.Host = l.getPlatform()
 	}
 	for demand := range l.allocations {

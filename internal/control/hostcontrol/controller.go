@@ -71,6 +71,8 @@ type Config struct {
 	CanRestart func() bool
 	// HasNoticeSource is set if the agent polls a cloud, which alone can end its saved drain or cordon.
 	HasNoticeSource bool
+	// MeasureCPURate answers CPURateMethod. It may be nil.
+	MeasureCPURate func() float64
 	// ReadBoot may be nil if the wall clock is never set.
 	ReadBoot func() Boot
 	Logger   *slog.Logger
@@ -129,6 +131,7 @@ func Start(config Config) *Controller {
 		return struct{}{}, nil
 	})
 	ChangeMethod.Handle(c.Transport, c.handleChange)
+	serveCPURate(c.Transport, c.MeasureCPURate)
 	StatusMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, request StatusRequest) (Status, error) {
 		return c.GetStatus(request), nil
 	})

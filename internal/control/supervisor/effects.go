@@ -36,6 +36,9 @@ func (i *instance) dispatchEventLocked(event lifecycle.Event) {
 		i.executeOutgoingEffectLocked(effect)
 	}
 	i.prober.Warnings.NoteChange()
+	if selectWeightClass(previous) != selectWeightClass(i.state) {
+		i.weightChanged.Notify()
+	}
 	if previous.IsMovable() != i.state.IsMovable() || previous.Incoming.Step != "" && i.state.Incoming.Step == "" {
 		i.OnChange()
 	}

@@ -89,7 +89,8 @@ func (i *instance) buildDriverConfig(record vmrecord.Record) driver.Config {
 		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch, MemoryBytes: record.Spec.MemoryBytes,
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
 		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil, Boot: record.Spec.Boot,
-		VM: record.ID, HardwareRevision: record.SelectHardware().Revision, InstanceID: record.GetCloudInitInstanceID(),
+		NeedsOwnSession: i.GuestWeights != nil,
+		VM:              record.ID, HardwareRevision: record.SelectHardware().Revision, InstanceID: record.GetCloudInitInstanceID(),
 	}
 	config.Boot.DNSServers = directory.ListAnnouncedServers(i.VMNetwork, config.Boot.DNSServers)
 	return config
@@ -117,6 +118,7 @@ func (i *instance) superviseGuest() {
 		i.clients.ImportClients(firewall.Clients{})
 	}
 	i.watchers.Go(i.superviseDrain)
+	i.startWeighting()
 	i.watchers.Go(i.superviseProbe)
 	i.watchers.Go(i.serveWarnings)
 }
@@ -144,6 +146,9 @@ func (i *instance) closeGuest() {
 	}
 	i.disk.close()
 	i.watchers.Wait()
+	if i.weightGroup != nil {
+		_ = i.weightGroup.Close() // The next agent removes what is left.
+	}
 }
 
 func (i *instance) watchSignal(signal <-chan struct{}, react func()) {

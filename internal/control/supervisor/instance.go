@@ -17,6 +17,7 @@ import (
 	"evac/internal/route/firewall"
 	"evac/internal/route/firewall/nat"
 	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/cpuweight"
 	"evac/internal/vm/guestcheck"
 )
 
@@ -48,6 +49,8 @@ type instance struct {
 	// drainChanged wakes superviseDrain.
 	drainChanged workqueue.Signal
 	clients      firewall.ClientTable
+	// weightChanged wakes followWeightClass.
+	weightChanged workqueue.Signal
 	// incoming is the migration that created the instance, or nil for an instance that boots.
 	incoming       *incomingMigration
 	prober         *guestcheck.Prober
@@ -77,6 +80,8 @@ type instance struct {
 	port        Port
 	disk        *lazyDisk
 	guest       driver.Instance
+	// weightGroup is nil if the guest has no scheduling group.
+	weightGroup cpuweight.Group
 	// kept is nil without a Keeper. unshareMissingSet is set by shareMissingSet.
 	kept              KeptGuest
 	unshareMissingSet func()
@@ -120,6 +125,7 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 		logger:        s.Logger.With("vm", record.Spec.Name, "epoch", key.Epoch),
 		intentChanged: workqueue.NewSignal(), ingressChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
 		warningEndTime: time.Now(), drainChanged: workqueue.NewSignal(),
+		weightChanged: workqueue.NewSignal(),
 	}
 	i.disk = newLazyDisk(&i.requests, &i.activity)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)

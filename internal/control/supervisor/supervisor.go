@@ -41,6 +41,7 @@ import (
 	"evac/internal/network/transport"
 	"evac/internal/route/directory"
 	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/cpuweight"
 )
 
 // The classes of errors that other hosts test for.
@@ -86,6 +87,8 @@ type Config struct {
 	// Keeper is nil if guests end with the agent. Local must be the result of SelectOwner.
 	Keeper     Keeper
 	Failpoints *failpoint.Set
+	// GuestWeights is nil if guests get no scheduling groups.
+	GuestWeights cpuweight.Controller
 	// OnChange is called when an instance appears, becomes movable, gets another spec or ends. It must not block.
 	OnChange func()
 	// OnGuestMemory, unless it is nil, receives the region of each driver.Driver.Start before that call.

@@ -44,6 +44,8 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/format/wire"
+	"evac/internal/memory"
+	"evac/internal/memory/bulkbudget"
 	"evac/internal/network/transport"
 )
 
@@ -98,13 +100,16 @@ type Config struct {
 	Transport *transport.Transport
 	Logger    *slog.Logger
 	Options   Options
+	// BulkBudget is shared with the standby loads.
+	BulkBudget *bulkbudget.Budget
 }
 
 // Engine creates the senders and receivers of one host. It has no goroutines of its own.
 type Engine struct {
-	transport *transport.Transport
-	logger    *slog.Logger
-	options   Options
+	transport  *transport.Transport
+	logger     *slog.Logger
+	options    Options
+	bulkBudget *bulkbudget.Budget
 	// faultBudget limits the fault traffic of all senders together.
 	faultBudget sharedBucket
 	// inFlightPageCount is the sum of chargedPageCount over the frames in flight of all senders.
@@ -125,11 +130,12 @@ type receiverOutcome struct {
 // NewEngine registers the stream handler. A Transport can have only one Engine.
 func NewEngine(config Config) *Engine {
 	e := &Engine{
-		transport: config.Transport,
-		logger:    config.Logger,
-		options:   config.Options,
-		receivers: map[Key]*Receiver{},
-		outcomes:  map[Key]receiverOutcome{},
+		transport:  config.Transport,
+		logger:     config.Logger,
+		options:    config.Options,
+		bulkBudget: config.BulkBudget,
+		receivers:  map[Key]*Receiver{},
+		outcomes:   map[Key]receiverOutcome{},
 	}
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)
@@ -138,6 +144,15 @@ func NewEngine(config Config) *Engine {
 	e.transport.HandleStream(relayStreamName, e.handleRelay)
 	e.transport.HandleStream(probeStreamName, handleProbe)
 	return e
+}
+
+// SelectReadBudget returns the budget for reading region. A read of a region with missing pages can wait for
+// another host, and would keep its slot from all other migrations meanwhile.
+func SelectReadBudget(budget *bulkbudget.Budget, region *memory.Region) *bulkbudget.Budget {
+	if region.GetMissingCount() > 0 {
+		return nil
+	}
+	return budget
 }
 
 // getLinkRate returns the link rate in bytes per second.

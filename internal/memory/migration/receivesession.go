@@ -152,13 +152,19 @@ func (r *Receiver) readStream(session *receiveSession, reader *messageReader, st
 		switch kind {
 		case messagePages:
 			if err = pages.decodePayload(payload, pageCount); err == nil {
-				err = r.installFrame(session, streamIndex, &pages, messageHeaderBytes+len(payload))
+				budget := r.engine.bulkBudget
+				if pages.isFinal {
+					budget = nil // The guest is paused, or may be waiting for these pages.
+				}
+				err = budget.RunInSlot(session.ctx, func() error {
+					return r.installFrame(session, streamIndex, &pages, messageHeaderBytes+len(payload))
+				})
 			}
 			pages.releaseContents()
 		case messageQuery:
 			err = r.answerQuery(session, streamIndex, payload)
 		case messageHashes:
-			err = r.verifyHashes(session, streamIndex, payload)
+			err = r.engine.bulkBudget.RunInSlot(session.ctx, func() error { return r.verifyHashes(session, streamIndex, payload) })
 		case messageHistory:
 			err = r.region.ImportHistory(payload)
 		case messageEnding:

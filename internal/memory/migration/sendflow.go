@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/runtimetune"
 	"evac/internal/base/workqueue"
 	"evac/internal/memory"
+	"evac/internal/memory/bulkbudget"
 	"evac/internal/memory/pagedelta"
 	"evac/internal/vm/driver"
 )
@@ -108,7 +109,15 @@ func (s *Sender) writeBatch(ctx context.Context, session *sendSession, flow *sen
 		}
 	}
 	for _, frame := range batch.frames {
-		message, err := s.encodeFrame(ctx, &flow.encoder, frame, thread, max(1, flow.linkRate/int64(flowCount)))
+		var budget *bulkbudget.Budget
+		if flow.isBulk || frame.kind == frameVerified {
+			budget = SelectReadBudget(s.engine.bulkBudget, s.region)
+		}
+		var message []byte
+		err := budget.RunInSlot(ctx, func() (err error) {
+			message, err = s.encodeFrame(ctx, &flow.encoder, frame, thread, max(1, flow.linkRate/int64(flowCount)))
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
 	"evac/internal/memory"
+	"evac/internal/memory/bulkbudget"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 	"evac/internal/network/transport/simnet"
@@ -45,7 +47,8 @@ func startLoopbackManagers(b *testing.B, options Options) (managers [2]*Manager)
 		b.Cleanup(func() { peers.Close() })
 		addresses[host] = peers.GetAddress()
 		managers[index], err = Start(Config{
-			Options: options, FS: vfs.Default, Directory: b.TempDir(), Transport: peers, Disks: &benchmarkDisk{}, NewRegion: memory.NewRegion,
+			BulkBudget: bulkbudget.New(bulkbudget.ComputeSlotCount(runtime.NumCPU(), runtime.GOMAXPROCS(0))),
+			Options:    options, FS: vfs.Default, Directory: b.TempDir(), Transport: peers, Disks: &benchmarkDisk{}, NewRegion: memory.NewRegion,
 			Members: members.Join(membership.Member{ID: host}), Ledger: placement.NewLedger(2*benchmarkSizeBytes, 0), Logger: slog.Default(),
 		})
 		requireSuccess(b, err)

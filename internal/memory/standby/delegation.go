@@ -145,7 +145,7 @@ func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender, unrepo
 	}
 	defer stream.close()
 	requests := make(chan verification, maxWorkerCount)
-	for range min(m.getWorkerCount()/minWorkerCount, cap(m.cpuSlots)) {
+	for range m.getWorkerCount() / minWorkerCount {
 		group.Go(func() error { return d.hashBlocks(ctx, requested, header.Seed, requests) })
 	}
 	group.Go(func() error { return writeVerifications(ctx, stream, requests) })
@@ -195,7 +195,7 @@ func (d *Delegation) hashBlocks(ctx context.Context, requested *memory.Bitmap, s
 		if request.mask == 0 {
 			continue
 		}
-		err := d.copy.manager.runInCPUSlot(ctx, func() error {
+		err := migration.SelectReadBudget(d.copy.manager.config.BulkBudget, d.copy.guest.Region).RunInSlot(ctx, func() error {
 			err := d.copy.guest.Region.ReadPages(ctx, request.appendPages(pages), contents, readerThread)
 			request.hashes = make([]byte, 0, request.countPages()*hashBytes)
 			for content := range slices.Chunk(contents[:request.getSizeBytes()], memory.PageSize) {

@@ -288,7 +288,13 @@ func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {
 		}
 		contents, err := m.loadPages(m.ctx, held, pages, buffer)
 		if err == nil {
-			err = stream.sendMessage(pages, stream.compressContents(contents))
+			err = m.config.BulkBudget.RunInSlot(m.ctx, func() error {
+				contents = stream.compressContents(contents)
+				return nil
+			})
+		}
+		if err == nil {
+			err = stream.sendMessage(pages, contents)
 		}
 		if err != nil {
 			return err

@@ -149,7 +149,7 @@ func (l *Load) loadBlocks(ctx context.Context, source location, seed uint64, req
 			return errors.Join(err, reportBlock(ctx, results, selection{block: request.block}))
 		}
 		var verified selection
-		err = l.manager.runInCPUSlot(ctx, func() error {
+		err = l.manager.config.BulkBudget.RunInSlot(ctx, func() error {
 			// The source replaces or patches the pages that are not reported as verified.
 			verified = selectVerifiedPages(request, contents, seed)
 			return l.receiver.InstallDelegated(request.appendPages(pages), contents)

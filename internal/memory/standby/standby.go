@@ -37,7 +37,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +53,7 @@ import (
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/objectstore"
 	"evac/internal/memory"
+	"evac/internal/memory/bulkbudget"
 	"evac/internal/memory/migration"
 	"evac/internal/network/transport"
 )
@@ -119,6 +119,8 @@ type Config struct {
 	Ledger    *placement.Ledger
 	NewRegion func(name string, sizeBytes int64) (*memory.Region, error)
 	Disks     Disk
+	// BulkBudget is shared with the migration engine.
+	BulkBudget *bulkbudget.Budget
 	// GetObjectStore may be nil, and returns nil while the cluster has no store.
 	GetObjectStore func() *objectstore.Store
 	// GetAddressPools must not block. It is nil if no VM has a home zone.
@@ -133,9 +135,6 @@ type Manager struct {
 	cancel context.CancelFunc
 	// tasks is added to under mu while ctx is live.
 	tasks sync.WaitGroup
-	// cpuSlots keeps loads from occupying every thread of the Go scheduler, which then polls the
-	// network so rarely that guest packets wait for hundreds of milliseconds.
-	cpuSlots chan struct{}
 	// writeSlots bounds the writes to held files that a sync of a disk replica can queue behind.
 	writeSlots chan struct{}
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
@@ -179,7 +178,7 @@ func Start(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m := &Manager{
-		config: config, fillLimiter: newFillLimiter(config), cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		config: config, fillLimiter: newFillLimiter(config),
 		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
 		sendThrottle: newThrottle(), fillThrottle: newThrottle(), memoryThrottle: newThrottle(), storeThrottle: newThrottle(),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
@@ -308,18 +307,4 @@ func computeWorkerCount(linkRate int64) int {
 // hosts whose links have linkRate.
 func EstimateMaxLoadRate(linkRate int64) int64 {
 	return int64(computeWorkerCount(linkRate)) * bytesPerWorker
-}
-
-// runInCPUSlot returns the result of compute, or the cause of ctx if that ends first.
-func (m *Manager) runInCPUSlot(ctx context.Context, compute func() error) error {
-	select {
-	case m.cpuSlots <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	// A goroutine that a channel wakes inherits the time slice of its waker. Yielding puts this one
-	// behind the goroutines that the network has made runnable.
-	runtime.Gosched()
-	defer func() { <-m.cpuSlots }()
-	return compute()
 }

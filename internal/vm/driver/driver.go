@@ -71,6 +71,8 @@ type Config struct {
 	// Boot is for a guest that configures itself. It gets a cloud-init drive if InstanceID is not empty.
 	Boot       vmrecord.BootData
 	InstanceID string
+	// NeedsOwnSession makes the guest process lead a session, and so get a scheduling group of its own.
+	NeedsOwnSession bool
 	// IsMigrationTarget is true if the instance will be resumed, and false if it will be booted.
 	IsMigrationTarget bool
 }

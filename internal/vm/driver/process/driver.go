@@ -27,6 +27,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -104,6 +105,7 @@ func (d processDriver) startInstance(ctx context.Context, config driver.Config) 
 		"--host", config.HostName, "--address", config.Address.String(),
 		"--memory", strconv.FormatInt(config.MemoryBytes, 10), "--disk", strconv.FormatInt(config.DiskBytes, 10))
 	command.Env = guestEnvironment
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: config.NeedsOwnSession}
 	command.ExtraFiles = []*os.File{guestSocket, config.Memory, guestAdoptionSocket}
 	if err = errors.Join(socketErr, adoptionErr); err == nil {
 		i.child, err = child.Start(command, d.user, nil)

@@ -1,0 +1,5 @@
+//go:build race
+
+package bulkbudget
+
+import _ "evac/internal/testing/racetest"
