@@ -308,6 +308,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A test that expected no standby pack after an outage](migration/abandoned-standby-pack.md)
 - [A nearly complete move that was given up for a hopeless one](migration/abort-for-a-move-that-cannot-fit.md)
 - [A last resort that the scheduler refused](migration/advisory-drain-as-target.md)
+- [One predictor of completion](migration/completion-predictor.md)
 - [Refresh that follows the deadline](migration/deadline-refresh.md)
 - [One deadline scheduler](migration/deadline-scheduler.md)
 - [A drain that missed a VM in post-copy](migration/drain-during-a-postcopy.md)
@@ -319,6 +320,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Standby copies and plans counted on hosts that could not run the guest](migration/holder-without-the-driver.md)
 - [Label rules on a target that knew no labels](migration/labels-on-a-target.md)
 - [A VM that could not be saved kept its target's link](migration/late-vm-on-a-slow-target.md)
+- [A target grants its link](migration/link-grants.md)
 - [Link scheduler: egress tokens, receiver credit and a delay-based rate estimate](migration/link-scheduler.md)
 - [Guest memory: installing pages, and the write history](migration/memory-region.md)
 - [Review of the memory paths, restarts and the power button](migration/memory-review.md)

@@ -6,6 +6,6 @@ The move finished, and the VM was stopped at the deadline beside its empty, runn
 **Cause.** "Finish and move again" compared only times, and never asked whether a third host had room.
 
 **Fix.** A source without a deadline aborts, as one that stays does. A source whose deadline is later than the target's asks the fleet for room while the pre-copy lasts, and aborts if there is none.
-It reserves nothing, so another VM can still take that room before the onward move.
+It now also [reserves that room](link-grants.md#onward-capacity), which another VM could take before.
 
 **Test.** `TestVMStaysIfItsSoleTargetLeavesFirst`.

@@ -49,8 +49,6 @@ A migration that has not started and has that much time therefore waits until th
 An independent test of this fix (a model) found a regression: the abort freed the VM's memory on the target, a pending VM of a lower priority took it within 0.2 s, and the VM that had yielded was stopped at its deadline.
 I had wrongly assumed that its source would reserve again first. The target now turns that memory into a reservation of 2 s. `TestVMThatYieldsToAnEarlierDeadlineKeepsItsRoom` shows it.
 
-## What remains
+## Replaced
 
-`early-deadline-on-shared-link`: with less than that margin nothing yields to an equal or lower priority, and the source of the earlier deadline counts on the target's whole link, so its guest may get no `restart_expected`.
-A smaller margin would risk a VM that is certain to arrive on an estimate of other hosts' rates. Pausing a migration would need no margin for its resent pages, but neither a sender nor a holder can be paused.
-`TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` is marked as expected to fail.
+With less than that margin nothing yielded to an equal or lower priority. A target now [grants its link in order](link-grants.md), which pauses a transfer and needs no abort.

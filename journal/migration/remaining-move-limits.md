@@ -10,15 +10,7 @@ Earlier runs recorded these. None loses an acknowledged write or lets two instan
 | The link estimator misreads small policers, and a collapse on a busy machine | It cannot tell a queue from a wait for a processor. No broken promise was shown for these. No further fix was tried. |
 | `filled-disks` at scales of 1/1536 and below pauses over 200 ms | Pages do not shrink with the scale, so a few dozen take that long on a link of under 1 MB/s. It has no marked test: the simulation's pauses stay under 3 ms down to 50 kB/s, and two migrations of a small drill at 2 Mbit/s paused at most 115 ms. |
 | Linux guests have gaps of up to a second | Without KVM, QEMU [translates their code again](../guests/qemu-migration.md) on the target, as it does without evac. That explains about 100 ms; the longer gaps were not traced, and have no repeatable test. |
-| Pauses over 200 ms on two vCPUs beside rebuilds, and single misses on loaded machines | These count as the known issue `pause-on-busy-cpus`. Its [attempts](../performance/cpu-shortage.md) failed. |
+| Pauses over 200 ms on two vCPUs beside rebuilds, and single misses on loaded machines | These runs preceded the [weights and the bulk budget](../performance/cpu-shortage.md#a-budget-per-host-and-a-weight-per-guest), and were not repeated. |
 
 At 529761b, on 32 cores that other tests kept at a load average of 30 to 180, the longest pause was 142 ms in `postcopy-busy-cpus`, 197 in `hot-writers`,
 134 in `capacity` and **241** in `missed-deadline`, in one run each.
-
-## Varying latency
-
-The known issue `varying-latency-slows-moves` comes from a review of the [link estimator](link-scheduler.md) (a model). With a latency to all peers that alternates between 1 and 11 ms every 0.5 s,
-a migration uses about 45% of an idle link in the link model. It has not been run on a real network.
-
-Each rise counts as a queue and lowers the rate. Only a delay that outlasts 13 intervals, with a pause of the transfers, is taken for latency. An earlier, quicker verdict took a full queue
-for latency, and no new attempt was made. `TestMigrationFillsLinkWhoseLatencyKeepsChanging` is marked as expected to fail.

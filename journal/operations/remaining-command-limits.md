@@ -12,7 +12,7 @@ A review of the journal (by a model) listed these. The limits of old data direct
 
 | Case | Why |
 |---|---|
-| `host plan` is too low after a link collapses, or if processors limit the transfer | It is a projection of measured rates, as the guarantees say. An idle link shows its rate only under load, and the command promises to change nothing. |
+| `host plan` is too low after a link collapses | It is a projection of measured rates, as the guarantees say. An idle link shows its rate only under load, and the command promises to change nothing. |
 | A backed replica that a forced recovery adopts counts as full | That is [fixed](../recovery/adopted-backed-replica.md), except after a crash between two commits of the recovery. The error then ends with the fetch. |
 | Host events and those of deleted VMs are lost with a shard's last replica | That takes all five voters. The guarantees promise the events of existing VMs only, and `catalog_recovered` marks the gap. |
 | A post-copy that fails has no `migrated` event | That event says that the guest kept its memory. The VM gets `evicted` and `restarted`. |

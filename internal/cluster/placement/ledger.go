@@ -19,9 +19,6 @@ const ReservationTTL = 10 * time.Second
 // startFailureTTL is how long a host is the last choice for a VM whose guest it could not start.
 const startFailureTTL = 10 * time.Minute
 
-// retryTTL spans several searches of a source. It is short because the source may find another host.
-const retryTTL = 2 * time.Second
-
 // DefaultReserveFraction is the part of a host's memory that new VMs cannot use.
 const DefaultReserveFraction = 0.15
 
@@ -87,8 +84,6 @@ type Ledger struct {
 	awaited reservation
 	// startFailures holds the expiry of each RecordStartFailure.
 	startFailures map[ids.VMID]time.Time
-	// retries holds the expiry of each ExpectRetry.
-	retries map[ids.VMID]time.Time
 }
 
 // NewLedger returns an empty ledger that keeps reserveFraction of capacityBytes for displaced VMs.
@@ -99,7 +94,6 @@ func NewLedger(capacityBytes int64, reserveFraction float64) *Ledger {
 		reservations:  map[ids.VMID]reservation{},
 		allocations:   map[*Demand]struct{}{},
 		startFailures: map[ids.VMID]time.Time{},
-		retries:       map[ids.VMID]time.Time{},
 	}
 }
 
@@ -163,16 +157,6 @@ func (l *Ledger) Cancel(vm ids.VMID) {
 	l.stopAwaitingLocked(vm)
 }
 
-// CancelUnlessRetried is Cancel for the end of a migration. It spares a VM of ExpectRetry.
-func (l *Ledger) CancelUnlessRetried(vm ids.VMID) {
-	l.mu.Lock()
-	isRetried := time.Now().Before(l.retries[vm])
-	l.mu.Unlock()
-	if !isRetried {
-		l.Cancel(vm)
-	}
-}
-
 // Acquire allocates memory, from the VM's reservation if it has one. The caller calls release
 // when the memory has been freed.
 func (l *Ledger) Acquire(demand Demand) (release func(), err error) {
@@ -203,22 +187,8 @@ func (l *Ledger) allocateLocked(demand Demand) (release func()) {
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		_, isAllocated := l.allocations[&demand]
 		delete(l.allocations, &demand)
-		if _, isReserved := l.reservations[demand.VM]; isAllocated && !isReserved && l.closedReason == "" && time.Now().Before(l.retries[demand.VM]) {
-			l.reservations[demand.VM] = reservation{demand: demand, expiry: time.Now().Add(retryTTL)}
-		}
 	}
-}
-
-// ExpectRetry turns an allocation of vm that ends within ReservationTTL into a reservation for retryTTL, so that
-// no other VM takes the memory before the next migration of vm.
-func (l *Ledger) ExpectRetry(vm ids.VMID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(l.retries, func(_ ids.VMID, expiry time.Time) bool { return now.After(expiry) })
-	l.retries[vm] = now.Add(ReservationTTL)
 }
 
 // UpdateAllocations gives the allocations of demand.VM the priority and the anti-affinity group of demand.

@@ -36,7 +36,7 @@ type concessions uint16
 const (
 	// concedeLastResort uses a host with an advisory cordon.
 	concedeLastResort concessions = 1 << iota
-	// concedeCPUs exceeds a host's CPU overcommit ratio.
+	// concedeCPUs exceeds a host's CPU overcommit ratio, or uses a host whose guests leave too little CPU time.
 	concedeCPUs
 	// concedeAvoidedHost uses Demand.AvoidedHost.
 	concedeAvoidedHost
@@ -134,17 +134,6 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 		return vmrecord.Owner{}, fmt.Errorf("%w; %w", search.explainRefusal(), ErrRelocationPossible)
 	}
 	return vmrecord.Owner{}, search.explainRefusal()
-}
-
-// HasRoom reports whether a host other than the excluded ones shows room for a displaced VM, with any concession.
-func (p *Placer) HasRoom(ctx context.Context, demand Demand, excluded ...ids.HostID) bool {
-	demand.AllowsColocation, demand.AllowsPreemption = true, true
-	hasRoom := func(candidate Candidate) bool {
-		return candidate.Load.CanRun(demand) && candidate.Load.Memory.checkDemand(demand) == nil
-	}
-	return slices.ContainsFunc(splitSamples(p.listShuffledHosts(demand.VM, excluded)), func(sample []membership.Member) bool {
-		return slices.ContainsFunc(p.FetchLoads(ctx, sample, hasRoom), hasRoom)
-	})
 }
 
 // ReserveMemoryOn creates or renews a reservation on host.

@@ -83,7 +83,7 @@ func (s *Snapshot) buildPlan() Plan {
 		}
 		if vm.Outgoing != nil && vm.Outgoing.Phase >= supervisor.PhaseCutover && !vm.IsEarly {
 			// Past the cutover the VM is lost unless the transfer ends. An early start gives no claim on the link.
-			transfer.Priority = math.MaxInt32
+			transfer.Priority = cutoverPriority
 		}
 		if vm.Outgoing == nil {
 			// The standby status may still promise too much, and two such VMs would preempt each other in turn.

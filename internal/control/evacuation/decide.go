@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
 )
@@ -23,8 +24,8 @@ const (
 	// ActionCancel aborts a pre-copy. ActionRetarget does so only if a better target has room.
 	ActionCancel   ActionKind = "cancel"
 	ActionRetarget ActionKind = "retarget"
-	// ActionCheckOnwardRoom aborts a pre-copy if no host but its leaving target has room.
-	ActionCheckOnwardRoom ActionKind = "check"
+	// ActionReserveOnwardRoom reserves the next move of a VM whose target is leaving, or aborts its pre-copy.
+	ActionReserveOnwardRoom ActionKind = "reserve"
 )
 
 // Action is one step of a Decision.
@@ -264,10 +265,13 @@ func (d *decider) areTargetLinksScarce() bool {
 func (d *decider) assignLink() {
 	d.Assignments = map[migration.Key]Assignment{}
 	rank, rate := 0, d.rate
-	for _, transfer := range d.order {
+	nextIndex := slices.IndexFunc(d.order[:len(d.Plan.Saved)], func(transfer Transfer) bool {
+		return transfer.state.isTransferring() && transfer.state.Outgoing != nil && transfer.state.Outgoing.Phase < supervisor.PhaseCutover
+	})
+	for index, transfer := range d.order {
 		vm := transfer.state
 		assigned := Assignment{
-			Strategy: d.chooseStrategy(vm),
+			Strategy: d.chooseStrategy(vm, index == nextIndex),
 			// A guest that has not been scanned yet shows no bytes, which would end its lease.
 			Lease:      linksched.Lease{VM: transfer.VM, Class: linksched.ClassMigration, Bytes: max(transfer.Bytes+vm.getRemoteLoadBytes(), 1)},
 			MinRate:    min(float64(transfer.Bytes)/float64(max(d.Plan.Bytes, 1)), sufficientFraction) * rate,

@@ -89,6 +89,9 @@ func TestDecideActions(t *testing.T) {
 	setLoadDuration := func(seconds time.Duration) func(*VM) {
 		return func(vm *VM) { vm.Target.LoadDuration = seconds * time.Second }
 	}
+	setOutranked := func(isLate bool) func(*VM) {
+		return func(vm *VM) { vm.Target.WaitTime, vm.Target.IsLate = time.Minute, isLate }
+	}
 	running, next := newVM(1, 5, setStarted), newVM(2, 6)
 	for name, test := range map[string]struct {
 		vms      []*VM
@@ -141,6 +144,9 @@ func TestDecideActions(t *testing.T) {
 		"a load that misses the goal":       {[]*VM{newVM(1, 1, addCopy(9, 0.1), setStarted, setLoadDuration(100))}, nil, "retarget 1"},
 		"a load that meets the goal":        {[]*VM{newVM(1, 1, addCopy(9, 0.1), setStarted, setLoadDuration(80))}, nil, ""},
 		"a load without time to start over": {[]*VM{newVM(1, 1, addCopy(9, 0.1), setStarted, setLoadDuration(100))}, setNotice(10), ""},
+		"late behind other sources":         {[]*VM{newVM(1, 5, setStarted, setOutranked(true))}, nil, "retarget 1"},
+		"in time behind other sources":      {[]*VM{newVM(1, 5, setStarted, setOutranked(false))}, nil, ""},
+		"late without time to start over":   {[]*VM{newVM(1, 20, setStarted, setNearlyDone, setOutranked(true))}, setNotice(12), ""},
 		"an urgent copy":                    {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
 		"a restart takes longer":            {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
 		"an operator's target":              {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
@@ -253,7 +259,8 @@ func TestThrottlingIsChosenIfPostcopyIsSlowOrRiskyAndTimeAllows(t *testing.T) {
 		{time.Minute, time.Millisecond, 100, false, migration.StrategyPostcopy},
 		{time.Minute, 8 * time.Millisecond, 100, false, migration.StrategyThrottle},
 		{time.Minute, time.Millisecond, 1000, false, migration.StrategyThrottle},
-		{12 * time.Second, time.Second, 1000, true, migration.StrategyPostcopy},
+		{12 * time.Second, time.Second, 1000, true, migration.StrategyEarlyPostcopy},
+		{5 * time.Second, time.Second, 1000, true, migration.StrategyPostcopy},
 	} {
 		vm := newVM(1, 10, setStarted)
 		vm.PacketRate, vm.Target.RoundTrip, vm.Target.IsLeaving = test.packetRate, test.roundTrip, test.isTargetLeaving

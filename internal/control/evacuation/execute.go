@@ -68,14 +68,12 @@ func (e *Evacuator) executeAction(action Action, assigned Assignment, deadline t
 		if errors.Is(action.Reason, errPreempted) {
 			totalBytes := vm.estimateTotalBytes(e.Link.GetAverageRate())
 			e.updateAttempts(vm, func(a *Attempts) { a.PreemptedBytes = max(a.PreemptedBytes, totalBytes) })
-		} else if errors.Is(action.Reason, errLinkPreempted) {
-			e.recordYield(vm)
 		}
 		_ = e.Supervisor.CancelMigration(vm.Key, action.Reason)
 	case ActionRetarget:
 		e.startSearch(action, e.replaceTarget)
-	case ActionCheckOnwardRoom:
-		e.startSearch(action, e.checkOnwardRoom)
+	case ActionReserveOnwardRoom:
+		e.startSearch(action, e.reserveOnwardRoom)
 	}
 }
 
@@ -123,16 +121,18 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	e.group.Go(func() {
 		request.Target = e.selectTarget(vm, assigned, action.BusyTargets)
 		if e.admitMigration(vm, assigned, request.Target) {
-			defer e.startLease(m, request.Target)()
-			_ = e.migrateInstance(request) // After a failure the next plan includes the VM again.
+			defer e.startLease(m, vm.Key, request.Target)()
+			if e.migrateInstance(request) != nil { // The next plan includes the VM again.
+				e.cancelOnwardRoom(m, vm.Key.VM)
+			}
 		}
 		e.removeMigration(vm.Key)
 	})
 }
 
-func (e *Evacuator) startLease(m *managedMigration, target vmrecord.Owner) (release func()) {
+func (e *Evacuator) startLease(m *managedMigration, key migration.Key, target vmrecord.Owner) (release func()) {
 	ctx, release := context.WithCancel(e.ctx)
-	e.group.Go(func() { e.holdLease(ctx, m, target) })
+	e.group.Go(func() { e.holdLease(ctx, m, key, target) })
 	return release
 }
 
@@ -160,9 +160,10 @@ func (e *Evacuator) adoptMigrations(instances []supervisor.InstanceStatus) {
 		m := &managedMigration{startTime: time.Now(), startPacketCount: instance.SentPacketCount}
 		e.migrations[instance.Key] = m
 		e.group.Go(func() {
-			defer e.startLease(m, outgoing.Target)()
+			defer e.startLease(m, instance.Key, outgoing.Target)()
 			if err := e.Supervisor.WaitForMigration(e.ctx, instance.Key, outgoing.Epoch); err != nil {
 				e.recordOutcome(instance.Key.VM, outgoing.Target.Host, err)
+				e.cancelOnwardRoom(m, instance.Key.VM)
 			}
 			e.removeMigration(instance.Key)
 		})
@@ -193,7 +194,7 @@ func (e *Evacuator) recordOutcome(vm ids.VMID, target ids.HostID, err error) {
 	switch {
 	case err == nil:
 		e.reservations.clearFailures(target)
-	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errLinkPreempted):
+	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted):
 	case errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
 	case !errors.Is(err, supervisor.ErrAborted): // The guest has ended, for example by a stop, or the migration did not begin.
 	case errors.Is(err, supervisor.ErrStartFailed), errors.Is(err, supervisor.ErrCanceled):
@@ -230,13 +231,6 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 		e.updateAttempts(vm, func(a *Attempts) { a.RetargetCount, a.AbandonedRate = a.RetargetCount+1, vm.Target.Rate })
 	}
 	e.cancelObservedMigration(vm, reason)
-}
-
-// checkOnwardRoom reserves nothing, because a reservation could preempt that of another VM.
-func (e *Evacuator) checkOnwardRoom(vm *VM, reason error) {
-	if !e.Placer.HasRoom(e.ctx, e.getEvacuationDemand(vm.Record), vm.Record.Owner.Host, vm.Target.Host) {
-		e.cancelObservedMigration(vm, reason)
-	}
 }
 
 // cancelObservedMigration spares a migration that began after the snapshot of vm.

@@ -1,18 +1,18 @@
 package evacuation
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/membership"
+	"evac/internal/control/evacuation/completion"
 	"evac/internal/control/supervisor"
-	"evac/internal/network/linksched"
 )
 
 // Forecast is what operators are told about an evacuation. A Plan covers only the local link, whose order
-// it decides. A forecast also covers the links of the targets, and the VMs that have no target.
+// it decides. A forecast also covers the links of the targets, the local CPUs, and the VMs that have no target.
 type Forecast struct {
 	Bytes    int64
 	Duration time.Duration
@@ -22,35 +22,27 @@ type Forecast struct {
 	UnplacedVMs map[string]int64
 }
 
-// ForecastEvacuation returns the expected outcome with timeToDeadline left.
-func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) Forecast {
+// ForecastEvacuation returns the expected outcome with timeToDeadline left. cpuRate is the CPU seconds per second
+// that the agent obtains, or zero if that was not measured.
+func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration, cpuRate float64) Forecast {
 	snapshot := e.takeSnapshot(instances, timeToDeadline)
 	snapshot.PeakCapacity = snapshot.Capacity
-	plan := snapshot.buildPlan()
+	return snapshot.buildForecast(e.Placer.Members.ListMembers(), cpuRate, func(vm *VM) ids.HostID { return e.predictTarget(vm.InstanceStatus) })
+}
+
+func (s *Snapshot) buildForecast(members []membership.Member, cpuRate float64, getTarget func(*VM) ids.HostID) Forecast {
+	plan := s.buildPlan()
+	transfers, predictions := s.forecastTransfers(plan, s.getFleetRates(members), cpuRate, getTarget)
 	// The guests are slowed only as far as the goal needs.
-	duration := max(plan.Duration, snapshot.estimateLoadBound(), min(EstimateDuration(plan.Bytes, snapshot.getFreeRate()), snapshot.TimeToGoal))
-	forecast := Forecast{Bytes: plan.Bytes, Duration: duration, UnplacedVMs: map[string]int64{}}
-	receivedBytes := map[ids.HostID]int64{}
-	for position, transfer := range slices.Concat(plan.Saved, plan.AtRisk) {
-		instance := transfer.state.InstanceStatus
-		target, byteCount := e.predictTarget(instance), transfer.Bytes
-		if target != instance.Standby.Holder {
-			byteCount = max(byteCount, transfer.state.estimateReceivedBytes(snapshot.LinkRate))
-		}
-		// VMs whose targets are not known yet are assumed to get one each.
-		if target != 0 {
-			receivedBytes[target] += byteCount
-			byteCount = receivedBytes[target]
-		}
-		member, _ := e.Placer.Members.GetMember(target)
-		duration := EstimateDuration(byteCount, linksched.ComputeCapacity(cmp.Or(member.LinkBytesPerSecond, snapshot.LinkRate)))
-		forecast.Duration = max(forecast.Duration, duration)
-		spec, isUnplaced := instance.Record.Spec, transfer.state.IsUnplaced
-		if isUnplaced {
+	unslowedDuration := min(EstimateDuration(plan.Bytes, s.getFreeRate()), s.TimeToGoal)
+	forecast := Forecast{Bytes: plan.Bytes, Duration: max(getLongestDuration(predictions), s.estimateLoadBound(), unslowedDuration), UnplacedVMs: map[string]int64{}}
+	for index, transfer := range transfers {
+		vm, spec := transfer.state, transfer.state.Record.Spec
+		if vm.IsUnplaced {
 			forecast.UnplacedVMs[spec.Name] = spec.MemoryBytes
 		}
-		hasLeft := instance.Outgoing != nil && instance.Outgoing.Phase == supervisor.PhaseForwarding
-		if !hasLeft && (isUnplaced || position >= len(plan.Saved) || duration > timeToDeadline-StopMargin) {
+		hasLeft := vm.Outgoing != nil && vm.Outgoing.Phase == supervisor.PhaseForwarding
+		if !hasLeft && predictions[index].Outcome != completion.OutcomeLive {
 			forecast.VMsAtRisk = append(forecast.VMsAtRisk, spec.Name)
 		}
 	}
@@ -66,7 +58,7 @@ func (e *Evacuator) ForecastExpectedNotice(instances []supervisor.InstanceStatus
 	}
 	return e.ForecastEvacuation(slices.DeleteFunc(slices.Clone(instances), func(instance supervisor.InstanceStatus) bool {
 		return !instance.Running || instance.Standby.IsFilling || instance.Incoming != nil || instance.Outgoing != nil
-	}), local.ExpectedNotice)
+	}), local.ExpectedNotice, 0)
 }
 
 // predictTarget returns zero if any host may become the target of instance.

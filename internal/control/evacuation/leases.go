@@ -8,6 +8,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/evacuation/completion"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -21,56 +22,67 @@ type leaseRequest struct {
 	// TimeToGoal, unless it is zero, makes the request conditional on canAdmitLoad.
 	TimeToGoal time.Duration `cbor:"3,keyasint,omitempty"`
 	Claim      linkClaim     `cbor:"4,keyasint,omitzero"`
-	// IsAdmission marks the request of a migration that has not started. It is refused if Claim must yield.
-	IsAdmission bool `cbor:"5,keyasint,omitempty"`
 }
 
-func (r leaseRequest) isAcceptable(offer linksched.Offer) bool {
+// isConditional reports whether the request is that of a migration that has not started.
+func (r leaseRequest) isConditional() bool { return r.MinRate != 0 || r.TimeToGoal != 0 }
+
+// isAcceptable takes precedesLoads from linkClaims.previewClaim.
+func (r leaseRequest) isAcceptable(offer linksched.Offer, precedesLoads bool) bool {
 	isFree := offer.Delay < minSetupTime && float64(offer.FreeRate) >= sufficientFraction*float64(min(offer.UnsharedRate, r.Lease.MaxRate))
-	return (r.MinRate == 0 || isFree && offer.Rate >= r.MinRate) && (r.TimeToGoal == 0 || r.canAdmitLoad(offer))
+	return (r.MinRate == 0 || isFree && offer.Rate >= r.MinRate) && (r.TimeToGoal == 0 || precedesLoads || r.canAdmitLoad(offer))
 }
 
 // canAdmitLoad reports whether another load may share the link. Loads share it evenly and so end together, and
 // all would miss a deadline that is too short for their sum. The count keeps each above its stall timeout's rate.
 func (r leaseRequest) canAdmitLoad(offer linksched.Offer) bool {
 	rate := float64(offer.UnsharedRate)
-	return rate == 0 || computeLinkTime(offer.LoadBytes, rate) < minSetupTime ||
-		offer.LoadCount < maxTransferCount && offer.Delay+computeLinkTime(offer.LoadBytes+r.Lease.Bytes, rate) <= r.TimeToGoal
+	if rate == 0 || computeLinkTime(offer.LoadBytes, rate) < minSetupTime {
+		return true
+	}
+	return offer.LoadCount < maxTransferCount && completion.PredictDuration(newOfferUse(offer, offer.LoadBytes+r.Lease.Bytes, offer.UnsharedRate)) <= r.TimeToGoal
+}
+
+func newOfferUse(offer linksched.Offer, wireBytes, rate int64) completion.Use {
+	return completion.Use{Amount: float64(wireBytes), Rate: float64(max(rate, 1)), Delay: offer.Delay}
 }
 
 // estimateLeaseDuration returns when lease would end after the ownBytes that this host still sends to the target.
 // Other senders slow it only until their own leases end.
 func estimateLeaseDuration(lease linksched.Lease, offer linksched.Offer, ownBytes int64) time.Duration {
-	lease.Bytes += ownBytes
-	sharedTime := min(computeLinkTime(lease.Bytes, float64(offer.Rate)), computeLinkTime(lease.Bytes+offer.SharedBytes, float64(offer.UnsharedRate)))
-	return offer.Delay + max(sharedTime, computeLinkTime(lease.Bytes, float64(lease.MaxRate)))
+	wireBytes := lease.Bytes + ownBytes
+	sender := newOfferUse(offer, wireBytes, lease.MaxRate)
+	return min(
+		completion.PredictDuration(sender, newOfferUse(offer, wireBytes, offer.Rate)),
+		completion.PredictDuration(sender, newOfferUse(offer, wireBytes+offer.SharedBytes, offer.UnsharedRate)),
+	)
 }
 
 type leaseReply struct {
 	Offer      linksched.Offer `cbor:"1,keyasint"`
 	IsGranted  bool            `cbor:"2,keyasint,omitempty"`
 	IsDegraded bool            `cbor:"3,keyasint,omitempty"`
-	// MustYield answers a request with a Claim.
-	MustYield bool `cbor:"4,keyasint,omitempty"`
+	// WaitTime and IsLate are those of the linkGrant of a request with a Claim.
+	WaitTime time.Duration `cbor:"5,keyasint,omitempty"`
+	IsLate   bool          `cbor:"6,keyasint,omitempty"`
 }
 
 var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.lease-link", Class: linksched.ClassControl}
 
 func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request leaseRequest) (reply leaseReply, _ error) {
 	request.Lease.Class = linksched.ClassMigration
-	claim := receivedClaim{linkClaim: request.Claim, lease: request.Lease, source: source, requestTime: time.Now(), isWaiting: request.IsAdmission}
-	hasClaim := request.Claim.TimeToStop > 0
-	reply.MustYield = hasClaim && e.claims.mustYield(claim, computeBestRate(e.Link.GetBudget(linksched.Ingress)))
-	if reply.MustYield && !request.IsAdmission && request.Claim.MaxDelay > 0 {
-		e.Supervisor.Ledger.ExpectRetry(request.Lease.VM)
+	claim := receivedClaim{linkClaim: request.Claim, lease: request.Lease, source: source, requestTime: time.Now()}
+	var grant linkGrant
+	var precedesLoads bool
+	switch {
+	case request.Claim.TimeToStop <= 0:
+	case request.isConditional():
+		grant, precedesLoads = e.claims.previewClaim(claim, e.Link)
+	default:
+		grant = e.claims.storeClaim(claim, e.Link)
 	}
-	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool {
-		return request.isAcceptable(offer) && (!request.IsAdmission || !reply.MustYield)
-	})
-	// A source that is still comparing targets claims none of them.
-	if claim.isWaiting = !reply.IsGranted; hasClaim && request.MinRate == 0 {
-		e.claims.storeClaim(claim)
-	}
+	reply.WaitTime, reply.IsLate = grant.waitTime, grant.isLate
+	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool { return request.isAcceptable(offer, precedesLoads) })
 	reply.IsDegraded = e.getHostState(e.Transport.GetHost()).IsDegraded()
 	return reply, nil
 }
@@ -96,7 +108,10 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 		searchTime = safetyFactor * minSetupTime // A load takes the target's link for seconds, and the local link does not wait.
 	}
 	askTarget := func(target vmrecord.Owner) (leaseReply, error) {
-		request := leaseRequest{Lease: assigned.Lease, MinRate: max(int64(assigned.MinRate), 1), Claim: assigned.claim, IsAdmission: true}
+		request := leaseRequest{Lease: assigned.Lease, MinRate: max(int64(assigned.MinRate), 1), Claim: assigned.claim}
+		if target.Host != vm.Target.Host {
+			request.Claim.Plan = nil
+		}
 		// An offer ignores the transfers of this host.
 		if busyTargets[target.Host] > 0 {
 			request.MinRate = math.MaxInt64
@@ -111,7 +126,7 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 		return best
 	}
 	getDuration := func(target vmrecord.Owner, reply leaseReply) time.Duration {
-		if reply.MustYield {
+		if reply.IsLate && reply.WaitTime > 0 {
 			return noDeadline
 		}
 		return estimateLeaseDuration(assigned.Lease, reply.Offer, busyTargets[target.Host])
@@ -130,38 +145,27 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 	return best
 }
 
-// admitMigration reports whether target takes another load, or a VM that has yielded its link. If not, vm keeps its
-// reservation and waits again, as do the other loads for target, until the link is about to be free or a lease may have ended early.
+// admitMigration reports whether target takes another load. If not, vm keeps its reservation and waits again, as do
+// the other loads for target, until the link is about to be free or a lease may have ended early.
 func (e *Evacuator) admitMigration(vm *VM, assigned Assignment, target vmrecord.Owner) bool {
-	request := leaseRequest{Lease: assigned.Lease, Claim: assigned.claim, IsAdmission: true}
-	if assigned.Lease.HasLoad && !vm.Standby.IsHolder(target.Host) {
-		request.TimeToGoal = assigned.TimeToGoal
-	} else if vm.YieldTime.IsZero() {
+	if !assigned.Lease.HasLoad || vm.Standby.IsHolder(target.Host) {
 		return true
 	}
-	reply, err := e.requestLease(target, request, linksched.LeaseLifetime)
+	reply, err := e.requestLease(target, leaseRequest{Lease: assigned.Lease, Claim: assigned.claim, TimeToGoal: assigned.TimeToGoal}, linksched.LeaseLifetime)
 	if err != nil || reply.IsGranted {
 		return true
 	}
-	if reply.MustYield {
-		e.recordYield(vm)
-	} else {
-		waitTime := computeLinkTime(reply.Offer.LoadBytes, float64(reply.Offer.UnsharedRate)) - minSetupTime
-		e.mu.Lock()
-		e.loadRetryTimes[target.Host] = time.Now().Add(min(waitTime, linksched.LeaseLifetime))
-		e.mu.Unlock()
-	}
+	waitTime := computeLinkTime(reply.Offer.LoadBytes, float64(reply.Offer.UnsharedRate)) - minSetupTime
+	e.mu.Lock()
+	e.loadRetryTimes[target.Host] = time.Now().Add(min(waitTime, linksched.LeaseLifetime))
+	e.mu.Unlock()
 	e.reservations.returnReservation(vm.Record, target)
 	return false
 }
 
-func (e *Evacuator) recordYield(vm *VM) {
-	e.updateAttempts(vm, func(a *Attempts) { a.YieldTime = time.Now() })
-}
-
 // holdLease renews the lease of m until ctx ends, and then gives it back. The renewals take the path and the
 // processors that a page fault would, so their round trips predict its time.
-func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target vmrecord.Owner) {
+func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, key migration.Key, target vmrecord.Owner) {
 	var request leaseRequest
 	for renewTime := (time.Time{}); ctx.Err() == nil; _ = workqueue.Sleep(ctx, planInterval) {
 		e.mu.Lock()
@@ -176,6 +180,9 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target v
 		}
 		request, renewTime = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}, time.Now()
 		reply, err := e.requestLease(target, request, linksched.LeaseLifetime)
+		if ctx.Err() == nil {
+			e.Supervisor.SetAwaitingGrant(key, reply.WaitTime > 0)
+		}
 		if roundTrip := time.Since(renewTime); err == nil {
 			e.mu.Lock()
 			m.addReply(reply, roundTrip)
@@ -202,8 +209,8 @@ func (e *Evacuator) YieldLinkToDeadlines(key migration.Key, target vmrecord.Owne
 			assigned := Decide(snapshot).Assignments[key]
 			request = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}
 			request.Lease.RequiredRate = 0
-			if reply, err := e.requestLease(target, request, linksched.LeaseLifetime); err == nil && reply.MustYield && !e.hasDeadline() {
-				e.cancelObservedMigration(snapshot.VMs[0], errLinkPreempted)
+			if reply, _ := e.requestLease(target, request, linksched.LeaseLifetime); ctx.Err() == nil && !e.hasDeadline() {
+				e.Supervisor.SetAwaitingGrant(key, reply.WaitTime > 0) // A failed request leaves no reason to wait.
 			}
 		}
 		if request.Lease.Bytes > 0 {

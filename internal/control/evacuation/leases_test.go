@@ -41,7 +41,7 @@ func TestLoadsShareALinkOnlyIfAllMeetTheGoal(t *testing.T) {
 		"a renewal of a late load": {linksched.Offer{LoadCount: 1, LoadBytes: 6 * testRate}, 0, true},
 	} {
 		test.offer.UnsharedRate = testRate
-		if actual := (leaseRequest{Lease: linksched.Lease{Bytes: 5 * testRate}, TimeToGoal: test.timeToGoal}).isAcceptable(test.offer); actual != test.expected {
+		if actual := (leaseRequest{Lease: linksched.Lease{Bytes: 5 * testRate}, TimeToGoal: test.timeToGoal}).isAcceptable(test.offer, false); actual != test.expected {
 			t.Errorf("%s: isAcceptable is %t, expected %t", name, actual, test.expected)
 		}
 	}

@@ -26,9 +26,15 @@ type managedMigration struct {
 	peakLoadBytes int64
 	searchTimes   map[ActionKind]time.Time
 	load          loadMeter
+	// onwardHost holds the reservation of reserveOnwardRoom, or is zero.
+	onwardHost ids.HostID
 }
 
 func (m *managedMigration) addReply(reply leaseReply, roundTrip time.Duration) {
+	if reply.WaitTime+m.reply.WaitTime > 0 {
+		// A transfer that waits for its grant shows nothing about the rate of its target.
+		m.starvedCount, m.load = 0, loadMeter{}
+	}
 	if m.starvedCount == 0 {
 		m.peakLoadBytes = 0
 	}
@@ -52,7 +58,6 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 	s.HasRefusedLoad = len(e.loadRetryTimes) > 0
 	for _, vm := range s.VMs {
 		vm.Attempts, vm.Target.IsRefusingLoads = e.attempts[vm.Key], time.Now().Before(e.loadRetryTimes[vm.Target.Host])
-		vm.Target.IsLinkClaimed = time.Since(vm.YieldTime) < minSetupTime
 		m := e.migrations[vm.Key]
 		if m == nil {
 			continue
@@ -64,7 +69,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		vm.PacketRate = float64(vm.SentPacketCount-m.startPacketCount) / max(time.Since(m.startTime), planInterval).Seconds()
 		target := &vm.Target
 		target.Delay, target.RoundTrip, target.IsDegraded, target.StarvedCount = m.reply.Offer.Delay, m.roundTrip, m.reply.IsDegraded, m.starvedCount
-		target.LoadTime, target.IsLinkClaimed = computeLinkTime(m.peakLoadBytes, target.Rate), m.reply.MustYield
+		target.LoadTime, target.WaitTime, target.IsLate = computeLinkTime(m.peakLoadBytes, target.Rate), m.reply.WaitTime, m.reply.IsLate
 		target.Rate = cmp.Or(float64(m.reply.Offer.Rate), target.Rate, m.limitedRate)
 		target.Rate = min(target.Rate, cmp.Or(m.limitedRate, target.Rate))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/control/evacuation/completion"
 )
 
 // Transfer is a VM that has to leave.
@@ -42,13 +43,9 @@ func computeLinkTime(wireBytes int64, rate float64) time.Duration {
 	return time.Duration(min(float64(wireBytes)/max(rate, 1), 1e9) * float64(time.Second))
 }
 
-// EstimateDuration returns how long it takes to move VMs of wireBytes at rate. Only the first start and
-// the last commit overlap with no transfer.
+// EstimateDuration returns how long it takes to move VMs of wireBytes at rate.
 func EstimateDuration(wireBytes int64, rate float64) time.Duration {
-	if wireBytes == 0 {
-		return 0
-	}
-	return minSetupTime/2 + computeLinkTime(wireBytes, rate)
+	return completion.PredictDuration(newLinkUse(exclusiveLink, wireBytes, max(rate, 1)))
 }
 
 // BuildPlan saves the most VMs of the highest priority, then the most of the next, and so on.
@@ -58,17 +55,21 @@ func BuildPlan(transfers []Transfer, rate float64, timeToDeadline time.Duration)
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), compareFlags(b.Started, a.Started), cmp.Compare(a.Bytes, b.Bytes), cmp.Compare(a.VM, b.VM))
 	})
 	var plan Plan
-	var savedBytes int64
-	for _, transfer := range ordered {
+	flows := make([]completion.Flow, len(ordered))
+	for index, transfer := range ordered {
+		flows[index] = completion.NewLiveFlow(timeToDeadline-StopMargin, newLinkUse(localUplink, transfer.Bytes, max(rate, 1)))
+		flows[index].IsExcluded = transfer.isLate
 		plan.Bytes += transfer.Bytes
-		if !transfer.isLate && EstimateDuration(savedBytes+transfer.Bytes, rate) <= timeToDeadline-StopMargin {
-			savedBytes += transfer.Bytes
-			plan.Saved = append(plan.Saved, transfer)
+	}
+	predictions := completion.Predict(flows)
+	for index, prediction := range predictions {
+		if prediction.Outcome == completion.OutcomeLive {
+			plan.Saved = append(plan.Saved, ordered[index])
 		} else {
-			plan.AtRisk = append(plan.AtRisk, transfer)
+			plan.AtRisk = append(plan.AtRisk, ordered[index])
 		}
 	}
-	plan.Duration = EstimateDuration(plan.Bytes, rate)
+	plan.Duration = getLongestDuration(predictions)
 	return plan
 }
 

@@ -14,7 +14,6 @@ import (
 
 var (
 	errPreempted     = errors.New("the link is needed for VMs that can still be saved")
-	errLinkPreempted = errors.New("the target's link is needed for a VM of a higher priority or with an earlier deadline")
 	errUrgentCopy    = errors.New("an urgent disk copy")
 	errTargetLeaving = errors.New("is leaving")
 )
@@ -46,8 +45,6 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	switch {
 	case isAtRisk && !vm.isQueued() && d.isSavedVMWaiting():
 		action.Kind, action.Reason = ActionCancel, errPreempted
-	case target.IsLinkClaimed:
-		action.Kind, action.Reason = ActionCancel, errLinkPreempted
 	case target.IsLeaving && d.shouldAbandonLeavingTarget(transfer, wholeTime):
 		// A target that outlasts this host is better than none.
 		if action.Reason = fmt.Errorf("host %s %w", target.Name, errTargetLeaving); target.TimeToDeadline <= d.TimeToDeadline {
@@ -59,6 +56,8 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 		action.Reason = fmt.Errorf("host %s receives %w for %v", target.Name, errUrgentCopy, target.Delay.Round(time.Second))
 	case vm.RetargetCount >= maxRetargetCount:
 		return
+	case target.IsLate && target.WaitTime > restartCost && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin:
+		action.Reason = fmt.Errorf("host %s receives more urgent VMs for %v", target.Name, target.WaitTime.Round(time.Second))
 	case target.IsDegraded && slack-StopMargin > 2*restartCost:
 		// A VM that reaches a degraded host keeps its memory, so this change needs time to spare.
 		action.Reason = errTargetDegraded
@@ -76,7 +75,7 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 func (d *decider) reviewOnwardMove(vm *VM) {
 	isCanceled := slices.ContainsFunc(d.Actions, func(action Action) bool { return action.VM == vm && action.Kind == ActionCancel })
 	if !isCanceled && vm.Outgoing != nil && vm.Outgoing.Phase <= supervisor.PhasePrecopy && vm.Target.IsLeaving && vm.Target.TimeToDeadline < d.TimeToDeadline {
-		d.Actions = append(d.Actions, Action{Kind: ActionCheckOnwardRoom, VM: vm, Reason: fmt.Errorf("host %s %w", vm.Target.Name, errTargetLeaving)})
+		d.Actions = append(d.Actions, Action{Kind: ActionReserveOnwardRoom, VM: vm, Reason: fmt.Errorf("host %s %w", vm.Target.Name, errTargetLeaving)})
 	}
 }
 
@@ -114,12 +113,16 @@ func shouldChangeTarget(progress float64, sourceSlack, targetSlack time.Duration
 // chooseStrategy decides what happens if the pre-copy of vm does not converge. Post-copy sends the fewest
 // bytes. But it loses the VM if either host fails, and each request may wait for a page fault, so that
 // requests queue up once their rate times the fault time nears 1.
-func (d *decider) chooseStrategy(vm *VM) migration.Strategy {
+// Without spare time, the next VM that fits sends no page twice. Any later one would overtake the others by its cutover.
+func (d *decider) chooseStrategy(vm *VM, isNext bool) migration.Strategy {
 	faultTime := vm.Target.RoundTrip + computeLinkTime(memory.PageSize, d.rate)
 	areFaultsSlow := safetyFactor*faultTime.Seconds()*vm.PacketRate > 1
 	hasSpareTime := d.Plan.Duration.Seconds() < sufficientFraction*(d.TimeToDeadline-StopMargin).Seconds()
 	if d.TimeToDeadline == noDeadline || hasSpareTime && (areFaultsSlow || vm.Target.IsLeaving) {
 		return migration.StrategyThrottle
+	}
+	if !hasSpareTime && isNext {
+		return migration.StrategyEarlyPostcopy
 	}
 	return migration.StrategyPostcopy
 }

@@ -57,8 +57,6 @@ type Attempts struct {
 	AbandonedRate float64
 	// LacksOtherTarget is set if the latest search for another target found none.
 	LacksOtherTarget bool
-	// YieldTime is when the VM last yielded a target's link.
-	YieldTime time.Time
 }
 
 // Target describes the host to which a VM moves.
@@ -76,8 +74,10 @@ type Target struct {
 	IsDegraded, IsLeaving bool
 	// IsRefusingLoads is set while the loads that the target has admitted need its link.
 	IsRefusingLoads bool
-	// IsLinkClaimed is set while a more urgent VM on another source needs the target's link.
-	IsLinkClaimed bool
+	// WaitTime is the link time that the target grants to other sources before this VM.
+	WaitTime time.Duration
+	// IsLate is set if the target expects the VM to miss its deadline because of that.
+	IsLate bool
 	// TimeToDeadline is that of a leaving target. Slack is what remains of it if the target is full of its own VMs.
 	TimeToDeadline, Slack time.Duration
 	// LoadDuration is how long a remote load and its transfer will take at the rate that they have had beside an
@@ -105,7 +105,7 @@ func (vm *VM) isWaiting() bool {
 }
 
 func (vm *VM) canStart() bool {
-	return vm.isWaiting() && vm.Target.Host != 0 && !vm.Target.IsLinkClaimed && (vm.isQueued() || !vm.Target.IsRefusingLoads || !vm.hasRemoteLoad())
+	return vm.isWaiting() && vm.Target.Host != 0 && (vm.isQueued() || !vm.Target.IsRefusingLoads || !vm.hasRemoteLoad())
 }
 
 // hasRemoteLoad reports whether a substantial copy crosses the target's link. It stays true until the migration ends.

@@ -1,7 +1,6 @@
 package evacuation
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,13 +9,10 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
-	"evac/internal/cluster/hoststate"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
-	"evac/internal/network/linksched"
 )
 
 const (
@@ -97,42 +93,6 @@ func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadlin
 		}
 		e.warnings[vm.Key] = told
 	}
-}
-
-// findLateVMs returns the VMs that do not fit the local link or the links of the targets. A warning can end a guest, so
-// unlike a Forecast it assumes the best for a VM that can still get another target: the fastest link, or all together.
-func (s *Snapshot) findLateVMs(plan Plan, members []membership.Member) map[*VM]bool {
-	lateVMs, targetRates := map[*VM]bool{}, map[ids.HostID]float64{}
-	var fastestRate, fleetRate float64
-	for _, member := range members {
-		rate := linksched.ComputeCapacity(cmp.Or(member.LinkBytesPerSecond, s.LinkRate))
-		if targetRates[member.ID] = rate; hoststate.FromGossip(member).CanHostVM() {
-			fastestRate, fleetRate = max(fastestRate, rate), fleetRate+rate
-		}
-	}
-	for _, transfer := range plan.AtRisk {
-		lateVMs[transfer.state] = true
-	}
-	isLate := func(byteCount int64, rate float64) bool {
-		return rate > 0 && EstimateDuration(byteCount, rate) > s.TimeToDeadline-StopMargin
-	}
-	var fleetBytes int64
-	for _, transfer := range plan.Saved {
-		vm, byteCount, rate := transfer.state, transfer.Bytes, fastestRate
-		if vm.Outgoing != nil {
-			if rate = targetRates[vm.Target.Host]; vm.hasRemoteLoad() {
-				byteCount = max(byteCount, vm.estimateReceivedBytes(s.LinkRate))
-			}
-		}
-		needsTarget := vm.Outgoing == nil
-		if !needsTarget && isLate(byteCount, rate) && vm.RetargetCount < maxRetargetCount && !vm.LacksOtherTarget {
-			needsTarget, byteCount, rate = true, migration.ConvertToWireBytes(vm.Profile, vm.Profile.NonZeroBytes), fastestRate
-		}
-		if lateVMs[vm] = isLate(byteCount, rate) || needsTarget && isLate(fleetBytes+byteCount, fleetRate); !lateVMs[vm] {
-			fleetBytes += byteCount
-		}
-	}
-	return lateVMs
 }
 
 // withdrawWarnings follows the end of a notice or a drain.

@@ -26,6 +26,8 @@ type StatusRequest struct {
 	Notice time.Duration
 	// RevokedHosts holds all hosts that get that notice.
 	RevokedHosts []ids.HostID `cbor:"1,keyasint,omitempty"`
+	// CPURates holds results of CPURateMethod. The projection of a host without one assumes that its links are the limit.
+	CPURates map[ids.HostID]float64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Status is a host's report about itself. It has durations instead of times, because clocks differ.
@@ -161,7 +163,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	}
 	lastCopies := c.Disks.ListLastCopies(request.RevokedHosts)
 	copyTime, copyCompletionTime := c.Disks.EstimateLastCopyTime(lastCopies)
-	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime)
+	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime, request.CPURates[c.Transport.GetHost()])
 	if forecast.Bytes > 0 {
 		forecast.Duration += copyTime
 	}

@@ -171,6 +171,11 @@ func (s *Supervisor) SetRank(key migration.Key, rank int) {
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.Rank = rank })
 }
 
+// SetAwaitingGrant tells the instance's migration, if it has one, whether its target gives its link to other sources first.
+func (s *Supervisor) SetAwaitingGrant(key migration.Key, isAwaiting bool) {
+	s.updateOptions(key, func(options *migration.SenderOptions) { options.IsAwaitingGrant = isAwaiting })
+}
+
 // SetStrategy tells the instance's pre-copy, if it has one, what to do if it does not converge.
 func (s *Supervisor) SetStrategy(key migration.Key, strategy migration.Strategy) {
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.Strategy = strategy })

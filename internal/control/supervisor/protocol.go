@@ -96,7 +96,7 @@ func (s *Supervisor) handleFindLeader(ctx context.Context, _ ids.HostID, vm ids.
 }
 
 func (s *Supervisor) handleAbandon(_ context.Context, _ ids.HostID, request abandonRequest) (struct{}, error) {
-	s.Ledger.CancelUnlessRetried(request.Key.VM)
+	s.Ledger.Cancel(request.Key.VM)
 	if i, err := s.getInstance(request.Key); err == nil && i.incoming != nil {
 		i.loseSource(request.Cause, request.Message)
 		// A target that has every page gives up only if the abort has committed.

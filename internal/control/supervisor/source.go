@@ -81,6 +81,7 @@ func (o *outgoingMigration) applyOptionsLocked() {
 	}
 	o.sender.SetDeadline(o.options.Deadline)
 	o.sender.SetRank(o.options.Rank)
+	o.sender.SetAwaitingGrant(o.options.IsAwaitingGrant)
 	if sender, ok := o.sender.(*migration.Sender); ok {
 		sender.SetStrategy(o.options.Strategy)
 	}

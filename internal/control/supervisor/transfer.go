@@ -22,6 +22,7 @@ type memorySender interface {
 	WaitUntilComplete(ctx context.Context) error
 	SetDeadline(deadline time.Time)
 	SetRank(rank int)
+	SetAwaitingGrant(isAwaiting bool)
 	SetRelay(relay ids.HostID)
 	GetPath() migration.Path
 	GetProgress() migration.Progress

@@ -65,6 +65,9 @@ const (
 	StrategyThrottle
 	// StrategyPrecopy continues until the pre-copy converges or gets another strategy.
 	StrategyPrecopy
+	// StrategyEarlyPostcopy is StrategyPostcopy without the attempt to converge. It sends the working set
+	// of a busy guest only once, for a deadline that leaves no time to send pages again.
+	StrategyEarlyPostcopy
 )
 
 // tuning holds the sizes that follow from the link rate.
@@ -119,9 +122,11 @@ type observation struct {
 	// remainingCount includes unacknowledged pages.
 	remainingCount int
 	// wastedCount counts the copies that a later write invalidated.
-	wastedCount      int
-	dirtyRate        float64
-	invalidationRate float64
+	wastedCount int
+	// busyWorkingSetCount is the result of countBusyWorkingSet.
+	busyWorkingSetCount int
+	dirtyRate           float64
+	invalidationRate    float64
 	// roundIndex is 0 before the first round. roundCount is the initial size of that round.
 	roundIndex int
 	roundCount int
@@ -155,6 +160,12 @@ func decideAction(o observation) action {
 	if !isStalled && o.remainingCount <= 2*pausePages || o.strategy == StrategyPrecopy {
 		return actionContinue
 	}
+	if o.needsEarlyPostcopy() {
+		return actionPostcopy
+	}
+	if o.strategy == StrategyEarlyPostcopy {
+		o.strategy = StrategyPostcopy
+	}
 	isWasteful := o.isWasteful()
 	// A post-copy that ends within a few pauses cannot stall requests for longer.
 	isPostcopyBrief := o.timeLeft != 0 && o.remainingCount <= 4*pausePages
@@ -169,12 +180,25 @@ func decideAction(o observation) action {
 	return actionContinue
 }
 
+// countBusyWorkingSet returns the pages of the working set if the guest writes them too fast for a cheap convergence, and otherwise zero.
+func countBusyWorkingSet(profile memory.Profile, linkRate int64) int {
+	if profile.DirtyBytesPerSecond < convergentDirtyFraction*float64(linkRate) {
+		return 0
+	}
+	return int(profile.WorkingSetBytes / memory.PageSize)
+}
+
+// needsEarlyPostcopy reports whether only the working set remains, which a round sends last.
+func (o observation) needsEarlyPostcopy() bool {
+	return o.strategy == StrategyEarlyPostcopy && o.remainingCount <= o.busyWorkingSetCount
+}
+
 // shouldFinishRound overrides any action but the pause. The rates count a page at every scan, so a few pages can exceed a
 // slow link. A round is finished while the deferredCount pages that it leaves behind may fit the pause as patches,
 // and a second round measures those. That may not cost a small guest more than maxWasteFraction.
 func (o observation) shouldFinishRound(deferredCount int) bool {
 	patchRoundPages := min(minPausePages/minPatchRatio, int(maxWasteFraction*float64(o.nonZeroCount)))
-	return deferredCount <= max(2*computePausePages(o.linkRate), patchRoundPages) && (!o.isDrained || o.roundIndex < 2)
+	return !o.needsEarlyPostcopy() && deferredCount <= max(2*computePausePages(o.linkRate), patchRoundPages) && (!o.isDrained || o.roundIndex < 2)
 }
 
 // latenessTimer measures observation.lateDuration.

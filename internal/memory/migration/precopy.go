@@ -158,7 +158,7 @@ func (s *Sender) measureRates() error {
 	state, now := &s.precopy, time.Now()
 	state.wastedCount += invalidatedCount
 	s.mu.Lock()
-	acknowledgedBytes, isBacklogged := s.acknowledgedBytes, s.session != nil && s.pages.bulk.pages.GetCount() > 0
+	acknowledgedBytes, isBacklogged := s.acknowledgedBytes, s.session != nil && s.pages.bulk.pages.GetCount() > 0 && !s.options.IsAwaitingGrant
 	s.mu.Unlock()
 	if elapsed := now.Sub(state.lastScanTime).Seconds(); !state.lastScanTime.IsZero() && elapsed > 0 {
 		weight := -math.Expm1(-elapsed / rateTimeConstant.Seconds())
@@ -186,7 +186,8 @@ func (s *Sender) advanceRounds() action {
 	s.throttleMu.Lock()
 	state.throttle = s.throttle
 	s.throttleMu.Unlock()
-	state.nonZeroCount = int(s.region.GetProfile().NonZeroBytes / memory.PageSize)
+	profile := s.region.GetProfile()
+	state.nonZeroCount, state.busyWorkingSetCount = int(profile.NonZeroBytes/memory.PageSize), countBusyWorkingSet(profile, s.engine.getLinkRate())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.session == nil {
@@ -206,7 +207,10 @@ func (s *Sender) advanceRounds() action {
 		}
 		return actionContinue
 	}
-	state.strategy, state.timeLeft = s.options.Strategy, 0
+	if state.strategy, state.timeLeft = s.options.Strategy, 0; s.options.IsAwaitingGrant {
+		// Neither a throttle nor a post-copy would gain link time.
+		state.strategy = StrategyPrecopy
+	}
 	if !s.options.Deadline.IsZero() {
 		state.timeLeft = max(1, time.Until(s.options.Deadline))
 		if state.remainingCount > countPages(state.linkRate, state.timeLeft/2) {

@@ -45,6 +45,7 @@ func (e *Engine) handleStream(from ids.HostID, stream *transport.Stream) {
 	if err != nil {
 		return
 	}
+	stream.SetReceivedVM(request.Key.VM)
 	receiver, session, reply := e.acceptHello(request)
 	if session == nil {
 		_ = writeMessage(stream, messageWelcome, wire.Encode(reply))

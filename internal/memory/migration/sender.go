@@ -29,6 +29,8 @@ type SenderOptions struct {
 	Deadline time.Time
 	// Rank orders senders: a lower rank gets the link first, and others use what it leaves.
 	Rank int
+	// IsAwaitingGrant is set while the target gives its link to other sources first.
+	IsAwaitingGrant bool
 	// DelegatedPages, if not nil, are supplied by another component; see delegation.go. The
 	// engine itself verifies those that the target has stored before the migration.
 	DelegatedPages *memory.Bitmap
@@ -81,6 +83,8 @@ type Sender struct {
 	// changed wakes Precopy or Finalize.
 	changed chan struct{}
 	precopy precopyState
+	// grantTime is when SenderOptions.IsAwaitingGrant was last cleared. mu guards it.
+	grantTime time.Time
 	// isNearDeadline is set for good once the remaining pages need over half of the time left.
 	isNearDeadline atomic.Bool
 	// releaseMapping belongs to runSessions. It is nil unless the target had a copy of most pages.
@@ -299,6 +303,23 @@ func (s *Sender) SetStrategy(strategy Strategy) {
 	if s.options.Throttle != nil {
 		s.options.Strategy = strategy
 	}
+}
+
+// SetAwaitingGrant replaces SenderOptions.IsAwaitingGrant.
+func (s *Sender) SetAwaitingGrant(isAwaiting bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.options.IsAwaitingGrant && !isAwaiting {
+		s.grantTime = time.Now()
+	}
+	s.options.IsAwaitingGrant = isAwaiting
+}
+
+// HasAwaitedGrantSince reports whether SenderOptions.IsAwaitingGrant was set at any time after startTime.
+func (s *Sender) HasAwaitedGrantSince(startTime time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.options.IsAwaitingGrant || s.grantTime.After(startTime)
 }
 
 // SetRank replaces SenderOptions.Rank.

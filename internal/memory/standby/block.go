@@ -140,6 +140,9 @@ func (m *Manager) openStream(ctx context.Context, host ids.HostID, name string, 
 	if err != nil {
 		return nil, fmt.Errorf("open stream %s to host %s: %w", name, host, err)
 	}
+	if name == fetchStream {
+		connection.SetReceivedVM(header.Key.VM)
+	}
 	stream := newBlockStream(ctx, connection)
 	stream.pageCount, header.Version = pageCount, protocolVersion
 	if err := stream.sendMessage(selection{}, wire.Encode(header)); err != nil {

@@ -223,8 +223,10 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender, 
 	if linkRate := m.getLinkRate(); linkRate > 0 {
 		stallTimeout += time.Duration(m.countLoadWorkers(1+len(d.otherSources))*blockBytes) * time.Second / time.Duration(linkRate)
 	}
-	stall := time.AfterFunc(stallTimeout, func() { d.cancel(fmt.Errorf("the target has reported no block for %v", stallTimeout)) })
-	defer stall.Stop()
+	reported := workqueue.NewSignal()
+	watchCtx, stopWatching := context.WithCancel(d.ctx)
+	defer stopWatching()
+	go d.cancelIfStalled(watchCtx, sender, reported, stallTimeout)
 	pages := make([]uint32, 0, blockPages)
 	for sender.HasDelegatedPages() {
 		installed, _, err := stream.readMessage()
@@ -234,7 +236,7 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender, 
 		if installed.block >= d.pages.GetWordCount() {
 			return installedCount, fmt.Errorf("result names block %d of %d", installed.block, d.pages.GetWordCount())
 		}
-		stall.Reset(stallTimeout)
+		reported.Notify()
 		removeSelection(unreported, selection{block: installed.block, mask: d.pages.GetWord(installed.block)})
 		installedCount += installed.countPages()
 		sender.ResolveDelegated(installed.appendPages(pages), true)
@@ -246,6 +248,24 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender, 
 		}
 	}
 	return installedCount, errLoaded
+}
+
+// cancelIfStalled ends the load if the target neither reports a block nor withholds its link for timeout.
+func (d *Delegation) cancelIfStalled(ctx context.Context, sender *migration.Sender, reported workqueue.Signal, timeout time.Duration) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for ; ; timer.Reset(timeout) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-reported:
+		case <-timer.C:
+			if !sender.HasAwaitedGrantSince(time.Now().Add(-timeout)) {
+				d.cancel(fmt.Errorf("the target has reported no block for %v", timeout))
+				return
+			}
+		}
+	}
 }
 
 // EstimateHashBytes returns the bytes that the source sends in order to delegate pageBytes.

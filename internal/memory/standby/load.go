@@ -115,7 +115,7 @@ func (l *Load) openReader(ctx context.Context, source location) (pageReader, err
 		buffer := newBlockBuffer()
 		return func(pages selection) ([]byte, error) { return m.loadPages(ctx, held, pages, buffer) }, err
 	}
-	stream, err := m.openStream(ctx, source.Holder, fetchStream, linksched.ClassMigration, streamHeader{Location: source}, l.pageCount)
+	stream, err := m.openStream(ctx, source.Holder, fetchStream, linksched.ClassMigration, streamHeader{Location: source, Key: l.key}, l.pageCount)
 	return func(pages selection) ([]byte, error) {
 		if err := stream.sendMessage(pages, nil); err != nil {
 			return nil, err

@@ -70,6 +70,7 @@ func (e *Engine) handleStream(_ ids.HostID, stream *transport.Stream) {
 		return
 	}
 	if receiver, err := e.getReceiver(key); err == nil {
+		stream.SetReceivedVM(key.VM)
 		receiver.relayStream(stream)
 	}
 }

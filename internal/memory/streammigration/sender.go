@@ -72,6 +72,13 @@ func (s *Sender) SetDeadline(deadline time.Time) {
 	s.options.Deadline = deadline
 }
 
+// SetAwaitingGrant replaces migration.SenderOptions.IsAwaitingGrant.
+func (s *Sender) SetAwaitingGrant(isAwaiting bool) {
+	s.optionsMu.Lock()
+	defer s.optionsMu.Unlock()
+	s.options.IsAwaitingGrant = isAwaiting
+}
+
 // SetRank orders the stream among the migrations on the link.
 func (s *Sender) SetRank(rank int) {
 	s.optionsMu.Lock()
@@ -187,7 +194,7 @@ func (s *Sender) shouldPause(isNewPass, isDiverging bool) bool {
 	switch timeLeft := time.Until(s.options.Deadline); {
 	case isNewPass && transferTime <= pollInterval:
 		return true
-	case s.options.Rank > 1:
+	case s.options.Rank > 1, s.options.IsAwaitingGrant:
 		return false
 	case s.options.Deadline.IsZero():
 		return isDiverging

@@ -1,6 +1,7 @@
 package linksched
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -41,11 +42,16 @@ type priority struct {
 	class  Class
 	sender ids.HostID // the host that chose rank; zero for the local host
 	rank   int
+	// grantRank is chosen by the receiver, and precedes rank.
+	grantRank int
 }
 
 func (p priority) outranks(other priority) bool {
+	if order := cmp.Or(cmp.Compare(p.class, other.class), cmp.Compare(p.grantRank, other.grantRank)); order != 0 {
+		return order < 0
+	}
 	isComparable := p.sender == other.sender || p.class.isRepair()
-	return p.class < other.class || p.class == other.class && isComparable && p.rank < other.rank
+	return isComparable && p.rank < other.rank
 }
 
 // level is a priority that has waiters or had a recent grant.

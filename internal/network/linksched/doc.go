@@ -10,7 +10,8 @@
 // many senders converge and applies priorities at the receiver's link.
 //
 // Requests are served by class, then by rank, then in FIFO order. The repair classes have one rank
-// order for the cluster; in the others, ingress compares only the ranks of one peer.
+// order for the cluster; in the others, ingress compares only the ranks of one peer. The receiver
+// can order the migrations of different peers with SetGrantRanks.
 // There are two exceptions, so that no protocol times out: each class gets one quantum per
 // floorInterval, and short writes such as acknowledgments bypass the queue within a small budget.
 // Both also apply to the flows that PreemptForPeer suspends.

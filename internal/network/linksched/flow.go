@@ -30,6 +30,8 @@ type Flow struct {
 	granted   chan struct{}
 
 	priority priority
+	// vm is the VM whose pages an ingress flow carries, or zero.
+	vm ids.VMID
 	// accountingClass replaces priority.class in the byte counters, unless it is nil.
 	accountingClass *Class
 	// The fields of the pending request. level is nil if there is none.
@@ -85,7 +87,7 @@ func (f *Flow) RequestBytes(wireBytes int) <-chan struct{} {
 	}
 	now, b := time.Now(), &s.buckets[f.direction]
 	s.expireEstimateLocked(now)
-	f.requestBytes, f.requestTime = wireBytes, now
+	f.requestBytes, f.requestTime, f.priority.grantRank = wireBytes, now, f.getGrantRankLocked(now)
 	if f.direction == Egress && b.tryBypass(now, f.priority.class, wireBytes) {
 		f.granted <- struct{}{}
 	} else {
@@ -111,6 +113,7 @@ func (f *Flow) SetPriority(class Class, rank int) {
 	defer f.scheduler.mu.Unlock()
 	b := &f.scheduler.buckets[f.direction]
 	f.priority.class, f.priority.rank = class, rank
+	f.priority.grantRank = f.getGrantRankLocked(time.Now())
 	if !b.removeWaiter(f) {
 		return
 	}

@@ -40,6 +40,9 @@ type Scheduler struct {
 	guests          [2]guestQueue
 	burst           burstEstimator
 	leases          map[leaseKey]grantedLease
+	// grantRanks is the argument of SetGrantRanks, and applies until grantExpiry.
+	grantRanks  map[ids.VMID]int
+	grantExpiry time.Time
 	// slowedGuests holds the time until which IsGuestSlowed is true.
 	slowedGuests map[ids.VMID]time.Time
 	// peakRates holds the recent estimates of the link rate.

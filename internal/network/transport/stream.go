@@ -153,6 +153,9 @@ func (s *Stream) SetAccountingClass(class linksched.Class) {
 	s.receiveFlow.SetAccountingClass(class)
 }
 
+// SetReceivedVM names the VM whose pages this end receives; see linksched.Scheduler.SetGrantRanks.
+func (s *Stream) SetReceivedVM(vm ids.VMID) { s.receiveFlow.SetVM(vm) }
+
 // SetRank changes the rank of both directions, on both hosts. Among the streams of one class that
 // one host sends, a lower rank has strict priority. The initial rank is zero.
 func (s *Stream) SetRank(rank int) {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
@@ -21,6 +23,9 @@ import (
 	"evac/internal/control/supervisor"
 	"evac/internal/operator/clusterstate"
 )
+
+// cpuRateTimeout bounds a call of hostcontrol.CPURateMethod, which lasts longer on a host without CPU time.
+const cpuRateTimeout = 3 * time.Second
 
 // PlanEvacuation implements the API call of the same name.
 func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuationRequest) (*evacv1.PlanEvacuationResponse, error) {
@@ -41,6 +46,9 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	}
 	response := &evacv1.PlanEvacuationResponse{}
 	statusRequest := hostcontrol.StatusRequest{Notice: request.Notice.AsDuration()}
+	if statusRequest.CPURates, err = s.measureCPURates(ctx, selected); err != nil {
+		return nil, err
+	}
 	for _, member := range selected {
 		statusRequest.RevokedHosts = append(statusRequest.RevokedHosts, member.ID)
 	}
@@ -71,6 +79,28 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	}
 	response.GroupsLosingMajority = listGroupsLosingMajority(selected, entries)
 	return response, nil
+}
+
+// measureCPURates measures all of hosts at once, as a wave would load them.
+func (s *Server) measureCPURates(ctx context.Context, hosts []membership.Member) (map[ids.HostID]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, cpuRateTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	var mu sync.Mutex
+	rates := map[ids.HostID]float64{}
+	for _, host := range hosts {
+		calls.Go(func() error {
+			rate, err := hostcontrol.CPURateMethod.Call(ctx, s.Transport, host.ID, struct{}{})
+			if err != nil {
+				return newError(connect.CodeUnavailable, "host %s does not answer", host.Name)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			rates[host.ID] = rate
+			return nil
+		})
+	}
+	return rates, calls.Wait()
 }
 
 // projectLastCopies returns when each disk that has no copy outside selected would have one.

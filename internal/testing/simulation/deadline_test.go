@@ -47,7 +47,7 @@ func TestEveryVMStaysLiveIfItsBytesFitFourFifthsOfTheNotice(t *testing.T) {
 func TestEveryVMStaysLiveInHardestFleetsOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	var restarted []string
-	for _, seed := range slices.Repeat([]uint64{2015, 2021, 2056, 2057, 2060}, 4) {
+	for _, seed := range slices.Repeat([]uint64{2015, 2021, 2027, 2056, 2057, 2060, 2084}, 4) {
 		if len(restarted) > 0 {
 			break
 		}

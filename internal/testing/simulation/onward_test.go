@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	evacv1 "evac/api/evac/v1"
 	"evac/internal/agent"
 	"evac/internal/base/failpoint"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -57,6 +58,27 @@ func TestOnwardMoveMeetsDeadlineWhenPostcopyEndsLate(t *testing.T) {
 		target.Crash()
 		target.EraseData()
 		restoreCluster(c)
+		requireBootCount(c, subjectVM, 1)
+	})
+}
+
+func TestVMThatMovesToALeavingHostKeepsTheCapacityForItsOnwardMove(t *testing.T) {
+	options := slowMoveOptions
+	options.MemoryBytes = 10 * DefaultMemoryBytes
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		const memoryBytes = 6 * DefaultMemoryBytes
+		source, target := createVMsWithSoleTarget(c, &evacv1.VMSpec{Name: subjectVM, MemoryBytes: memoryBytes})
+		source.SetFailpoint(failpoint.Cutover, &failpoint.Rule{MaxHold: 2 * time.Second})
+		c.RequireNoError(source.Revoke(10 * time.Minute))
+		waitUntilOutgoing(c, source, func(status *supervisor.MigrationStatus) bool { return status.SentBytes > memoryBytes*3/4 })
+		setCordoned(c, false, c.ListHosts()[0])
+		c.RequireNoError(target.Revoke(time.Minute))
+		waitUntilOutgoing(c, source, func(status *supervisor.MigrationStatus) bool { return status.Held })
+		_ = getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: "competitor", MemoryBytes: memoryBytes}) // A refusal would be right.
+		time.Sleep(time.Minute)
+		if hasEvent(c, subjectVM, vmrecord.EventEvicted) {
+			t.Error("the VM was stopped at the deadline of its target, although its source still runs")
+		}
 		requireBootCount(c, subjectVM, 1)
 	})
 }

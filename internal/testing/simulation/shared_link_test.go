@@ -9,7 +9,6 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/evacuation"
-	"evac/internal/testing/knownbug"
 )
 
 const sharedLinkMemoryBytes = 16 * DefaultMemoryBytes
@@ -49,6 +48,9 @@ func TestLowerPriorityOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
 				c.RequireNoError(importantHost.Revoke(notice))
 				time.Sleep(notice + restartLimit)
 				requireBootCount(c, "important", 1)
+				if !hasStandby && !hasEvent(c, "batch", vmrecord.EventRestartExpected) {
+					c.t.Error("batch has no event restart_expected")
+				}
 			})
 		})
 	}
@@ -62,8 +64,8 @@ func TestVMThatHasYieldedALinkMovesAfterwards(t *testing.T) {
 		time.Sleep(10*time.Second + restartLimit)
 		requireBootCount(c, "important", 1)
 		requireBootCount(c, "batch", 1)
-		if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != 1 {
-			c.t.Errorf("batch has %d aborted migrations, expected 1", count)
+		if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != 0 {
+			c.t.Errorf("batch has %d aborted migrations, expected none", count)
 		}
 	})
 }
@@ -97,20 +99,14 @@ func TestLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
 	}
 }
 
-// Both VMs would fit in turn, but the later deadline leaves less than the margin for starting over.
+// Both VMs fit in turn, but neither has the time to start over.
 func TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink(t *testing.T) {
 	runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
-		c.AllowRestart("batch")
 		c.RequireNoError(importantHost.Revoke(12 * time.Second))
 		c.RequireNoError(batchHost.Revoke(5 * time.Second))
 		time.Sleep(12*time.Second + restartLimit)
 		requireBootCount(c, "important", 1)
-		t := c.t
-		knownbug.ExpectFailure(t, "early-deadline-on-shared-link", func(t testing.TB) {
-			if bootCount := c.GetVMStats("batch").BootCount; bootCount != 1 {
-				t.Errorf("batch has booted %d times, expected 1", bootCount)
-			}
-		})
+		requireBootCount(c, "batch", 1)
 	})
 }
 
@@ -155,9 +151,9 @@ func TestVMThatCannotFitItsTargetsLinkLeavesItToOneThatFits(t *testing.T) {
 	})
 }
 
-func TestRequestedMoveYieldsTheTargetsLinkOnlyIfADeadlineNeedsIt(t *testing.T) {
+func TestRequestedMoveYieldsTheTargetsLinkWithoutAnAbort(t *testing.T) {
 	t.Parallel()
-	for notice, expectedAbortCount := range map[time.Duration]int{5500 * time.Millisecond: 1, 12 * time.Second: 0} {
+	for _, notice := range []time.Duration{5500 * time.Millisecond, 12 * time.Second} {
 		t.Run(fmt.Sprint("notice=", notice), func(t *testing.T) {
 			runSharedLinkCluster(t, false, func(c *Cluster, batchHost, importantHost *Host) {
 				target := c.ListHosts()[len(c.ListHosts())-1]
@@ -167,8 +163,8 @@ func TestRequestedMoveYieldsTheTargetsLinkOnlyIfADeadlineNeedsIt(t *testing.T) {
 				time.Sleep(notice + restartLimit)
 				requireBootCount(c, "important", 1)
 				requireBootCount(c, "batch", 1)
-				if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != expectedAbortCount {
-					c.t.Errorf("batch has %d aborted migrations, expected %d", count, expectedAbortCount)
+				if count := countEvents(c, "batch", vmrecord.EventMigrationAborted); count != 0 {
+					c.t.Errorf("batch has %d aborted migrations, expected none", count)
 				}
 			})
 		})
@@ -189,8 +185,9 @@ func TestVMThatYieldsToAnEarlierDeadlineKeepsItsRoom(t *testing.T) {
 			}
 		}
 		time.Sleep(restartLimit)
-		if count := countEvents(c, "important", vmrecord.EventMigrationAborted); count == 0 {
-			c.t.Error("important has no aborted migration, expected it to yield")
+		requireBootCount(c, "batch", 1)
+		if count := countEvents(c, "important", vmrecord.EventMigrationAborted); count != 0 {
+			c.t.Errorf("important has %d aborted migrations, expected none", count)
 		}
 	})
 }

@@ -1,0 +1,53 @@
+# A target grants its link
+
+## Problem
+
+A source orders only its own transfers, and sources shared a target's link evenly. The only remedy was to [abort](priority-on-a-shared-link.md) one migration. That
+wasted what it had sent, so it needed a margin of three times the restart. With less, a VM with an early deadline restarted although all would have fitted in turn.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A smaller margin for the abort | Risks a VM that is certain to arrive, on an estimate of other hosts' rates |
+| A message that pauses the sender | Needs the same for every standby holder, and idles the link while the leader cannot fill it |
+| **The target ranks its flow-control credit by VM** | Chosen. Holders obey without knowing, and a waiting transfer gets whatever the leader leaves |
+| Always rank by deadline | Rejected on paper. Two sources at 60% of the link, each with 10 s of it to send, end after 20 s together, but after 22.2 s in order |
+
+`grantLink` predicts both even sharing and an order, and takes the order only if more VMs arrive, by priority, or more have a margin of 15%. The order admits VMs by priority
+and serves them by deadline. A wrong verdict costs little, because the next lease renewal, 200 ms later, revises it and no page is lost.
+
+Four rules took a waiting transfer for a broken one, and now read the wait from the lease's reply: the stall timeout of a pre-copy, that of a standby load, the
+change of a starved target, and the choice of a throttle or a post-copy. The abort went, and with it the reservation that kept the aborted VM's memory.
+
+## Onward capacity
+
+A VM that moved to a host with an earlier deadline needed a third host for its next move. The source [only asked](move-without-onward-room.md) whether one had room, so another VM could take it.
+The source now reserves that room, without preempting any reservation, and renews it during the pre-copy. It lasts 10 s more, in which the target makes its own.
+
+## Random fleets
+
+Seeds 2001 to 2100 on links of 2 to 5 MB/s, whose bytes fit 80% of the notice. One run each; the order of goroutines differs between runs of a seed.
+
+| Build | Fleets that lost a VM | Time as a multiple of the bound: median, 90th percentile |
+|---|---|---|
+| Before | 8: 2015, 2021, 2027, 2032, 2041, 2056, 2060, 2084 | 1.17, 1.27 |
+| Predictor and grants | 6: 2021, 2027, 2041, 2056, 2060, 2084 | 1.18, 1.26 |
+| Also an early post-copy | 3: 2015, 2027, 2084 | 1.15, 1.22 |
+
+The first two rows differ by no more than two runs of one build do.
+
+I expected the grants to close `missed-deadline-on-slow-links`. They do not: these sources have equal deadlines, and traces of every plan showed other causes.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 2021, 2041, 2056 | The uplink is the limit, and each busy guest sends about 0.4 MB twice before its waste starts a post-copy. That is a tenth of all bytes | Fixed: without spare time, the next VM goes to post-copy as soon as only its working set remains. 0 of 18 runs failed |
+| 2060 | The same, and both sources use the slowest target | The first version let every running VM do that. A low priority then overtook a high one by its cutover, so only the next VM may |
+| 2027 | The notice leaves 1.9 s. The start takes 0.15 s, guests keep 5% of the link, and the last target is slower than the uplink | Open; it misses by 30 ms |
+| 2084 | The largest VM goes to the slowest target while the other source uses the faster ones | Open. It needs an assignment of VMs to targets across sources |
+| 2015 | A busy guest's standby load and its pre-copy share one slow target, and the pre-copy's pages are written again during the load | Open |
+
+## Tests
+
+`TestTargetOrdersSourcesOnlyIfThatSavesAVM`, `TestTargetSavesEveryVMIfAnyOrderDoes`, `TestReceiverOrdersSendersByGrantRankUntilThatExpires`,
+`TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` and `TestVMThatMovesToALeavingHostKeepsTheCapacityForItsOnwardMove`.
