@@ -19,7 +19,7 @@ import (
 
 func getScenarioPath(name string) string { return filepath.Join("testdata", name+".yaml") }
 
-func readReport(t *testing.T, outputDirectory string) *checker.Result {
+func readReport(t testing.TB, outputDirectory string) *checker.Result {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(outputDirectory, report.JSONFileName))
 	requireNoError(t, err)

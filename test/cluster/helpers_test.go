@@ -18,7 +18,7 @@ import (
 // waitTimeout bounds every wait for a state that the cluster must reach.
 const waitTimeout = 2 * time.Minute
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

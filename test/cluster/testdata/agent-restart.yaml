@@ -15,4 +15,5 @@ events:
   - {at: 0s, action: revoke, hosts: {role: vm_owner, vm: world-0}, notice: 120s}
   - {at: 0s, action: restart_agent, hosts: {role: any}, when: postcopy}
   - {at: 14s, action: restart_agent, hosts: {role: any}}
+# max_pause_p99: the guest waits for its missing pages while both agents restart.
 expect: {min_live_fraction: 1.0, max_pause_p99: 30s}

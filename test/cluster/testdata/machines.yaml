@@ -18,4 +18,5 @@ events:
   - {at: 24s, action: restart, hosts: {event: crashed}, disk: stale}
   - {at: 34s, action: pause, hosts: {zone: c, count: 1}, for: 1s}
   - {at: 38s, action: partition, hosts: {count: 1, role: vm_owner, vm: ledger-2}, for: 12s}
+# max_pause_p99: all machines of this drill share the CPUs of one with other tests, and each packet also crosses their relay.
 expect: {min_live_fraction: 1.0, max_pause_p99: 5s, max_restart_time: 60s, max_refused_placements: 0}

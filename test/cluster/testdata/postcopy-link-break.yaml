@@ -15,4 +15,5 @@ events:
   - {at: 0s, action: revoke, hosts: {count: 1, role: vm_owner, vm: world-0}, notice: 120s}
   - {at: 0s, action: partition, hosts: {count: 1, role: migration_source}, when: postcopy, for: 1500ms}
   - {at: 20s, action: revoke, hosts: {count: 1, role: vm_owner, vm: world-0}, notice: 120s}
+# max_pause_p99: the guest waits for its missing pages while the link is cut.
 expect: {min_live_fraction: 1.0, max_pause_p99: 30s}

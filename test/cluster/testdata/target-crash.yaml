@@ -15,4 +15,5 @@ duration: 15s
 events:
   - {at: 0s, action: revoke, hosts: {count: 1, role: vm_owner, vm: chat-0}, notice: 120s}
   - {at: 0s, action: crash, hosts: {count: 1, role: migration_target, vm: chat-0}, when: cutover}
+# max_pause_p99: the guest stays parked until its source has noticed the crash and aborted.
 expect: {min_live_fraction_of: {chat: 1.0}, max_pause_p99: 30s, max_restart_time: 60s}
