@@ -10,7 +10,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -52,6 +55,10 @@ type clusterOptions struct {
 	hasStorageVoters bool
 	// linkRate is in bytes per second. Zero is unlimited.
 	linkRate int64
+	// sizeBytes is that of testDisk. Zero selects testSizeBytes.
+	sizeBytes int64
+	// configure, if set, changes the configuration of each host before it starts.
+	configure func(*blockstore.Config)
 }
 
 type testCluster struct {
@@ -69,10 +76,16 @@ type testHost struct {
 	name, zone string
 	isCordoned bool
 	// The file systems are separate so that a rollback of replicas is invisible to Raft.
-	groupFS, diskFS *vfs.MemFS
+	groupFS *vfs.MemFS
+	diskFS  *diskVolume
 	// syncDelay is added to each sync of a replica, which also waits while isStalled.
 	syncDelay         atomic.Int64
 	isStalled, isFull atomic.Bool
+
+	// areReadsStalled blocks the reads of blocks, and so the fills from this host.
+	areReadsStalled atomic.Bool
+	// observeOperation, if set, precedes each operation on diskFS.
+	observeOperation atomic.Pointer[func(errorfs.Op)]
 
 	failpoints failpoint.Set
 
@@ -84,13 +97,14 @@ type testHost struct {
 
 func runCluster(t *testing.T, options clusterOptions, test func(*testCluster)) {
 	t.Parallel()
+	options.sizeBytes = cmp.Or(options.sizeBytes, testSizeBytes)
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{T: t, options: options, network: simnet.New(options.seed), members: membership.NewStatic(), random: rand.New(rand.NewPCG(options.seed, 1))}
 		defer c.network.Close()
 		for index := range options.hostCount + controlHostCount {
 			host := &testHost{
 				name: fmt.Sprint("host", index), zone: fmt.Sprint(index % 3), isCordoned: index >= options.hostCount,
-				groupFS: vfs.NewCrashableMem(), diskFS: vfs.NewCrashableMem(),
+				groupFS: vfs.NewCrashableMem(), diskFS: newDiskVolume(),
 			}
 			c.startHost(host)
 			defer c.crashHost(host)
@@ -102,7 +116,7 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testCluster)) {
 			voters = c.hosts[:5]
 		}
 		ctx, observer := c.newContext(), c.controlHosts[0]
-		c.requireSuccess(observer.service.CreateDisk(ctx, testDisk, testSizeBytes, listIDs(c.hosts[:min(3, options.hostCount)]...)))
+		c.requireSuccess(observer.service.CreateDisk(ctx, testDisk, options.sizeBytes, listIDs(c.hosts[:min(3, options.hostCount)]...)))
 		c.requireSuccess(observer.config.Groups.SetMembers(ctx, testDisk.GetGroup(ids.KindDisk), listIDs(voters...)))
 		test(c)
 	})
@@ -135,6 +149,7 @@ func (c *testCluster) newContext() context.Context {
 
 func (c *testCluster) startHost(host *testHost) {
 	var err error
+	host.areReadsStalled.Store(false)
 	host.id, err = multiraft.LoadHostID(host.groupFS, "/groups")
 	c.requireSuccess(err)
 	logger, scheduler := slog.New(slog.DiscardHandler), linksched.New(c.options.linkRate)
@@ -154,12 +169,15 @@ func (c *testCluster) startHost(host *testHost) {
 	})
 	c.requireSuccess(err)
 	host.config = blockstore.Config{
-		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks", CapacityBytes: 4 * testSizeBytes,
+		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks", CapacityBytes: 4 * c.options.sizeBytes,
 		JournalSegmentBytes: 64 * blockSize, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
 		Failpoints: &host.failpoints,
 		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
 			return rankHosts(directory, hoststate.State.CanHoldReplica, request)
 		},
+	}
+	if c.options.configure != nil {
+		c.options.configure(&host.config)
 	}
 	host.service, err = openLogService(host.config)
 	c.requireSuccess(err)
@@ -191,6 +209,14 @@ func rankHosts(directory membership.Directory, isIncluded func(hoststate.State) 
 }
 
 func (h *testHost) injectFault(operation errorfs.Op) error {
+	if observe := h.observeOperation.Load(); observe != nil {
+		(*observe)(operation)
+	}
+	if h.areReadsStalled.Load() && operation.Kind == errorfs.OpFileReadAt && isDataFile(operation.Path) && mayBlockRead(operation) {
+		for h.areReadsStalled.Load() {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
 	if operation.Kind == errorfs.OpFileSyncData {
 		for time.Sleep(time.Duration(h.syncDelay.Load())); h.isStalled.Load(); {
 			time.Sleep(10 * time.Millisecond)
@@ -202,7 +228,16 @@ func (h *testHost) injectFault(operation errorfs.Op) error {
 	return nil
 }
 
+// mayBlockRead excludes the reads under a mutex, because simulated time stands still while a goroutine waits for one. They are
+// those of the entry page at the start of a slot, and those within a function with the suffix Locked.
+func mayBlockRead(operation errorfs.Op) bool {
+	return operation.Offset%(replicastore.ExtentBytes+blockSize) != 0 && !bytes.Contains(debug.Stack(), []byte("Locked("))
+}
+
+func isDataFile(name string) bool { return strings.HasPrefix(path.Base(name), "replica-") }
+
 func (h *testHost) repairStorage() {
+	h.areReadsStalled.Store(false)
 	h.syncDelay.Store(0)
 	h.isStalled.Store(false)
 	h.isFull.Store(false)
@@ -215,16 +250,27 @@ func (h *testHost) setNotice(deadline time.Time) {
 }
 
 // crashHost stops a running host, and drops a random part of its unsynced replica data.
-func (c *testCluster) crashHost(host *testHost) {
-	if host.stop == nil {
-		return
+func (c *testCluster) crashHost(host *testHost) { c.cutPower(host)() }
+
+// cutPower fixes the files that the running ones among hosts restart with, in one instant. The result ends their goroutines.
+func (c *testCluster) cutPower(hosts ...*testHost) (stopHosts func()) {
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host *testHost) bool { return host.stop == nil })
+	for _, host := range hosts {
+		c.network.Crash(host.id)
 	}
-	c.network.Crash(host.id)
-	host.groupFS = host.groupFS.CrashClone(vfs.CrashCloneCfg{})
-	host.diskFS = host.diskFS.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
-	host.repairStorage()
-	host.stop()
-	host.stop = nil
+	for _, host := range hosts {
+		host.service.Client.Close() // A local writer must not get an acknowledgement that the files below lack.
+		host.groupFS = host.groupFS.CrashClone(vfs.CrashCloneCfg{})
+		host.diskFS = host.diskFS.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
+	}
+	return func() {
+		for _, host := range hosts {
+			if host.repairStorage(); host.stop != nil {
+				host.stop()
+				host.stop = nil
+			}
+		}
+	}
 }
 
 func (c *testCluster) attachDisk(host *testHost, epoch ids.Epoch) *diskclient.Device {

@@ -25,7 +25,7 @@ type blockHistory struct {
 	clock atomic.Int64
 	mu    sync.Mutex
 	// operations has a Return of math.MaxInt64 for a failed write, which may take effect at any later time.
-	operations [testBlockCount][]porcupine.Operation
+	operations map[int64][]porcupine.Operation
 }
 
 // decodeValue returns a value that no write has for a torn block.
@@ -33,33 +33,39 @@ func decodeValue(data []byte) uint64 {
 	if len(data) == 0 {
 		return 0
 	}
-	if value := binary.LittleEndian.Uint64(data); bytes.Equal(data, makeBlock(value)) {
-		return value
+	if len(data) == blockSize && bytes.Equal(data[8:], data[:blockSize-8]) {
+		return binary.LittleEndian.Uint64(data)
 	}
 	return math.MaxUint64
 }
 
-func (h *blockHistory) recordAccess(index int64, input access, callTime int64, err error) error {
-	operation := porcupine.Operation{Input: input, Call: callTime, Return: h.clock.Add(1)}
+// recordAccesses takes one input for each block from first on, and returns err.
+func (h *blockHistory) recordAccesses(first int64, inputs []access, callTime int64, err error) error {
+	returnTime := h.clock.Add(1)
 	if err != nil {
-		operation.Return = math.MaxInt64
+		returnTime = math.MaxInt64
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err == nil || input.isWrite {
-		h.operations[index] = append(h.operations[index], operation)
+	for position, input := range inputs {
+		index := first + int64(position)
+		h.operations[index] = append(h.operations[index], porcupine.Operation{Input: input, Call: callTime, Return: returnTime})
 	}
 	return err
 }
 
-func (h *blockHistory) writeBlock(ctx context.Context, device *diskclient.Device, index int64) error {
-	callTime := h.clock.Add(1)
-	return h.recordAccess(index, access{true, uint64(callTime)}, callTime, device.WriteAt(ctx, makeBlock(uint64(callTime)), index*blockSize))
+func (h *blockHistory) writeBlocks(ctx context.Context, device *diskclient.Device, first, count int64) error {
+	callTime, inputs, data := h.clock.Add(1), make([]access, count), make([]byte, 0, count*blockSize)
+	for position := range inputs {
+		inputs[position] = access{true, uint64(callTime*1000 + int64(position))}
+		data = append(data, makeBlock(inputs[position].value)...)
+	}
+	return h.recordAccesses(first, inputs, callTime, device.WriteAt(ctx, data, first*blockSize))
 }
 
-func (h *blockHistory) discardBlock(ctx context.Context, device *diskclient.Device, index int64) error {
+func (h *blockHistory) discardBlocks(ctx context.Context, device *diskclient.Device, first, count int64) error {
 	callTime := h.clock.Add(1)
-	return h.recordAccess(index, access{isWrite: true}, callTime, device.DiscardRange(ctx, index*blockSize, blockSize))
+	return h.recordAccesses(first, slices.Repeat([]access{{isWrite: true}}, int(count)), callTime, device.DiscardRange(ctx, first*blockSize, count*blockSize))
 }
 
 func (h *blockHistory) readBlocks(ctx context.Context, device *diskclient.Device, first, count int64) error {
@@ -67,10 +73,11 @@ func (h *blockHistory) readBlocks(ctx context.Context, device *diskclient.Device
 	if err := device.ReadAt(ctx, data, first*blockSize); err != nil {
 		return err
 	}
-	for position := range count {
-		_ = h.recordAccess(first+position, access{value: decodeValue(data[position*blockSize:][:blockSize])}, callTime, nil) // It returns its argument.
+	var inputs []access
+	for block := range slices.Chunk(data, blockSize) {
+		inputs = append(inputs, access{value: decodeValue(block)})
 	}
-	return nil
+	return h.recordAccesses(first, inputs, callTime, nil)
 }
 
 // isLinearizable checks the operations on a block, followed by a read of each of finalValues. It omits the failed writes
@@ -83,6 +90,9 @@ func (h *blockHistory) isLinearizable(index int64, finalValues ...uint64) bool {
 	for _, operation := range operations {
 		input := operation.Input.(access)
 		readValues[input.value] = readValues[input.value] || !input.isWrite
+	}
+	if !slices.ContainsFunc(operations, func(operation porcupine.Operation) bool { return operation.Input.(access).value != 0 }) {
+		return true
 	}
 	return porcupine.CheckOperations(porcupine.Model{
 		Init: func() any { return uint64(0) },
