@@ -294,8 +294,8 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Metrics.Migrations = metrics.NewMigrations()
 	n.Supervisor = supervisor.Start(supervisor.Config{
 		Local: local, Transport: t, Groups: n.Groups, Members: config.Members, Liveness: monitor, Ledger: ledger, Standby: n.Standby,
-		AttachDisk: func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) supervisor.Disk {
-			return n.Disks.Attach(vm, sizeBytes, epoch)
+		AttachDisk: func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch, handoff diskrecord.Handoff) supervisor.Disk {
+			return n.Disks.AttachAfterHandoff(vm, sizeBytes, epoch, handoff)
 		},
 		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions, BulkBudget: bulkBudget}),
 		Drivers:    config.Drivers, OnGuestMemory: config.OnGuestMemory, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,

@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/format/wire"
@@ -305,7 +306,7 @@ func (i *instance) reattachMemory(missingWords []uint64) error {
 
 // continueGuest connects the guest of the VM's owner.
 func (i *instance) continueGuest(record vmrecord.Record, role orphanRole) (err error) {
-	i.attachDisk()
+	i.attachDisk(diskrecord.Handoff{})
 	i.startFirewall()
 	i.watchers.Go(func() { _ = i.claimAddress(i.ctx) }) // It fails only if a later epoch has the address.
 	state, event := lifecycle.State{Guest: lifecycle.GuestStarting}, lifecycle.Booted

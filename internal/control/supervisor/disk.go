@@ -4,16 +4,19 @@ import (
 	"context"
 	"time"
 
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
 )
 
-// Disk is a guest's attachment to its disk; see diskservice.Device.
+// Disk is a guest's attachment to its disk; see diskservice.MovableDevice.
 type Disk interface {
 	driver.BlockDevice
 	WaitUntilReady(ctx context.Context) error
 	Failed() <-chan struct{}
 	Err() error
+	Suspend() diskrecord.Handoff
+	Resume()
 	Close()
 }
 

@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/disk/blockstore"
@@ -161,9 +162,9 @@ func (i *instance) watchSignal(signal <-chan struct{}, react func()) {
 	})
 }
 
-// attachDisk takes the disk over. The instance's epoch must have been committed.
-func (i *instance) attachDisk() Disk {
-	device := i.AttachDisk(i.key.VM, i.getRecord().Spec.DiskBytes, i.key.Epoch)
+// attachDisk takes the disk over. The instance's epoch must have been committed. handoff is zero unless the guest has migrated.
+func (i *instance) attachDisk(handoff diskrecord.Handoff) Disk {
+	device := i.AttachDisk(i.key.VM, i.getRecord().Spec.DiskBytes, i.key.Epoch, handoff)
 	i.disk.setDevice(device)
 	i.watchSignal(device.Failed(), func() {
 		if err := device.Err(); errors.Is(err, blockstore.ErrDiskLost) {
@@ -190,7 +191,7 @@ func (i *instance) bootGuest() error {
 	assigned := i.getRecord()
 	// fenceTime is no earlier than the start of the last route lease of an earlier epoch.
 	fenceTime := time.Now().Add(-assigned.FenceAge)
-	device := i.attachDisk()
+	device := i.attachDisk(diskrecord.Handoff{})
 	if err := i.claimAddress(i.ctx); err != nil {
 		return fmt.Errorf("claim the address: %w", err)
 	}

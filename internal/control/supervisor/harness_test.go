@@ -19,6 +19,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/memory"
@@ -92,7 +93,7 @@ func (f *fixture) startHost(network *simnet.Network, members *membership.Static,
 	s := Start(Config{
 		Local: local, Transport: peers, Groups: groups, Members: directory, Liveness: monitor, Ledger: ledger, Standby: copies, Logger: logger,
 		Migrations: migration.NewEngine(migration.Config{Transport: peers}), Drivers: map[string]driver.Driver{"fake": f}, OnChange: func() {},
-		AttachDisk: func(ids.VMID, int64, ids.Epoch) Disk { return fakeDisk{} },
+		AttachDisk: func(ids.VMID, int64, ids.Epoch, diskrecord.Handoff) Disk { return fakeDisk{} },
 		OpenPort:   func(ids.VMID, netip.Addr, ids.Epoch) Port { return fakePort{} },
 	})
 	f.t.Cleanup(s.Close)
@@ -237,3 +238,6 @@ func (fakePort) Hold()                                                {}
 func (fakePort) Forward(context.Context, ids.HostID, ids.Epoch) error { return nil }
 func (fakePort) Stale() <-chan struct{}                               { return nil }
 func (fakePort) Close()                                               {}
+
+func (fakeDisk) Suspend() diskrecord.Handoff { return diskrecord.Handoff{} }
+func (fakeDisk) Resume()                     {}

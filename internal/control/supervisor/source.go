@@ -189,7 +189,7 @@ func (o *outgoingMigration) sendHandoff(result *lifecycle.Event) error {
 	if err := o.waitForOutboundFlows(); err != nil {
 		return fmt.Errorf("send the outbound flows: %w", err)
 	}
-	err := o.sender.Finalize(o.handoffCtx, o.deviceState)
+	err := o.sender.Finalize(o.handoffCtx, appendDiskHandoff(o.deviceState, o.disk.device.Suspend()))
 	result.IsPostcopy = o.sender.GetProgress().Postcopy
 	return err
 }
@@ -223,6 +223,7 @@ func (o *outgoingMigration) decideAbort(result *lifecycle.Event) error {
 // resumeSource also follows a failed Pause, after which the guest has ended or still runs.
 func (o *outgoingMigration) resumeSource(*lifecycle.Event) error {
 	o.closeSender()
+	o.disk.device.Resume()
 	if err := o.guest.Resume(o.ctx, o.deviceState); err != nil {
 		return o.getExitReason(err)
 	}

@@ -30,6 +30,7 @@ import (
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/lifecycle"
@@ -78,7 +79,7 @@ type Config struct {
 	Migrations *migration.Engine
 	Standby    *standby.Manager
 	Drivers    map[string]driver.Driver
-	AttachDisk func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) Disk
+	AttachDisk func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch, handoff diskrecord.Handoff) Disk
 	// VMNetwork holds the addresses of the VMs and of the gateways' DNS server.
 	VMNetwork netip.Prefix
 	OpenPort  func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port

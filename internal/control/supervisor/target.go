@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
@@ -34,6 +35,7 @@ type incomingTransfer struct {
 	load            *standby.Load
 	closeReceiver   func()
 	handoff         migration.Handoff
+	diskHandoff     diskrecord.Handoff
 	committedRecord vmrecord.Record
 }
 
@@ -69,6 +71,9 @@ func (i *instance) receiveHandoff(result *lifecycle.Event) (err error) {
 	if result.IsPostcopy = i.incoming.handoff.Postcopy; result.IsPostcopy {
 		i.shareMissingSet()
 	}
+	if err == nil {
+		i.incoming.handoff.DeviceState, i.incoming.diskHandoff, err = cutDiskHandoff(i.incoming.handoff.DeviceState)
+	}
 	return err
 }
 
@@ -96,7 +101,7 @@ func (i *instance) resumeTarget(*lifecycle.Event) error {
 		return i.getExitReason(err)
 	}
 	i.port.Deliver(i.deliverPackets)
-	i.attachDisk()
+	i.attachDisk(i.incoming.diskHandoff)
 	i.watchers.Go(func() { _ = i.claimAddress(i.ctx) }) // It fails only if a later epoch has the address.
 	i.updateRecord(i.incoming.committedRecord)
 	i.Standby.KeepMemory(i.guestMemory)

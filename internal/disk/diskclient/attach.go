@@ -18,7 +18,8 @@ import (
 // retryInterval is the delay before a request to the group or to a replica is repeated.
 const retryInterval = 100 * time.Millisecond
 
-// errFenced ends a takeover or a pipeline that has seen evidence of a later attachment. The record says whose it is.
+// errFenced ends a takeover or a pipeline that has seen evidence of a later attachment, or has been suspended. The record
+// says whether the device may attach again.
 var errFenced = errors.New("a later attachment has fenced the writer")
 
 // runWriter runs until the device fails or is closed.
@@ -31,7 +32,7 @@ func (d *Device) runWriter(handoff diskrecord.Handoff) {
 	}
 	d.watches.SetHosts(d.client.node.Hosts.Liveness, nil)
 	close(d.stopped)
-	if !d.isHandedOff.Load() {
+	if _, isSuspended := d.getSuspension(); !isSuspended {
 		d.closeLog()
 	}
 }
@@ -61,6 +62,10 @@ func (d *Device) serveAttachments(handoff diskrecord.Handoff) error {
 		}
 		p = newPipeline(d, record)
 		if err := p.serveRequests(); !errors.Is(err, errFenced) {
+			return err
+		}
+		d.setWaiting(false)
+		if err := d.waitUntilResumed(); err != nil {
 			return err
 		}
 	}
@@ -93,8 +98,11 @@ func (d *Device) commitAttachment(handoff diskrecord.Handoff, isRepeated bool) (
 		d.observeRecord(record)
 		switch {
 		case err == nil && record.Log.Writer == record.GetWriter() && isRepeated:
-			// The replica that has fenced the device knows a record that a forced recovery has lost.
-			_, _ = node.ProposeCommand(d.ctx, d.disk, diskrecord.SuspendWriter(record.GetVersion())) // The next attempt shows the outcome.
+			// The device was suspended, or the replica that has fenced it knows a record that a forced recovery has lost.
+			if record, err = node.ProposeCommand(d.ctx, d.disk, diskrecord.SuspendWriter(record.GetVersion())); err == nil {
+				d.observeRecord(record)
+				continue
+			}
 		case err == nil:
 			return record.GetWriter(), nil
 		case multiraft.IsRejected(err) && !record.Log.IsEnabled && !record.Deleted:

@@ -83,7 +83,7 @@ func (c *Client) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Device
 	return c.AttachAfterHandoff(disk, sizeBytes, epoch, diskrecord.Handoff{})
 }
 
-// AttachAfterHandoff is Attach with the result of the previous device's Stop. It needs one Raft commit and no replica,
+// AttachAfterHandoff is Attach with the result of the previous device's Suspend. It needs one Raft commit and no replica,
 // unless another attachment has come between the two.
 func (c *Client) AttachAfterHandoff(disk ids.VMID, sizeBytes int64, epoch ids.Epoch, handoff diskrecord.Handoff) *Device {
 	return c.startDevice(newDevice(c, disk, sizeBytes, epoch), handoff)

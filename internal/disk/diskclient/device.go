@@ -35,8 +35,6 @@ type Device struct {
 	cancelReads context.CancelCauseFunc
 	// stopped is closed when the commit point is final.
 	ready, failed, stopped chan struct{}
-	// isHandedOff means that the next attachment closes the log.
-	isHandedOff atomic.Bool
 
 	queue requestQueue
 	// changed reports a new record, or a new state of a watched host.
@@ -51,6 +49,10 @@ type Device struct {
 	record diskrecord.Record
 	// progress has the writer of the last log that the device has opened, and its commit point.
 	progress diskrecord.Handoff
+	// finalWriter has handed its commit point over, and commits nothing more.
+	finalWriter diskrecord.Writer
+	// isSuspended means that the device must not attach again, and that the next attachment closes the log.
+	isSuspended bool
 }
 
 var _ driver.BlockDevice = (*Device)(nil)
@@ -82,13 +84,6 @@ func (d *Device) Err() error { return context.Cause(d.ctx) }
 func (d *Device) Close() {
 	d.cancel(ErrClosed)
 	<-d.stopped
-}
-
-// Stop is Close for a live migration. It leaves the log open, and returns the argument of Client.AttachAfterHandoff.
-func (d *Device) Stop() diskrecord.Handoff {
-	d.isHandedOff.Store(true)
-	d.Close()
-	return d.getProgress()
 }
 
 // WriteAt returns nil when data is committed. It does not retain data.

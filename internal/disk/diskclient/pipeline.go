@@ -129,8 +129,11 @@ func (p *pipeline) advanceRounds() error {
 	if err := p.members.applyLatestRecord(); err != nil {
 		return err
 	}
-	for len(p.rounds) > 0 && p.canCommit(p.rounds[0]) {
+	for len(p.rounds) > 0 && p.canCommit(p.rounds[0]) && (p.rounds[0].isProbe() || p.device.advanceCommitPoint(p.rounds[0].stamp)) {
 		p.commitOldestRound()
+	}
+	if finalWriter, _ := p.device.getSuspension(); finalWriter == p.writer {
+		return errFenced
 	}
 	if p.members.isLimited {
 		p.limit.raiseLimit(p.ctx, p.findLastStoredEntry())
@@ -174,7 +177,6 @@ func (p *pipeline) commitOldestRound() {
 	p.rounds = slices.Delete(p.rounds, 0, 1)
 	if !r.isProbe() {
 		p.committed = r.stamp
-		d.setProgress(p.writer, r.stamp)
 		p.unannouncedBlockCount += r.changeCount
 		p.members.recordLatencies(r)
 		p.window.recordCommit(r.weight, time.Since(r.startTime), d.client.node.Transport.GetScheduler().GetRate())

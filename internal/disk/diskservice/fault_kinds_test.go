@@ -51,6 +51,7 @@ func (r *faultRun) injectFault(host *testHost) {
 		{"repair", 7, r.removeFaults},
 		{"takeover", 5, func() { r.startWriter(host, diskrecord.Handoff{}) }},
 		{"handoff", 2, func() { r.startWriter(host, r.device.Stop()) }},
+		{"handoff beside a resumed source", 1, func() { r.abortHandoff(host, duration) }},
 		{"close", 1, r.device.Close},
 		{"growth", 1, func() { r.growDisk(host) }},
 		{"aim at a takeover", 2, func() { r.startWriter(host, diskrecord.Handoff{}); r.crashAfterChange(isAttaching) }},
@@ -291,6 +292,16 @@ func (r *faultRun) endRevokedHosts() {
 			delete(r.deadlines, host)
 			r.destroyHost(host)
 		}
+	}
+}
+
+// abortHandoff resumes the source, and half of the time lets a target attach all the same.
+func (r *faultRun) abortHandoff(target *testHost, duration time.Duration) {
+	handoff := r.device.Suspend()
+	time.AfterFunc(duration/30, r.device.Resume)
+	if r.random.IntN(2) == 0 {
+		time.Sleep(time.Duration(r.random.Int64N(int64(200 * time.Millisecond))))
+		r.startWriter(target, handoff)
 	}
 }
 

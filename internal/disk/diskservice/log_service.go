@@ -70,6 +70,10 @@ func (s *logService) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Dev
 	return s.Client.Attach(disk, sizeBytes, epoch)
 }
 
+func (s *logService) AttachAfterHandoff(disk ids.VMID, sizeBytes int64, epoch ids.Epoch, handoff diskrecord.Handoff) MovableDevice {
+	return s.Client.AttachAfterHandoff(disk, sizeBytes, epoch, handoff)
+}
+
 func (s *logService) AttachForImport(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
 	return s.Client.AttachForImport(disk, sizeBytes, epoch)
 }

@@ -120,7 +120,7 @@ func TestHandoffNeedsOneCommitAndNoReplica(t *testing.T) {
 		for _, host := range c.hosts[:3] {
 			c.network.SetBlocked(c.hosts[4].id, host.id, true)
 		}
-		target := c.hosts[4].service.AttachAfterHandoff(testDisk, testSizeBytes, 2, source.Stop())
+		target := c.hosts[4].service.Client.AttachAfterHandoff(testDisk, testSizeBytes, 2, source.Stop())
 		c.requireSuccess(target.WaitUntilReady(c.newContext()))
 		if after := c.readRecord(); after.SetVersion != before.SetVersion+1 {
 			c.Errorf("the handoff has changed the version from %s to %s", before.GetVersion(), after.GetVersion())

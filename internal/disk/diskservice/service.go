@@ -31,6 +31,8 @@ type Disks interface {
 	GrowDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, confirmGrowth func() error) error
 	DeleteDisk(ctx context.Context, disk ids.VMID) error
 	Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device
+	// AttachAfterHandoff is Attach with the result of the previous device's Suspend, or the zero value.
+	AttachAfterHandoff(disk ids.VMID, sizeBytes int64, epoch ids.Epoch, handoff diskrecord.Handoff) MovableDevice
 	AttachForImport(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device
 	ValidateNotLost(ctx context.Context, disk ids.VMID) error
 	ListStalls() []blockstore.Stall
@@ -45,6 +47,13 @@ type Device interface {
 	Failed() <-chan struct{}
 	Err() error
 	Close()
+}
+
+// MovableDevice is the device of a guest that can migrate; see diskclient.Device.
+type MovableDevice interface {
+	Device
+	Suspend() diskrecord.Handoff
+	Resume()
 }
 
 // Storage describes the replicas of the local host, and shares their capacity.
@@ -100,6 +109,17 @@ type StoreService struct{ *blockstore.Store }
 func (s StoreService) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
 	return s.Store.Attach(disk, sizeBytes, epoch)
 }
+
+// AttachAfterHandoff ignores handoff, because every attachment of package blockstore is a takeover.
+func (s StoreService) AttachAfterHandoff(disk ids.VMID, sizeBytes int64, epoch ids.Epoch, _ diskrecord.Handoff) MovableDevice {
+	return storeDevice{s.Attach(disk, sizeBytes, epoch)}
+}
+
+// storeDevice keeps running during a migration.
+type storeDevice struct{ Device }
+
+func (storeDevice) Suspend() diskrecord.Handoff { return diskrecord.Handoff{} }
+func (storeDevice) Resume()                     {}
 
 func (s StoreService) AttachForImport(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
 	return s.Store.AttachForImport(disk, sizeBytes, epoch)
