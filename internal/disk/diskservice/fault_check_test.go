@@ -134,8 +134,9 @@ func (r *faultRun) readStoredValues(host ids.HostID, committed diskrecord.Stamp,
 		response, err := retryLostConnection(func() ([]byte, error) {
 			return diskprotocol.ReadMethod.Call(r.newContext(), peers, host, replicastore.EncodeMessage(request, nil))
 		})
-		if errors.Is(err, replicastore.ErrInvalidArgument) && request.First*blockSize >= r.options.sizeBytes {
-			continue // The replica has missed a growth.
+		hasMissedGrowth := errors.Is(err, replicastore.ErrInvalidArgument) && request.First*blockSize >= r.options.sizeBytes
+		if hasMissedGrowth || errors.Is(err, replicastore.ErrNotFound) { // A better placement may just have replaced the replica.
+			continue
 		}
 		r.requireSuccess(err)
 		_, stored, err := replicastore.DecodeMessage[diskprotocol.ReadResponse](response)
