@@ -26,6 +26,9 @@ var errFenced = errors.New("a later attachment has fenced the writer")
 func (d *Device) runWriter(handoff diskrecord.Handoff) {
 	err := d.serveAttachments(handoff)
 	if d.ctx.Err() == nil {
+		if errors.Is(err, diskprotocol.ErrDiskLost) {
+			d.closeLog() // The attachment that the failure causes would freeze the log without its final stamp.
+		}
 		d.client.node.Logger.Warn("block device failed", "disk", d.disk, "epoch", d.epoch, "error", err)
 		d.cancel(fmt.Errorf("disk %s: %w", d.disk, err))
 		close(d.failed)

@@ -61,18 +61,18 @@ func (c *Client) DeleteDisk(ctx context.Context, disk ids.VMID) error {
 	}
 }
 
-// GrowDisk makes disk at least sizeBytes large. It returns placement.ErrNoCapacity if the host of a member or of a complete
-// replica lacks the space. confirmGrowth runs before each attempt to commit, while the space is reserved, and its error leaves
-// the disk unchanged. A device keeps the size of its attachment.
+// GrowDisk makes disk at least sizeBytes large. It returns placement.ErrNoCapacity if the host of a member, or of a complete
+// replica of a closed log, lacks the space. confirmGrowth runs before each attempt to commit, while the space is reserved, and
+// its error leaves the disk unchanged. A device keeps the size of its attachment.
 func (c *Client) GrowDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, confirmGrowth func() error) error {
 	if err := replicastore.ValidateSize(sizeBytes); err != nil {
 		return err
 	}
-	record, err := c.node.ReadRecord(ctx, disk)
+	record, err := c.node.ReadAnyRecord(ctx, disk)
 	for (err == nil || errors.Is(err, diskrecord.ErrVersionMismatch)) && record.SizeBytes < sizeBytes {
 		hosts := slices.DeleteFunc(record.ListHosts(), func(host ids.HostID) bool {
 			replica, _ := record.GetReplica(host)
-			return !replica.Complete && !record.Log.HasMember(host)
+			return !record.Log.HasMember(host) && (record.Log.IsOpen() || !replica.Complete)
 		})
 		if err = callHosts(ctx, c.node, diskprotocol.ReserveGrowthMethod, hosts, diskprotocol.GrowthRequest{Disk: disk, SizeBytes: sizeBytes}); err == nil {
 			err = confirmGrowth()
@@ -81,7 +81,7 @@ func (c *Client) GrowDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, c
 			_ = callHosts(ctx, c.node, diskprotocol.ReserveGrowthMethod, hosts, diskprotocol.GrowthRequest{Disk: disk}) // The reservations also expire.
 			break
 		}
-		record, err = c.node.ProposeCommand(ctx, disk, diskrecord.Grow(record.GetVersion(), sizeBytes))
+		record, err = c.node.ProposeToAnyRecord(ctx, disk, diskrecord.Grow(record.GetVersion(), sizeBytes))
 	}
 	if record.SizeBytes < sizeBytes {
 		return fmt.Errorf("grow the disk: %w", err)

@@ -174,7 +174,7 @@ func (m *memberManager) listLaggingHosts(isShort bool) (hosts []ids.HostID) {
 		state := m.replicas[replica.Host]
 		isOverdue := state.absenceReadCount >= replacementReadCount || isShort && state.absenceReadCount >= spareReadCount
 		isUnproven := state.isAbsent || time.Since(state.joinTime) < state.returnDelay.Delay
-		if isOverdue || replica.IsLagging && isUnproven {
+		if isOverdue || replica.IsLagging && isUnproven || m.device.readOrder.isHung(replica.Host) {
 			hosts = append(hosts, replica.Host)
 		}
 	}
@@ -220,7 +220,8 @@ func (m *memberManager) startPoll(host ids.HostID, state *replicaState, isShort 
 	go func() {
 		status, err := diskpeers.CallHost(m.ctx, m.node, diskprotocol.StatusMethod, host, request)
 		m.events.postEvent(func() error {
-			if state.isPolling, state.offer = false, status; err != nil || status.IsReadOnly {
+			// The record must name the present incarnation also of a read-only member, for reads and for a takeover.
+			if state.isPolling, state.offer = false, status; err != nil || status.IsReadOnly && (!isShort || !m.record.Log.HasMember(host)) {
 				state.offer = diskprotocol.Status{}
 			}
 			return nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"evac/internal/base/ids"
@@ -110,6 +109,7 @@ func (d *Device) fetchBlocks(ctx context.Context, host ids.HostID, request diskp
 	response, err := diskprotocol.ReadMethod.Call(callContext, node.Transport, host, replicastore.EncodeMessage(request, nil))
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		d.readOrder.recordStall(host)
+		d.watchStalledReplica(host, request)
 	}
 	if err != nil {
 		return nil, err
@@ -171,16 +171,6 @@ func (d *Device) fetchAllocation(ctx context.Context, request diskprotocol.Alloc
 			return diskprotocol.AllocationResponse{}, err
 		}
 	}
-}
-
-// readOrder remembers the replicas whose reads have timed out. It is safe for concurrent use.
-type readOrder struct{ stallTimes sync.Map }
-
-func (o *readOrder) recordStall(host ids.HostID) { o.stallTimes.Store(host, time.Now()) }
-
-func (o *readOrder) hasStalled(host ids.HostID) bool {
-	stallTime, isRecorded := o.stallTimes.Load(host)
-	return isRecorded && time.Since(stallTime.(time.Time)) < stalledHostLifetime
 }
 
 // listReadHosts returns all replicas. The order only saves time and traffic: any replica with a proof may serve a block.

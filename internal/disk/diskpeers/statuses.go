@@ -80,29 +80,33 @@ func FindError(errs map[ids.HostID]error, target error) error {
 
 // CanDenyEntry reports whether an entry of the open log is uncommitted if none of s has it. That takes one member in its
 // recorded incarnation, one that has reached the commit limit, or two restarted ones, of which at most one can have been
-// rolled back. A log of one member has no second opinion.
+// rolled back. A member with a known rollback is that one, unless the other is behind its earlier state too. A log of one
+// member has no second opinion.
 func (s Statuses) CanDenyEntry(log diskrecord.Log) bool {
+	var head, rolledBackFrom diskrecord.Stamp
 	answerCount := 0
 	for _, member := range log.Members {
 		status, hasAnswered := s[member.Host]
-		if !hasAnswered || status.MayLackEntries {
+		if rolledBackFrom = replicastore.GetLaterStamp(rolledBackFrom, status.RolledBackFrom); !hasAnswered || status.MayLackEntries {
 			continue
 		}
-		if status.Incarnation == member.Incarnation || hasReachedCommitLimit(status, log) {
+		head = findHead(status, log)
+		if status.Incarnation == member.Incarnation || log.HasCommitLimit && !head.IsBefore(log.CommitLimit) {
 			return true
 		}
 		answerCount++
 	}
-	return answerCount >= min(len(log.Members), diskrecord.MinCopyCount)
+	isConfirmedByRollback := answerCount == 1 && !rolledBackFrom.IsZero() && !head.IsBefore(rolledBackFrom)
+	return isConfirmedByRollback || answerCount >= min(len(log.Members), diskrecord.MinCopyCount)
 }
 
-// hasReachedCommitLimit reports whether the record proves that no committed entry follows the consecutive ones of status.
-func hasReachedCommitLimit(status diskprotocol.Status, log diskrecord.Log) bool {
+// findHead returns the last of the consecutive entries of status.
+func findHead(status diskprotocol.Status, log diskrecord.Log) diskrecord.Stamp {
 	head := replicastore.GetLaterStamp(log.Start, status.Applied)
 	for slices.Contains(status.Pending, log.Writer.GetStampAfter(head)) {
 		head = log.Writer.GetStampAfter(head)
 	}
-	return log.HasCommitLimit && !head.IsBefore(log.CommitLimit)
+	return head
 }
 
 // IsHistoryMissing reports whether some committed writes are on no replica of record that has answered, nor in its checkpoint. The loss

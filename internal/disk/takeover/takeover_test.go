@@ -30,6 +30,8 @@ func TestEndOfTheLog(t *testing.T) {
 	const recorded, restarted, unknownEnd = 1, 2, -1
 	exposed := makeStatus(restarted, 2)
 	exposed.MayLackEntries = true
+	rolledBack := exposed
+	rolledBack.RolledBackFrom = makeStamp(4)
 	for name, test := range map[string]struct {
 		memberCount int
 		statuses    diskpeers.Statuses
@@ -37,20 +39,23 @@ func TestEndOfTheLog(t *testing.T) {
 		unreadableHost ids.HostID
 		expectedEnd    int
 	}{
-		"closed log":                       {0, nil, 0, 2},
-		"no answer":                        {3, nil, 0, unknownEnd},
-		"one member in its incarnation":    {3, diskpeers.Statuses{1: makeStatus(recorded, 1, 2, 3, 4)}, 0, 4},
-		"one restarted member":             {3, diskpeers.Statuses{1: makeStatus(restarted, 2, 3)}, 0, unknownEnd},
-		"two restarted members":            {3, diskpeers.Statuses{1: makeStatus(restarted, 0), 2: makeStatus(restarted, 3, 4)}, 0, 4},
-		"one of two is known to be behind": {3, diskpeers.Statuses{1: exposed, 2: makeStatus(restarted, 3, 4)}, 0, unknownEnd},
-		"the second answer is no member":   {2, diskpeers.Statuses{1: makeStatus(restarted, 2), 3: makeStatus(recorded, 2)}, 0, unknownEnd},
-		"the only member has restarted":    {1, diskpeers.Statuses{1: makeStatus(restarted, 2, 3)}, 0, 3},
-		"an entry after a gap":             {3, diskpeers.Statuses{1: makeStatus(recorded, 2, 3, 5)}, 0, 3},
-		"entries from several members":     {3, diskpeers.Statuses{1: makeStatus(recorded, 2, 3, 5), 2: makeStatus(recorded, 2, 4)}, 0, 5},
-		"an unreadable entry":              {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4)}, 1, unknownEnd},
-		"another member supplies it":       {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4), 2: makeStatus(restarted, 3, 4)}, 1, 4},
-		"another member denies it":         {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4), 2: makeStatus(recorded, 3)}, 1, 3},
-		"a restarted member cannot":        {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4), 2: makeStatus(restarted, 3)}, 1, unknownEnd},
+		"closed log":                        {0, nil, 0, 2},
+		"no answer":                         {3, nil, 0, unknownEnd},
+		"one member in its incarnation":     {3, diskpeers.Statuses{1: makeStatus(recorded, 1, 2, 3, 4)}, 0, 4},
+		"one restarted member":              {3, diskpeers.Statuses{1: makeStatus(restarted, 2, 3)}, 0, unknownEnd},
+		"two restarted members":             {3, diskpeers.Statuses{1: makeStatus(restarted, 0), 2: makeStatus(restarted, 3, 4)}, 0, 4},
+		"one of two is known to be behind":  {3, diskpeers.Statuses{1: exposed, 2: makeStatus(restarted, 3, 4)}, 0, unknownEnd},
+		"one of two is the rolled-back one": {3, diskpeers.Statuses{1: rolledBack, 2: makeStatus(restarted, 3, 4)}, 0, 4},
+		"both are before its earlier state": {3, diskpeers.Statuses{1: rolledBack, 2: makeStatus(restarted, 3)}, 0, unknownEnd},
+		"two are rolled back":               {3, diskpeers.Statuses{1: rolledBack, 2: rolledBack}, 0, unknownEnd},
+		"the second answer is no member":    {2, diskpeers.Statuses{1: makeStatus(restarted, 2), 3: makeStatus(recorded, 2)}, 0, unknownEnd},
+		"the only member has restarted":     {1, diskpeers.Statuses{1: makeStatus(restarted, 2, 3)}, 0, 3},
+		"an entry after a gap":              {3, diskpeers.Statuses{1: makeStatus(recorded, 2, 3, 5)}, 0, 3},
+		"entries from several members":      {3, diskpeers.Statuses{1: makeStatus(recorded, 2, 3, 5), 2: makeStatus(recorded, 2, 4)}, 0, 5},
+		"an unreadable entry":               {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4)}, 1, unknownEnd},
+		"another member supplies it":        {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4), 2: makeStatus(restarted, 3, 4)}, 1, 4},
+		"another member denies it":          {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4), 2: makeStatus(recorded, 3)}, 1, 3},
+		"a restarted member cannot":         {3, diskpeers.Statuses{1: makeStatus(recorded, 3, 4), 2: makeStatus(restarted, 3)}, 1, unknownEnd},
 	} {
 		log := diskrecord.Log{Writer: makeStamp(1).GetWriter(), Start: makeStamp(2)}
 		for host := range ids.HostID(test.memberCount) {
