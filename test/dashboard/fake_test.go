@@ -25,6 +25,7 @@ type fakeCluster struct {
 	hosts  []*evacv1.Host
 	vms    []*evacv1.VM
 	events []*evacv1.Event
+	pools  []*evacv1.HostPool
 	status *evacv1.GetStatusResponse
 	// failure is the text of the calls' error.
 	failure string

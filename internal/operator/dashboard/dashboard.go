@@ -39,6 +39,7 @@ var assets embed.FS
 // Cluster is the part of the API that the dashboard uses.
 type Cluster interface {
 	ListHosts(context.Context, *evacv1.ListHostsRequest) (*evacv1.ListHostsResponse, error)
+	ListHostPools(context.Context, *evacv1.ListHostPoolsRequest) (*evacv1.ListHostPoolsResponse, error)
 	GetStatus(context.Context, *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error)
 	ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error)
 	ListVMActivity(context.Context, *evacv1.ListVMActivityRequest) (*evacv1.ListVMActivityResponse, error)
@@ -57,6 +58,9 @@ func NewHandler(cluster Cluster, allowedHosts []string) http.Handler {
 	}))
 	mux.Handle("GET /data/status", newDocument(func(ctx context.Context) ([]byte, error) {
 		return encodeResponse(cluster.GetStatus(ctx, &evacv1.GetStatusRequest{}))
+	}))
+	mux.Handle("GET /data/pools", newDocument(func(ctx context.Context) ([]byte, error) {
+		return encodeResponse(cluster.ListHostPools(ctx, &evacv1.ListHostPoolsRequest{}))
 	}))
 	vms := newVMIndex(cluster)
 	mux.Handle("GET /data/vms", vms.rows)

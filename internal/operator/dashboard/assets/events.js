@@ -8,7 +8,7 @@ import { createVMLink } from "./selection.js";
 const SEVERITIES = new Map([
   ["disk_lost", "bad"], ["capacity_needed", "bad"], ["evicted", "bad"], ["host_down", "bad"], ["conflict", "bad"],
   ["restarted", "warning"], ["recovered", "warning"], ["catalog_recovered", "warning"], ["host_revoked", "warning"],
-  ["host_degraded", "warning"], ["disk_damaged", "warning"], ["migration_aborted", "warning"],
+  ["host_degraded", "warning"], ["disk_damaged", "warning"], ["migration_aborted", "warning"], ["host_launch_failed", "warning"],
 ]);
 
 /** A table of the newest events that match a query, with a button that loads older ones. */

@@ -1,11 +1,13 @@
 // @ts-check
 // Connects the polled documents and the user's selection to the sections.
 /** @import { Host, Status, VM, VMDetail } from "./data.js" */
+/** @import { HostPool } from "./pools.js" */
 /** @import { PageSelection } from "./selection.js" */
 import { PolledDocument } from "./data.js";
 import { createElement, getElement, patchChildren } from "./dom.js";
 import { EventTable } from "./events.js";
 import { describeHost, renderEvacuations, renderFleet, renderMigrations } from "./hosts.js";
+import { renderHostPools } from "./pools.js";
 import { renderProblems } from "./problems.js";
 import { HOST_FILTER_PREFIX, loadSelection, parseHostFilter, saveSelection } from "./selection.js";
 import { renderSummary, renderTitle } from "./summary.js";
@@ -17,6 +19,8 @@ const CLOCK_INTERVAL_MS = 250;
 const hostDocument = new PolledDocument("hosts");
 /** @type {PolledDocument<Status>} */
 const statusDocument = new PolledDocument("status");
+/** @type {PolledDocument<{pools: HostPool[]}>} */
+const poolDocument = new PolledDocument("pools");
 /** @type {PolledDocument<VM[]>} */
 const vmDocument = new PolledDocument("vms");
 /** @type {PolledDocument<VMDetail>} */
@@ -41,7 +45,8 @@ function renderSelectedHost() {
 
 /** @returns {void} */
 function renderBanner() {
-  const outdated = [statusDocument, hostDocument, vmDocument, eventTable.polledDocument].filter((polled) => polled.isOutdated());
+  const poolDocuments = poolDocument.value?.pools.length ? [poolDocument] : [];
+  const outdated = [statusDocument, hostDocument, vmDocument, eventTable.polledDocument, ...poolDocuments].filter((polled) => polled.isOutdated());
   const seconds = Math.round(Math.max(...outdated.map((polled) => polled.getAgeSeconds())));
   const age = seconds < 120 ? `${seconds} s` : `${Math.floor(seconds / 60)} min`;
   const text = `${outdated.some((polled) => polled.value) ? `Out of date: the data is ${age} old` : `No data for ${age}`} (${outdated.map((polled) => polled.name).join(", ")}). `;
@@ -127,6 +132,7 @@ statusDocument.runPolling(() => {
   if (statusDocument.value) renderProblems(statusDocument.value);
   renderOverview();
 });
+poolDocument.runPolling(() => renderHostPools(poolDocument.value?.pools ?? []));
 vmDocument.runPolling(() => {
   renderVMs(vmDocument.value ?? [], selection.filter);
   renderOverview();
