@@ -48,6 +48,12 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.link, "link", "1Gbit", "link rate of each host")
 	flags.BoolVar(&options.disableStandby, "no-standby", false, "run without standby memory")
 	flags.BoolVar(&options.hasObjectStore, "object-store", true, "run an S3 server for checkpoints, snapshots and images")
+	flags.BoolVar(&options.hasHostPool, "host-pool", false, "launch the hosts through a host pool, which replaces revoked ones and grows to twice --hosts")
+	addDurationFlag := func(target *time.Duration, name string, value time.Duration, usage string) {
+		flags.DurationVar(target, name, value, "with --host-pool: "+usage)
+	}
+	addDurationFlag(&options.launchDelay, "launch-delay", 3*time.Second, "time from a launch to the start of its agent")
+	addDurationFlag(&options.spotLifetime, "spot-lifetime", 0, "mean time after which a spot host gets a notice of 30s (default: never)")
 	flags.StringVar(&options.logLevel, "agent-log-level", "", "log level of the agents, such as debug")
 	execute := &cobra.Command{
 		Use: "exec -- COMMAND [ARGUMENT...]", Short: "Run a command where it can reach the cluster's API and VMs",
@@ -70,7 +76,8 @@ const devZoneVMCount = 100
 type devOptions struct {
 	hostCount, zoneCount, gatewayCount, groupSize int
 	memory, disk, link, logLevel                  string
-	disableStandby, hasObjectStore                bool
+	disableStandby, hasObjectStore, hasHostPool   bool
+	launchDelay, spotLifetime                     time.Duration
 }
 
 func (o *devOptions) buildConfig() (devConfig, error) {
@@ -100,11 +107,17 @@ func (o *devOptions) buildConfig() (devConfig, error) {
 		DiskBytes:          parseQuantity("disk", o.disk, units.ParseBytes),
 		LinkBytesPerSecond: parseQuantity("link", o.link, units.ParseRate),
 	}
+	errs = append(errs, o.validateHostPool()...)
 	if len(errs) > 0 {
 		return devConfig{}, errors.Join(errs...)
 	}
 	config := devConfig{Version: devStateVersion, GroupSize: o.groupSize, Standby: !o.disableStandby, ObjectStore: o.hasObjectStore, LogLevel: o.logLevel}
-	for index := range o.hostCount {
+	hostCount := o.hostCount
+	if o.hasHostPool {
+		config.HostPool, hostCount = o.buildHostPool(host), devControllerCount
+		host.MemoryBytes, host.DiskBytes, host.OnDemand = devControllerBytes, devControllerBytes, true
+	}
+	for index := range hostCount {
 		host.Zone = string(rune('a' + index%o.zoneCount))
 		host.Name = fmt.Sprintf("%s-%d", host.Zone, index/o.zoneCount)
 		config.Hosts = append(config.Hosts, host)
@@ -149,7 +162,7 @@ func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []st
 		return err
 	}
 	output := command.OutOrStdout()
-	fmt.Fprintf(output, "Starting %d hosts and %d gateways...\n", len(config.Hosts), len(config.Gateways))
+	fmt.Fprintf(output, "Starting %d hosts and %d gateways...\n", o.hostCount, len(config.Gateways))
 	ctx, stop := watchSignals(command)
 	defer stop()
 	if err := startSupervisor(ctx, state); err != nil {
@@ -252,7 +265,7 @@ func superviseCluster(command *cobra.Command, state devState, _ []string) (err e
 	cluster, err := testbed.StartCluster(startCtx, local, testbed.ClusterConfig{
 		Executable: executable, SecretDirectory: state.getPath(devDataDirectoryName),
 		GroupSize: config.GroupSize, Standby: config.Standby, ObjectStore: config.ObjectStore, LogLevel: config.LogLevel,
-		GatewayZones: testbed.AssignGatewayZones(config.Gateways, config.Hosts),
+		GatewayZones: testbed.AssignGatewayZones(config.Gateways, config.Hosts), HasHostPool: config.HostPool != nil,
 	}, config.Hosts, config.Gateways)
 	if err == nil {
 		err = cluster.CreateAddressPools(startCtx, testbed.ListZones(config.Hosts), devZoneVMCount)
@@ -260,10 +273,18 @@ func superviseCluster(command *cobra.Command, state devState, _ []string) (err e
 	if err != nil {
 		return err
 	}
+	servers := cluster.ListAPIAddresses() // The hosts of a pool come and go.
+	if config.HostPool != nil {
+		stopCloud, err := startDevCloud(startCtx, cluster, config, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		defer stopCloud()
+	}
 	if err := writeJSONFile(state.getPlayerFilePath(), local.GetPlayerNamespacePath()); err != nil {
 		return err
 	}
-	if err := writeJSONFile(state.getPath(devReadyFileName), cluster.ListAPIAddresses()); err != nil {
+	if err := writeJSONFile(state.getPath(devReadyFileName), servers); err != nil {
 		return err
 	}
 	<-ctx.Done()

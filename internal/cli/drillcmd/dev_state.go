@@ -43,6 +43,8 @@ type devConfig struct {
 	Standby     bool
 	ObjectStore bool
 	LogLevel    string
+	// HostPool, unless it is nil, launches the hosts. Hosts then holds its controllers.
+	HostPool *scenario.HostPool
 }
 
 // devProcess identifies a process. Its PID namespace tells it from a later one with the same PID.

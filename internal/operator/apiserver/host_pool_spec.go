@@ -56,7 +56,8 @@ func ParseHostPoolSpec(message *evacv1.HostPoolSpec) (hostpool.Spec, error) {
 	return spec, spec.Validate()
 }
 
-func convertHostPoolSpec(spec hostpool.Spec) *evacv1.HostPoolSpec {
+// ConvertHostPoolSpec sets every field.
+func ConvertHostPoolSpec(spec hostpool.Spec) *evacv1.HostPoolSpec {
 	message := &evacv1.HostPoolSpec{
 		Name: spec.Name, Provider: spec.Provider, Options: spec.Options, InstanceTypes: spec.InstanceTypes,
 		MaxHosts: int32(spec.Limits.MaxHosts), Prices: map[string]*evacv1.InstancePrice{},

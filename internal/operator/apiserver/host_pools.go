@@ -116,7 +116,7 @@ func (s *Server) ListHostPools(ctx context.Context, _ *evacv1.ListHostPoolsReque
 
 func convertHostPool(spec hostpool.Spec, records hostpool.Records, status hostpool.Status) *evacv1.HostPool {
 	pool := &evacv1.HostPool{
-		Spec: convertHostPoolSpec(spec), State: "active",
+		Spec: ConvertHostPoolSpec(spec), State: "active",
 		PlannedHostCount: int32(status.PlannedHostCount), ReadyHostCount: int32(status.ReadyHostCount), Plan: status.Explanation,
 	}
 	if spec.IsPaused {

@@ -48,6 +48,7 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 			Executable: config.Executable, SecretDirectory: config.DataDirectory, GroupSize: plan.GroupSize,
 			CrossZoneBytesPerDay: standby.DefaultCrossZoneBytesPerDay / plan.Scale,
 			ObjectStore:          plan.ObjectStore, ObjectStoreRate: plan.ObjectStoreRate,
+			HasHostPool:  plan.HostPool != nil,
 			GatewayZones: testbed.AssignGatewayZones(plan.Gateways, plan.Hosts),
 			Standby:      plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
 		},

@@ -128,6 +128,7 @@ func (r *runner) reclaimHost(ctx context.Context, host *node) error {
 	r.updateNodes(hosts, func(n *node) { n.isGone = true })
 	host.launchMu.Unlock()
 	r.markStopped(hosts)
+	defer r.pool.recordReclaim(host.name)
 	// Crash stops the processes at once, but returns only when the kernel has freed them.
 	r.history.Append(history.HostGone{Time: history.Now(), Host: host.name, Early: isEarly})
 	if isEarly {

@@ -48,11 +48,13 @@ type Config struct {
 
 type runner struct {
 	environment
-	config    Config
-	plan      *scenario.Plan
-	history   *history.Writer
-	progress  *progressDisplay
-	cluster   *testbed.Cluster
+	config   Config
+	plan     *scenario.Plan
+	history  *history.Writer
+	progress *progressDisplay
+	cluster  *testbed.Cluster
+	// pool is nil without a host pool.
+	pool      *poolRunner
 	generator load.Driver
 	abort     context.CancelCauseFunc
 
@@ -146,6 +148,7 @@ func (r *runner) runUnderLoad(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
+		r.pool.stopPool()
 		r.tasks.waitUntilIdle()
 		r.observers.Wait()
 		r.tasks.waitUntilIdle()
@@ -166,7 +169,7 @@ func (r *runner) runUnderLoad(ctx context.Context) (err error) {
 	r.refreshStatuses(ctx, r.listNodes(func(n *node) bool { return !n.isGateway }), callTimeout)
 	r.startObservers(ctx)
 
-	for _, runPhase := range []func(context.Context) error{r.createInitialVMs, r.runWarmup, r.runEvents, r.waitUntilConverged, r.runFinalChecks} {
+	for _, runPhase := range []func(context.Context) error{r.startHostPool, r.createInitialVMs, r.runWarmup, r.runEvents, r.waitForHostPool, r.waitUntilConverged, r.runFinalChecks} {
 		if err := errors.Join(runPhase(ctx), ctx.Err()); err != nil {
 			return err
 		}

@@ -65,6 +65,7 @@ func (r *runner) runEvents(ctx context.Context) error {
 	r.mu.Unlock()
 	r.progress.setOrigin(startTime)
 	r.progress.setPhase("running", startTime.Add(r.plan.Duration))
+	r.pool.startReclaims()
 	for steps := newSteps(r.plan); len(steps) > 0 && sleepUntil(ctx, startTime.Add(steps[0].At)); {
 		batchLength := slices.IndexFunc(steps, func(s *step) bool { return s.At != steps[0].At })
 		if batchLength < 0 {
@@ -161,6 +162,8 @@ func (r *runner) applyStep(ctx context.Context, s *step, nodes []*node) {
 		err = r.partitionNodes(ctx, s, nodes)
 	case scenario.ActionSetLink:
 		err = r.setLinks(ctx, s, nodes)
+	case scenario.ActionEmptySpot, scenario.ActionCrashController:
+		r.pool.applyStep(ctx, s)
 	case scenario.ActionAddHosts:
 		r.tasks.startTask(func() { r.recordUntested(ctx, s, r.addHosts(ctx, s)) })
 	case scenario.ActionCreateVMs:

@@ -267,14 +267,9 @@ func TestPoolRunsHalfAnHourWithoutOperator(t *testing.T) {
 			runPoolCluster(t, seed, spec, func(t *testing.T, p *poolCluster) {
 				p.createPoolVMs(9)
 				plannedCount := p.waitUntilPlanned()
-				p.cloud.UpdateFaults(func(faults *local.Faults) {
-					faults.MeanSpotLifetime, faults.Notice, faults.LostResponseFraction, faults.ListDelay = 4*time.Minute, poolNotice, 0.2, 20*time.Second
-				})
-				for _, id := range p.listInstanceIDs(hostpool.Spot) {
-					p.cloud.ReclaimInstance(id, poolNotice)
-					time.Sleep(40 * time.Second)
-				}
-				time.Sleep(5 * time.Minute)
+				p.cloud.UpdateFaults(func(faults *local.Faults) { faults.LostResponseFraction, faults.ListDelay = 0.2, 20*time.Second })
+				p.cloud.SetReclaims(4*time.Minute, poolNotice)
+				time.Sleep(8 * time.Minute)
 				p.cloud.UpdateFaults(func(faults *local.Faults) { faults.IsSpotEmpty = true })
 				time.Sleep(5 * time.Minute)
 				p.cloud.UpdateFaults(func(faults *local.Faults) { faults.IsSpotEmpty = false })
@@ -283,8 +278,8 @@ func TestPoolRunsHalfAnHourWithoutOperator(t *testing.T) {
 				p.setOnLaunch(leader.Crash)
 				time.Sleep(7 * time.Minute)
 				leader.Start()
-				p.cloud.UpdateFaults(func(faults *local.Faults) { faults.MeanSpotLifetime = 0 })
 				time.Sleep(5 * time.Minute)
+				p.cloud.SetReclaims(0, 0)
 				if count := p.waitUntilPlanned(); count != plannedCount {
 					t.Fatalf("the pool ends with %d hosts, expected %d", count, plannedCount)
 				}

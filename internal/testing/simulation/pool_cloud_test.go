@@ -182,10 +182,10 @@ func (p *poolCluster) listLaunchesSince(start time.Time) []poolLaunchEvent {
 	return slices.DeleteFunc(slices.Clone(p.launchEvents), func(event poolLaunchEvent) bool { return event.time.Before(start) })
 }
 
-func (p *poolCluster) recordLaunch(request provider.LaunchRequest, result provider.LaunchResult) {
+func (p *poolCluster) recordLaunch(request provider.LaunchRequest, result provider.LaunchResult, running []provider.Instance) {
 	p.Logf("launch %d of %v returns %+v", request.Count, request.Offerings, result)
 	onDemandCount := len(p.listInstanceIDs(hostpool.OnDemand))
-	if count := len(p.cloud.ListRunningInstances()); count > int(p.spec.MaxHosts) || p.spec.MaxOnDemandHosts != nil && onDemandCount > int(*p.spec.MaxOnDemandHosts) {
+	if count := len(running); count > int(p.spec.MaxHosts) || p.spec.MaxOnDemandHosts != nil && onDemandCount > int(*p.spec.MaxOnDemandHosts) {
 		p.reportViolation("the cloud runs %d instances, %d of them on demand, which exceeds the limits of %v", count, onDemandCount, p.spec)
 	}
 	p.mu.Lock()

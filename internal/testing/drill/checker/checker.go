@@ -71,6 +71,7 @@ func Check(h *history.History) *Result {
 	}
 	c.checkCapacity()
 	c.checkConvergence()
+	c.checkHostPool()
 	c.measureBytes()
 	c.measureRedundancy()
 	c.measureControlPlane()

@@ -49,6 +49,7 @@ type Result struct {
 	QuietLatencyP99MS     *float64           `json:"quiet_latency_p99_ms"`
 	QuietWriteFraction    *float64           `json:"quiet_write_fraction"`
 	ControlPlane          ControlPlane       `json:"control_plane"`
+	HostPool              *HostPoolResult    `json:"host_pool,omitempty"`
 
 	Scenario       string  `json:"scenario"`
 	Seed           uint64  `json:"seed"`

@@ -85,7 +85,11 @@ type History struct {
 	Calls           []Call
 	Events          []Event
 	Untested        []Untested
-	Final           *FinalState
+
+	PoolLaunches     []PoolLaunch
+	PoolTerminations []PoolTermination
+	PoolFinalState   *PoolFinalState
+	Final            *FinalState
 
 	Clients        []Client
 	RequestBatches []RequestBatch

@@ -48,7 +48,7 @@ func describeRun(r *checker.Result) string {
 
 func listMeasures(r *checker.Result) []measure {
 	control := r.ControlPlane
-	return []measure{
+	return append([]measure{
 		{"Live fraction", formatOptional("%.3f", r.LiveFraction), fmt.Sprintf("%d of %d VMs on revoked hosts", r.Counts.LiveVMs, r.Counts.EvacuatedVMs)},
 		{"Evacuation time", formatOptional("%.2f s", r.EvacuationSeconds), fmt.Sprintf("worst of %d hosts", len(r.Evacuations))},
 		{"Evacuation ratio", formatOptional("%.3f", r.EvacuationRatio), "1 is a full copy at line rate"},
@@ -69,6 +69,17 @@ func listMeasures(r *checker.Result) []measure {
 		{"Create time", formatOptional("%.1f s", control.CreateSeconds), "all initial VMs"},
 		describeDistribution("Status call p99", control.StatusMS, "calls"),
 		describeDistribution("VM list call p99", control.ListVMsMS, "calls"),
+	}, listPoolMeasures(r.HostPool)...)
+}
+
+func listPoolMeasures(pool *checker.HostPoolResult) []measure {
+	if pool == nil {
+		return nil
+	}
+	return []measure{
+		{"Launched hosts", fmt.Sprint(pool.SpotLaunchedCount + pool.OnDemandLaunchedCount), fmt.Sprintf("%d on demand; %d failed launches, %d terminations; at most %d ran, and %d at the end",
+			pool.OnDemandLaunchedCount, pool.FailedLaunchCount, pool.TerminationCount, pool.MaxRunningCount, pool.FinalCount)},
+		{"Launches within 1 s", fmt.Sprint(pool.PromptNoticeCount), fmt.Sprintf("of %d notices; one during a surplus needs none", pool.NoticeCount)},
 	}
 }
 

@@ -114,6 +114,7 @@ func (p *parser) parseScenario(root yamlfile.Value) *Scenario {
 				s.Hosts = append(s.Hosts, group)
 			})
 		},
+		"host_pool": func(v yamlfile.Value) { s.HostPool = p.parseHostPool(v) },
 		"vms": func(v yamlfile.Value) {
 			p.ParseList(v, MaxVMCount, func(item yamlfile.Value) { s.VMs = append(s.VMs, p.parseVMGroup(item)) })
 		},
@@ -196,7 +197,7 @@ func (p *parser) parseEvent(item yamlfile.Value) Event {
 	for _, entry := range p.ListEntries(item) {
 		if entry.Key == "action" {
 			event.Action = yamlfile.ParseChoice(&p.Parser, entry, append([]Action{ActionRevoke, ActionCrash, ActionRestart, ActionPause, ActionPartition,
-				ActionSetLink, ActionAddHosts, ActionCreateVMs, ActionSetLoad}, partialFaultActions...)...)
+				ActionSetLink, ActionAddHosts, ActionCreateVMs, ActionSetLoad, ActionEmptySpot, ActionCrashController}, partialFaultActions...)...)
 		}
 	}
 	fields := yamlfile.Setters{}
@@ -238,6 +239,8 @@ func (p *parser) parseEvent(item yamlfile.Value) Event {
 			event.LinkBytesPerSecond = int64(p.ParseNumber(v, yamlfile.NewRateQuantity(1)))
 		}}
 		requiredKeys = append(requiredKeys, "link")
+	case ActionEmptySpot, ActionCrashController:
+		event.Disk, fields = DiskIntact, yamlfile.Setters{"for": setFor}
 	case ActionAddHosts:
 		event.HostGroup = newDefaultHostGroup(event.Line)
 		fields = p.getHostSetters(&event.HostGroup)

@@ -38,6 +38,7 @@ type Plan struct {
 	AddressPools    bool
 	PublicClients   bool
 	Hosts           []Host
+	HostPool        *HostPool
 	VMs             []VM
 	Warmup          time.Duration
 	Duration        time.Duration
@@ -165,6 +166,7 @@ func (s *Scenario) Resolve() (*Plan, error) {
 	for _, group := range s.Hosts {
 		plan.Hosts = append(plan.Hosts, r.addHosts(group)...)
 	}
+	plan.HostPool = r.resolveHostPool()
 	for _, group := range s.VMs {
 		group.Fields = maps.Clone(group.Fields)
 		r.groups[group.Name] = group
@@ -212,17 +214,20 @@ func (r *resolver) scaleLink(line int, bytesPerSecond int64) int64 {
 	return scaled
 }
 
+// scaleHost returns a host of group without a name.
+func (r *resolver) scaleHost(group HostGroup) Host {
+	return Host{
+		Zone: group.Zone, MemoryBytes: r.scaleSize(float64(group.MemoryBytes)), DiskBytes: r.scaleSize(float64(group.DiskBytes)),
+		LinkBytesPerSecond: r.scaleLink(group.Line, group.LinkBytesPerSecond), OnDemand: group.OnDemand,
+	}
+}
+
 func (r *resolver) addHosts(group HostGroup) []Host {
 	var hosts []Host
 	for range group.Count {
-		hosts = append(hosts, Host{
-			Name:               formatName(group.Zone, r.hostCounts[group.Zone]),
-			Zone:               group.Zone,
-			MemoryBytes:        r.scaleSize(float64(group.MemoryBytes)),
-			DiskBytes:          r.scaleSize(float64(group.DiskBytes)),
-			LinkBytesPerSecond: r.scaleLink(group.Line, group.LinkBytesPerSecond),
-			OnDemand:           group.OnDemand,
-		})
+		host := r.scaleHost(group)
+		host.Name = formatName(group.Zone, r.hostCounts[group.Zone])
+		hosts = append(hosts, host)
 		r.hostCounts[group.Zone]++
 	}
 	return hosts

@@ -46,9 +46,11 @@ type Scenario struct {
 	// LoadSample is the fraction of the VMs that get requests and disk writes before an event affects them.
 	LoadSample float64
 	Hosts      []HostGroup
-	VMs        []VMGroup
-	Warmup     time.Duration
-	Duration   time.Duration
+	// HostPool may be nil.
+	HostPool *HostPool
+	VMs      []VMGroup
+	Warmup   time.Duration
+	Duration time.Duration
 	// Events are ordered by At; events with equal times keep the order of the file.
 	Events []Event
 	Expect Expectations

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -58,6 +59,8 @@ type ClusterConfig struct {
 	EnableFailpoints     bool
 	// GatewayZones holds the zones of the gateways that have one. Those also get the testbed's pool hook.
 	GatewayZones map[string]string
+	// HasHostPool makes the on-demand hosts the controllers of PoolMachines.
+	HasHostPool bool
 	// LogLevel is passed to the agents unless it is empty.
 	LogLevel string
 }
@@ -66,6 +69,8 @@ type ClusterConfig struct {
 type LocalLauncher struct {
 	testbed Testbed
 	config  ClusterConfig
+	// poolDirectory holds the socket of the cloud. It is nil without ClusterConfig.HasHostPool, and stays open until the process ends.
+	poolDirectory *os.File
 
 	mu    sync.Mutex
 	nodes map[string]launchedNode
@@ -75,6 +80,8 @@ type launchedNode struct {
 	Node
 	// arguments are those that stay the same across restarts.
 	arguments []string
+	// tokenPath is empty for the cluster's first token.
+	tokenPath string
 }
 
 func formatAddress(address netip.Addr, port uint16) string {
@@ -87,6 +94,12 @@ func NewLocalLauncher(testbed Testbed, config ClusterConfig) (*LocalLauncher, er
 		return nil, fmt.Errorf("evac-guest must be beside the evac binary (go build -o DIR ./cmd/...): %w", err)
 	}
 	l := &LocalLauncher{testbed: testbed, config: config, nodes: map[string]launchedNode{}}
+	if config.HasHostPool {
+		var err error
+		if l.poolDirectory, err = os.Open(config.SecretDirectory); err != nil {
+			return nil, err
+		}
+	}
 	if !config.ObjectStore {
 		return l, nil
 	}
@@ -104,6 +117,9 @@ func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 	}
 	if host.OnDemand {
 		arguments = append(arguments, "--lifecycle", "on-demand")
+	}
+	if host.OnDemand && l.poolDirectory != nil {
+		arguments = append(arguments, "--pool-provider", scenario.PoolProvider+"=unix:"+getPoolSocketPath(l.poolDirectory))
 	}
 	if l.config.ExpectedNotice != 0 {
 		arguments = append(arguments, "--expected-notice", l.config.ExpectedNotice.String())
@@ -143,7 +159,7 @@ func (l *LocalLauncher) addNode(spec NodeSpec, arguments []string) (Node, error)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.nodes[spec.Name] = launchedNode{node, arguments}
+	l.nodes[spec.Name] = launchedNode{Node: node, arguments: arguments}
 	return node, nil
 }
 
@@ -207,6 +223,6 @@ func (l *LocalLauncher) LaunchNode(ctx context.Context, name string, seeds []str
 		command = append(command, "--join", strings.Join(seedAddresses, ","))
 	}
 	// The first node needs the token too, to restart after its release.
-	command = append(command, "--token-file", filepath.Join(l.config.SecretDirectory, TokenFileName))
+	command = append(command, "--token-file", cmp.Or(node.tokenPath, filepath.Join(l.config.SecretDirectory, TokenFileName)))
 	return l.testbed.Start(ctx, name, command)
 }

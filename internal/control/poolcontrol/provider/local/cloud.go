@@ -54,9 +54,6 @@ type Faults struct {
 	LostResponseFraction float64
 	// FailedBootFraction of the instances never start an agent.
 	FailedBootFraction float64
-	// MeanSpotLifetime, unless it is zero, gives each new spot instance a notice of Notice, between a half and one and a half
-	// times that long after its boot.
-	MeanSpotLifetime, Notice time.Duration
 }
 
 // Config describes a Cloud.
@@ -66,8 +63,8 @@ type Config struct {
 	Types    []InstanceType
 	Faults   Faults
 	Seed     uint64
-	// OnLaunch, unless it is nil, is called for the first request with each token, after its effect.
-	OnLaunch func(provider.LaunchRequest, provider.LaunchResult)
+	// OnLaunch, unless it is nil, is called for the first request with each token, between its effect and its response.
+	OnLaunch func(request provider.LaunchRequest, result provider.LaunchResult, running []provider.Instance)
 }
 
 // Cloud implements provider.Provider.
@@ -82,6 +79,8 @@ type Cloud struct {
 	random    *rand.Rand
 	instances []*instance
 	launches  map[string]launch
+	// meanSpotLifetime and notice are those of SetReclaims.
+	meanSpotLifetime, notice time.Duration
 }
 
 type launch struct {
@@ -94,6 +93,9 @@ type instance struct {
 	tags       map[string]string
 	launchTime time.Time
 	isRevoked  bool
+	// isBooted is set when BootMachine has returned, and cancelReclaim while a reclaim is scheduled.
+	isBooted      bool
+	cancelReclaim context.CancelFunc
 	// ctx ends with the instance. boot is done when BootMachine has returned.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -152,7 +154,7 @@ func (c *Cloud) LaunchInstances(ctx context.Context, pool provider.Pool, request
 	delay, err := c.faults.ResponseDelay, c.drawResponseLossLocked()
 	c.mu.Unlock()
 	if !isRepeated && c.config.OnLaunch != nil {
-		c.config.OnLaunch(request, earlier.result)
+		c.config.OnLaunch(request, earlier.result, c.ListRunningInstances())
 	}
 	if !reflect.DeepEqual(earlier.request, request) {
 		err = fmt.Errorf("token %s was used with other parameters", request.Token)
@@ -202,23 +204,55 @@ func (c *Cloud) startInstanceLocked(created *instance, request provider.LaunchRe
 	created.ctx, created.cancel = context.WithCancel(c.ctx)
 	faults, described := c.faults, created.Instance
 	doesBoot := c.random.Float64() >= faults.FailedBootFraction
-	lifetime := time.Duration((0.5 + c.random.Float64()) * float64(faults.MeanSpotLifetime))
 	created.boot.Add(1)
 	c.tasks.Go(func() {
+		defer created.boot.Done()
 		if workqueue.SleepWhileActive(created.ctx, faults.LaunchDelay) && doesBoot {
 			c.config.Machines.BootMachine(created.ctx, described, request)
 		}
-		created.boot.Done()
-		if lifetime == 0 || described.Lifecycle != hostpool.Spot || !workqueue.SleepWhileActive(created.ctx, lifetime) {
-			return
-		}
 		c.mu.Lock()
-		isStillReclaiming := c.faults.MeanSpotLifetime > 0
-		c.mu.Unlock()
-		if isStillReclaiming {
-			c.ReclaimInstance(described.ID, faults.Notice)
+		defer c.mu.Unlock()
+		created.isBooted = true
+		c.scheduleReclaimLocked(created, c.meanSpotLifetime/2)
+	})
+}
+
+// SetReclaims gives each spot instance a notice at a random time: a booted one within meanSpotLifetime, and a later one
+// between a half and one and a half times that long after its boot. Zero ends the reclaims.
+func (c *Cloud) SetReclaims(meanSpotLifetime, notice time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.meanSpotLifetime, c.notice = meanSpotLifetime, notice
+	for _, target := range c.instances {
+		c.scheduleReclaimLocked(target, 0)
+	}
+}
+
+func (c *Cloud) scheduleReclaimLocked(target *instance, minDelay time.Duration) {
+	if target.cancelReclaim != nil {
+		target.cancelReclaim()
+	}
+	if c.meanSpotLifetime == 0 || target.Lifecycle != hostpool.Spot || !target.isBooted || target.ctx.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(target.ctx)
+	target.cancelReclaim = cancel
+	delay, notice := minDelay+time.Duration(c.random.Int64N(int64(c.meanSpotLifetime))), c.notice
+	c.tasks.Go(func() {
+		if workqueue.SleepWhileActive(ctx, delay) {
+			c.ReclaimInstance(target.ID, notice)
 		}
 	})
+}
+
+// DestroyInstance ends an instance without a notice. It ignores an unknown id.
+func (c *Cloud) DestroyInstance(id string) {
+	c.mu.Lock()
+	target := c.findInstanceLocked(id)
+	c.mu.Unlock()
+	if target != nil {
+		c.destroyInstance(target, false)
+	}
 }
 
 func (c *Cloud) findInstanceLocked(id string) *instance {
