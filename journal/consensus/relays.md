@@ -28,6 +28,11 @@ crashed, 1 to 4 of 40 groups stopped in each of three runs, although other hosts
 - **The acknowledgments of a relayed connection are no sign of life,** because they are the relay's.
 - **Gateways are not reached through relays.** An agent must notice that its guests' packets do not arrive.
 
+## Result
+
+One run of `scenarios/zone-cut.yaml` on a saturated machine: the cut restarted no VM and was reported after 4.1 s. The longest disk write took 1.7 s, two VMs moved live across the cut,
+and a crash in the connecting zone cost its VMs 4.7 s.
+
 ## What was deleted, and what stays
 
 The rules above are gone, and `quorumcheck` has one query with two predicates. An owner that is cut from its disk, or from the gateways and most voters, now keeps its memory where it restarted before.
