@@ -14,6 +14,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/supervisor"
 )
@@ -22,6 +23,8 @@ const (
 	maxActivityInterval = 10 * time.Second
 	// activityTimeout is how long a host may take beyond the interval.
 	activityTimeout = 2 * time.Second
+	// degradedActivityTimeout replaces it where the activity is only an addition, and the host may be slow.
+	degradedActivityTimeout = 100 * time.Millisecond
 )
 
 // ListVMActivity implements the API call of the same name.
@@ -52,6 +55,16 @@ func (s *Server) ListVMActivity(ctx context.Context, request *evacv1.ListVMActiv
 		response.SilentHosts = slices.DeleteFunc(response.SilentHosts, isOtherHost)
 	}
 	return response, nil
+}
+
+// fetchOptionalActivity returns nil if owner does not answer in time.
+func (s *Server) fetchOptionalActivity(ctx context.Context, vm ids.VMID, owner ids.HostID) *evacv1.VMActivity {
+	if hoststate.GetGossipedState(s.Members, owner).IsDegraded() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, degradedActivityTimeout)
+		defer cancel()
+	}
+	return cmp.Or(s.fetchActivity(ctx, []ids.HostID{owner}, supervisor.ActivityRequest{VM: vm}, nil).Vms...)
 }
 
 // fetchActivity keeps the latest epoch of a VM that two hosts report.

@@ -23,7 +23,6 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/provision"
-	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 )
 
@@ -195,7 +194,7 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 	}
 	var activity *evacv1.VMActivity
 	if request.IncludeActivity && entry.Record.HasOwner() {
-		activity = cmp.Or(s.fetchActivity(ctx, []ids.HostID{entry.Record.Owner.Host}, supervisor.ActivityRequest{VM: vm}, nil).Vms...)
+		activity = s.fetchOptionalActivity(ctx, vm, entry.Record.Owner.Host)
 	}
 	reads.Wait()
 	converted := s.convertVMWithOutage(entry.Summary, outage)
