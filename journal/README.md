@@ -517,6 +517,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [The independent check of version 4](testing/independent-check-of-version-4.md)
 - [The independent check on twelve small machines](testing/independent-check-on-small-machines.md)
 - [The independent check](testing/independent-check.md)
+- [A large, noisy fleet on one machine](testing/large-drill-on-one-machine.md)
 - [A drill that waited for a post-copy in vain](testing/missed-postcopy-failpoint.md)
 - [Model checking of the handoff, route leases and the replica set](testing/model-checking.md)
 - [A VM left before its host was erased](testing/move-before-the-erasure.md)

@@ -42,6 +42,10 @@ one packet when it continues. Closing this needs a deadline check in the kernel,
 A vouch for a new epoch arrives over TCP and can overtake the old owner's last packets in a
 backlogged UDP socket. They are then rejected and TCP retransmits them.
 
+Each gateway sends a heartbeat to every agent, so the total grows with the product of the two counts. Address pools do not remove that. A gateway's 500 VMs have 2,500 votes, which
+by arithmetic fall on 99.8% of 400 agents and on 92% of 1,000, and a gateway needs the other routes when it takes a pool over. Polling only the voters of its own pools was therefore not built.
+It pays off only if the VMs of one pool also share their neighborhood of hosts.
+
 ## Tests
 
 With the `Settled` check removed, the 12 seeded partition tests still passed, because none of them
