@@ -207,6 +207,7 @@ func TestVMWithoutMajorityIsPending(t *testing.T) {
 
 func TestCutLinksAreNoReasonForARecovery(t *testing.T) {
 	runCluster(t, simulation.Options{HostCount: 7}, func(c *testCluster) {
+		c.DisableRelays()
 		hosts := c.ListHosts()
 		c.AllowRestart(vmName)
 		for _, other := range hosts[1:4] {
