@@ -113,6 +113,7 @@ func TestSuccessorCompletesLaunchOfKilledController(t *testing.T) {
 
 func TestPoolSurvivesPartitionOfItsController(t *testing.T) {
 	runWavePool(t, func(t *testing.T, p *poolCluster) {
+		p.DisableRelays() // The successor that is launched during the partition reaches both sides.
 		instanceIDs := p.listInstanceIDs(hostpool.Spot)
 		// The former leader still reaches the cloud, and a host with data is silent for the new one.
 		p.Partition(p.getLeader(), p.getMachine(instanceIDs[0]).host)
