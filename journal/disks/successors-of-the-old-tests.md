@@ -41,6 +41,7 @@ These successors are weaker than their originals:
 | `IntermittentlyFullStorageAndOneCrashLoseNoWrite` | Twelve fixed sequences replace six random ones. `TestRandomFaults` also fills volumes. |
 | `LostFenceRequestLosesNoAcknowledgedWrite` | The old writer tries after the takeover. `TestSealAloneRejectsTheEarlierWriter` has the earlier moment. |
 | `RevocationKeepsIntactCopyOfCorruptBlocks` | Its writes are sequential, and not concurrent with the script. |
+| `UploadWhosePinEndsIsStillTheDiskAtOneWrite` | Nothing ends the pin from outside. |
 | `ReturningTailHolderMergesAfterTakeover` | One cluster per run instead of eight. |
 
 ## The three known bugs of the undo log
@@ -70,7 +71,7 @@ All three passed at the first run.
 | The four `HeldOwner` tests | `TestHeldWriterSendsAWriteThatAReplicaRejects` |
 | `OnlyRepairUsesDiskReserve`, `PreparedReplicaIsFreedWhenItsGroupCannotBeReached`, `CreateAndDeleteLeaveNothingBehind` | `TestOnlyReplicasOfExistingDisksUseTheReserve`, `TestPreparedCopyThatNoRecordAddsIsDeleted`, `TestDeletionFailsTheDeviceAndFreesEveryHost` |
 | `RevokedHostKeepsLastFullReplicaUntilDeadlineIsNear` | The scenario `HoldersAreReleasedAfterCopyingOnlyTheTail` |
-| `UploadWhosePinEndsIsStillTheDiskAtOneWrite`, `PinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction`, `CloneStartsFromItsOriginAndLeavesItUnchanged`, `ForcedRecoveryUploadsANewCheckpointAndDeletesNoEarlierObject`, `OnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery`, `SurvivingRecordProvesCheckpointWithoutLineage` | **Not ported.** They guard snapshots, and both protocols share package `checkpointer`. The simulation's tests of snapshots and recoveries cover a part. They need successors before `blockstore` is deleted. |
+| `OnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery`, `SurvivingRecordProvesCheckpointWithoutLineage` | **Not ported.** They need forged manifests. Both protocols share package `checkpointer`, and the simulation's tests of recoveries cover a part. They need successors before `blockstore` is deleted. |
 | `LateReplicaStaysWhileAllDisksAreSlow`, `WriterKeepsReplicaThatIsSuspectOnlyFromEndedPartition`, `FailedWriteOfWholeExtentMakesReplicasReadOnly`, `UndeletableReplicaIsNotCountedOnceItIsRedundant`, `HostRefusesThirdCopiesForGrowingTimeAfterStorageFailures`, `ControllerFixesZoneSpreadOnce`, `ZoneSpreadReturnsWithin30SecondsOfLongCordon` | Not ported. They concern placement and churn, and lose no data. |
 | `RepairYieldsToMigrationsOnlyForSmallDiskWithTwoSafeReplicas`, `LastCopyTimeCoversOnlyDisksWithoutAStableReplica`, `LastCopyKeepsItsSlotBesideEarlierOnes`, `CopyThatWaitsForUplinkKeepsItsExtentsInFlight`, `SecondCopiesUseEveryUplinkUntilTheLastEnds`, `StreamsAndWindowFollowLinkRateAndRoundTrip`, `WindowLimitFollowsOnlySlowLinks`, `BatchEndsAtExtentBoundaryUnlessThatDelaysWrites`, `WriteDoesNotWaitForTheBatchBeforeIt`, `HostReadsOneCheckpointAtATime`, `ScrubOfFullHostEndsWithinHours`, `RebuildOfLargeSparseDiskSpansSummaries` | Not ported. They concern speed and the old implementation's parameters. |
 

@@ -64,6 +64,7 @@ type scenarioRun struct {
 	settings map[string]string
 	bucket   *objectstoretest.Bucket
 	disks    map[string]*scenarioDisk
+	pins     map[string]pinnedState
 	// disk is the subject of the commands.
 	disk *scenarioDisk
 }
@@ -90,6 +91,7 @@ func newScenarioRun(t *testing.T, sequences map[string]string) *scenarioRun {
 	r := &scenarioRun{
 		T: t, sequences: sequences, logger: slog.New(slog.DiscardHandler), network: simnet.New(1), members: membership.NewStatic(),
 		random: rand.New(rand.NewPCG(1, 1)), hosts: map[string]*scenarioHost{}, settings: map[string]string{}, disks: map[string]*scenarioDisk{},
+		pins: map[string]pinnedState{},
 	}
 	if os.Getenv("EVAC_TEST_LOG") != "" {
 		r.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -131,6 +133,10 @@ func (r *scenarioRun) parseNumber(text string) int64 {
 	number, err := strconv.ParseInt(text, 10, 64)
 	r.requireSuccess(err)
 	return number
+}
+
+func (r *scenarioRun) parseDiskID(text string) ids.VMID {
+	return ids.VMID(0xd15c + r.parseNumber(text))
 }
 
 func (r *scenarioRun) parseDuration(text string) time.Duration {

@@ -15,7 +15,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -30,7 +29,7 @@ const (
 
 // runCommand runs the commands of every kind. Each function returns false for a name that it does not know.
 func (r *scenarioRun) runCommand(name string, arguments []string) {
-	for _, run := range []func(string, []string) bool{r.runClusterCommand, r.runDiskCommand, r.runStoreCommand, r.runRecoveryCommand, r.runHostCommand} {
+	for _, run := range []func(string, []string) bool{r.runClusterCommand, r.runDiskCommand, r.runStoreCommand, r.runSnapshotCommand, r.runRecoveryCommand, r.runHostCommand} {
 		if run(name, arguments) {
 			return
 		}
@@ -93,6 +92,8 @@ func (r *scenarioRun) runClusterCommand(name string, arguments []string) bool {
 				r.runCommand("cut", append([]string{voter.name}, arguments...))
 			}
 		}
+	case "latency": // MIN MAX
+		r.network.SetLatency(r.parseDuration(arguments[0]), r.parseDuration(arguments[1]))
 	case "heal":
 		r.network.Heal()
 	case "crash": // HOST...
@@ -183,7 +184,7 @@ func (r *scenarioRun) runDiskCommand(name string, arguments []string) bool {
 	getTimeout := func(defaultText string) time.Duration { return r.parseDuration(append(arguments, defaultText)[1]) }
 	switch name {
 	case "create": // DISK EXTENT_COUNT HOST...
-		d = &scenarioDisk{id: ids.VMID(0xd15c + r.parseNumber(arguments[0])), savedBlocks: map[string][][]change{}}
+		d = &scenarioDisk{id: r.parseDiskID(arguments[0]), savedBlocks: map[string][][]change{}}
 		_, d.isRandom = r.settings["random-data"]
 		d.addBlocks(r.parseNumber(arguments[1]) * replicastore.ExtentBlockCount)
 		r.requireSuccess(observer.CreateDisk(r.newContext(requestTimeout), d.id, d.getSizeBytes(), listHostIDs(r.getHosts(arguments[2:]...))))
@@ -253,9 +254,6 @@ func (r *scenarioRun) runStoreCommand(name string, arguments []string) bool {
 	case "checkpoint":
 		_, err := r.getObserver().service.UploadCheckpoint(r.newContext(waitTimeout), r.disk.id)
 		r.requireSuccess(err)
-	case "pin": // ID
-		_, err := r.getObserver().service.PinCheckpoint(r.newContext(waitTimeout), r.disk.id, arguments[0])
-		r.requireSuccess(err)
 	case "interrupt-objects": // every read of the existing objects with blocks ends early
 		for _, object := range r.bucket.ListObjects() {
 			r.bucket.SetInterrupted(object.Name, strings.HasSuffix(object.Name, ".blocks"))
@@ -302,7 +300,9 @@ func (r *scenarioRun) checkCondition(name string, arguments []string) error {
 		}
 		return nil
 	case "checkpointed":
-		return r.checkLatestCheckpoint()
+		return r.checkCheckpoint(pinnedState{r.readRecord().Checkpoints.Latest, *r.disk})
+	case "pinned": // ID
+		return r.checkCheckpoint(r.pins[arguments[0]])
 	case "lost", "available":
 		if r.readRecord().Lost != (name == "lost") {
 			return fmt.Errorf("the disk is not %s", name)
@@ -331,25 +331,6 @@ func (r *scenarioRun) checkCondition(name string, arguments []string) error {
 			r.failf("there is no condition %q", name)
 		} else if !isTrue {
 			return fmt.Errorf("host %s is not %s", host.name, name)
-		}
-	}
-	return nil
-}
-
-// checkLatestCheckpoint returns nil if the record's latest checkpoint has every acknowledged write.
-func (r *scenarioRun) checkLatestCheckpoint() error {
-	store, ctx := r.bucket.CloneObjects().OpenStore(nil), objectstore.WithoutRetries(r.Context())
-	reader, err := checkpoint.Open(ctx, store, r.readRecord().Checkpoints.Latest.Manifest, testPriority)
-	if err != nil {
-		return err
-	}
-	data := make([]byte, max(reader.Manifest.SizeBytes, r.disk.getSizeBytes()))
-	if err := reader.ReadAt(ctx, data[:reader.Manifest.SizeBytes], 0); err != nil {
-		return err
-	}
-	for index := range int64(len(r.disk.blocks)) {
-		if r.disk.findChange(index, data[index*blockSize:][:blockSize]) < 0 {
-			return fmt.Errorf("the checkpoint lacks the value of block %d", index)
 		}
 	}
 	return nil
