@@ -45,15 +45,19 @@ A resync that was interrupted starts its gap again, since its progress was only 
 | The first protocol under random faults, a power loss of all hosts, and a conversion under further power losses | 500 seeds gave no wrong block. A third of them destroy a recorded replica's host, and a third roll a host back. 211 had a former copy, 78 an unfinished rebuild and 20 a resync, but only 3 a tail holder and 4 a backed replica, so the test now provokes those. |
 | The same test, with provoked rebuilds | 400 seeds gave no wrong block: 289 had a former copy, 104 a tail holder, 144 an unfinished rebuild, 35 a resync and 29 a backed replica. A converter that keeps every uncommitted value failed only 2 of 60 seeds, so the model and the engine's test carry that rule. |
 | The same states, stored by the code of release 5e8de8cd at cluster versions 2 and 3 | 240 states gave no wrong block. They were not kept. |
-| The eleven recorded clusters of versions 1 to 3 in `test/upgrade` | Every block of every disk has its acknowledged value. The two with an object store were not tried. |
+| The eleven recorded clusters of versions 1 to 3 in `test/upgrade` | Every block of every disk has its acknowledged value. With the real programs, the two with an object store also restore every snapshot and image. |
+| Whole agents of release 5e8de8cd in its own simulation, with a power loss of all hosts at random times, mostly just after a change of a disk's record | 355 states with 1,175 disks gave no wrong block. 244 had a former copy, 139 an unfinished rebuild, 28 a tail holder, 12 a backed replica and 8 a forced recovery. 344 returned to three complete replicas. Ten are fixtures in `test/upgrade`. |
 
 13 of the 500 seeds, 65 of the 400 and 7 of the 240 states stayed unavailable, although the files had every acknowledged block. All had lost a host for good, and the first protocol could
 not serve the same files either. In the eight that I read, one restarted replica was left that could have every write, and nothing rules out its rollback. The test accepts
 an unavailable disk only after a destroyed or rolled-back host, and only if the first protocol fails on the same files.
 
+The 11 remaining states of the whole agents are unavailable under the first protocol too, disk for disk. In ten the disk's Raft group has no majority. In one, a replica of two was erased just before the
+power loss. No rule can shrink that share: the one restarted replica that is left looks exactly like a rollback. An operator's forced recovery opens it.
+
 ## States that are not converted
 
-Their files and their record stay as they are. The new protocol has no forced recovery yet, so nothing else opens them either.
+Their files and their record stay as they are. Only a [forced recovery](../recovery/branches-of-a-log.md) opens them.
 
 | State | What happens |
 |---|---|

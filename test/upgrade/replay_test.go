@@ -51,7 +51,11 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func openFixture(t *testing.T, name string) io.Reader {
-	compressed, err := os.ReadFile("testdata/" + name)
+	return openCompressedFile(t, "testdata/"+name)
+}
+
+func openCompressedFile(t *testing.T, path string) io.Reader {
+	compressed, err := os.ReadFile(path)
 	requireNoError(t, err)
 	reader, err := zstd.NewReader(bytes.NewReader(compressed))
 	requireNoError(t, err)
