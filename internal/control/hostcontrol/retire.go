@@ -14,8 +14,8 @@ import (
 // no reason to destroy a host: an uncordon reverses it, and it tolerates quarantined files and some votes.
 var RetireMethod = transport.Method[struct{}, struct{}]{Name: "host.retire", Class: linksched.ClassControl}
 
-// validateEmpty returns an error unless status is that of a released host without any replica.
-func validateEmpty(status Status) error {
+// ValidateEmpty returns an error unless status is that of a released host without any replica.
+func ValidateEmpty(status Status) error {
 	if replicaCount := status.DiskReplicaCount + status.QuarantinedReplicaCount + status.RaftReplicaCount; replicaCount > 0 {
 		return fmt.Errorf("the host has %d disk replicas, %d quarantined ones and %d Raft replicas", status.DiskReplicaCount, status.QuarantinedReplicaCount, status.RaftReplicaCount)
 	} else if !status.Released {
@@ -25,7 +25,7 @@ func validateEmpty(status Status) error {
 }
 
 func (c *Controller) handleRetire(context.Context, ids.HostID, struct{}) (struct{}, error) {
-	if err := validateEmpty(c.GetStatus(StatusRequest{})); err != nil {
+	if err := ValidateEmpty(c.GetStatus(StatusRequest{})); err != nil {
 		return struct{}{}, err
 	}
 	c.mu.Lock()
@@ -42,5 +42,5 @@ func (c *Controller) handleRetire(context.Context, ids.HostID, struct{}) (struct
 		return struct{}{}, fmt.Errorf("store the retirement: %w", err)
 	}
 	// Only this check follows the moment from which the host cannot return.
-	return struct{}{}, validateEmpty(c.GetStatus(StatusRequest{}))
+	return struct{}{}, ValidateEmpty(c.GetStatus(StatusRequest{}))
 }

@@ -151,7 +151,7 @@ func (r *Reporter) handleReport(ctx context.Context, _ ids.HostID, known *summar
 		ReserveBytes: load.Memory.ReserveBytes, UnplacedBytes: load.UnplacedBytes, Refused: r.listRefusals(),
 	}
 	if report.Condition == planner.Draining || report.Condition == planner.Overdue {
-		report.IsReleased = r.host.GetStatus(hostcontrol.StatusRequest{}).Released
+		report.IsReleased = hostcontrol.ValidateEmpty(r.host.GetStatus(hostcontrol.StatusRequest{})) == nil
 	}
 	return report, nil
 }
