@@ -83,9 +83,9 @@ type Host struct {
 	// UnplacedBytes is the memory of the VMs that must leave and have no target.
 	UnplacedBytes int64 `cbor:"8,keyasint,omitempty"`
 	// Refused has the size of each VM whose creation the agent has recently refused.
-	Refused    []Resources `cbor:"9,keyasint,omitempty"`
+	Refused []Resources `cbor:"9,keyasint,omitempty"`
 	// IsReleased is set if the host is released and has no replica of any kind.
-	IsReleased bool        `cbor:"10,keyasint,omitempty"`
+	IsReleased bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Demand describes the VMs of the catalog.

@@ -86,19 +86,24 @@ func newTestOptions() map[string]string {
 	return map[string]string{"region": "us-east-1", "launch_template": "lt-1", "version": "1", "subnets.a": "subnet-1", "link": "25Gbit"}
 }
 
-// startSubject returns a provider with static credentials that reaches only a proxy on the loopback interface.
+// newTestProvider has static credentials, and reaches only endpoint.
+func newTestProvider(t *testing.T, endpoint string) *Provider {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	variables := map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_ENDPOINT_URL": endpoint}
+	cloud, err := NewFromEnvironment(func(name string) string { return variables[name] })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cloud
+}
+
 func startSubject(t *testing.T, template types.RequestLaunchTemplateData) (providertest.Subject, *faultProxy) {
 	endpoint, _ := motoserver.Start(t)
 	target, _ := url.Parse(endpoint)
 	proxy := &faultProxy{moto: httputil.NewSingleHostReverseProxy(target), requests: map[string][]byte{}, responses: map[string][]byte{}}
 	server := httptest.NewServer(proxy)
 	t.Cleanup(server.Close)
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	variables := map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_ENDPOINT_URL": server.URL}
-	cloud, err := NewFromEnvironment(func(name string) string { return variables[name] })
-	if err != nil {
-		t.Fatal(err)
-	}
+	cloud := newTestProvider(t, server.URL)
 	pool := provider.Pool{Options: newTestOptions(), InstanceTypes: []string{"i3.large"}, Tags: map[string]string{provider.TagCluster: "cluster-1", provider.TagPool: "main"}}
 	client, _, _ := cloud.openClient(pool)
 	subnets, err := client.DescribeSubnets(t.Context(), &ec2.DescribeSubnetsInput{})
