@@ -407,6 +407,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A replacement brought back a deleted VM](operations/replacement-during-deletion.md)
 - [A starting agent answered "unknown method"](operations/request-to-a-starting-agent.md)
 - [Revisions of hosts and settings](operations/revisions-of-hosts-and-settings.md)
+- [Rolling updates](operations/rolling-updates.md)
 - [Sizes without a unit, and images without a driver](operations/sizes-without-a-unit.md)
 - [A VM without room that displaced one that fitted](operations/unplaced-vm-in-the-plan.md)
 - [Commands waited for a VM that had been deleted](operations/wait-for-deleted-vm.md)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/yamlfile"
 	"evac/internal/cli/manifest"
+	"evac/internal/control/backup"
 )
 
 const maxConcurrentChanges = 8
@@ -33,9 +35,15 @@ type changeReport struct {
 	VM     string          `json:"vm"`
 	Action manifest.Action `json:"action"`
 	Detail string          `json:"detail"`
-	// Result is "planned", "refused", "done" or "failed".
+	// Result is "planned", "refused", "done", "failed" or, after the failure of a rollout, "skipped".
 	Result string `json:"result"`
 	Error  string `json:"error,omitempty"`
+}
+
+func (r *changeReport) setResult(err error) {
+	if r.Result = "done"; err != nil {
+		r.Result, r.Error = "failed", formatError(err)
+	}
 }
 
 func newApplyCommand() *cobra.Command {
@@ -66,11 +74,19 @@ changed if the cluster would refuse a spec. The command fails, and prunes nothin
       user_data: "#cloud-config ..."
       dns_servers: [192.0.2.53]
       state: running               # default; or stopped
+      update: {max_unavailable: 1, max_surge: 0, drain_timeout: 5m, on_failure: rollback}
 
 A change of memory, disk, options, ssh_keys, user_data or dns_servers keeps the disk and the address, and takes
-effect at the next evac vm restart. A disk cannot shrink. A change of image, driver, address or zone replaces
-the VM. The old VM is deleted only after the new one has been allocated, so the hosts need room for both disks.
-The new VM keeps the snapshots. Unless it passes its probe, the command fails and replaces no further VM.
+effect at the next evac vm restart. A disk cannot shrink.
+
+A new image replaces the content of the disk, after a snapshot. The VM keeps its name, address and ports, and is
+rolled back unless it boots and passes its probe; the command then fails. That needs --allow-replace or the key
+update. With update, the changes above roll too, each VM drains first, and --prune takes the VMs with the fewest
+clients. Repeat an interrupted command to continue. See evac rollout.
+
+A change of driver, address or zone replaces the VM. The old VM is deleted only after the new one has been
+allocated, so the hosts need room for both disks. The new VM keeps the snapshots. Unless it boots and passes its
+probe, the command fails and replaces no further VM.
 
 The key host_pools creates and updates host pools, before any VM. No pool is deleted.
 
@@ -84,7 +100,7 @@ The key host_pools creates and updates host pools, before any VM. No pool is del
 	flags.StringVarP(&options.path, "file", "f", "", "manifest `file`, or - for standard input")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
 	flags.BoolVar(&options.allowsStop, "allow-stop", false, "stop running VMs, which lose their memory")
-	flags.BoolVar(&options.allowsReplace, "allow-replace", false, "delete VMs with their disks, and create them again with their snapshots")
+	flags.BoolVar(&options.allowsReplace, "allow-replace", false, "replace VMs or their disks, which keeps their snapshots")
 	flags.BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "also replace or prune VMs whose disks are lost")
 	flags.Var(newSelectorFlag(&options.pruneLabels), "prune", "delete the VMs that have this `key=value` label and are not in the manifest")
 	_ = command.MarkFlagRequired("file")
@@ -115,7 +131,7 @@ func (o applyOptions) getMissingFlag(change manifest.Change) string {
 	switch {
 	case change.Action == manifest.ActionReplace && !o.allowsReplace:
 		return "--allow-replace"
-	case change.Action == manifest.ActionStop && !o.allowsStop:
+	case change.StopsVM() && !o.allowsStop:
 		return "--allow-stop"
 	case destroysVM(change) && change.Existing.GetState() == evacv1.VMState_VM_STATE_DISK_LOST && !o.acceptsDataLoss:
 		return "--accept-data-loss"
@@ -137,7 +153,6 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 	if err != nil {
 		return err
 	}
-	desired := parsed.VMs
 	poolReports, err := s.planHostPools(ctx, parsed.HostPools)
 	if err != nil {
 		return err
@@ -146,7 +161,8 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 	if err != nil {
 		return err
 	}
-	changes, unchangedCount := manifest.ListChanges(desired, existing.Vms, options.pruneLabels)
+	desired := parsed.ResolveMembers(existing.Vms, options.pruneLabels, func(vms []*evacv1.VM) map[string]int { return s.countClients(ctx, vms) })
+	changes, unchangedCount := parsed.ListChanges(desired, existing.Vms, options.pruneLabels)
 	for _, warning := range manifest.ListWarnings(desired, existing.Vms, options.pruneLabels) {
 		printLine(s.messages, "Warning: %s", warning)
 	}
@@ -155,7 +171,7 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 		outcome = s.applyHostPools(ctx, parsed.HostPools, poolReports)
 	}
 	if outcome == nil && !options.isDryRun {
-		outcome = (&applier{session: s, acceptsDataLoss: options.acceptsDataLoss, hasDeletion: countKeptChanges(changes) < len(changes)}).
+		outcome = (&applier{session: s, options: options, desired: desired, hasDeletion: countKeptChanges(changes) < len(changes)}).
 			applyChanges(ctx, changes, reports, listStartedVMs(desired, existing.Vms, changes))
 	}
 	result := map[string]any{"changes": reports, "unchanged_count": unchangedCount}
@@ -207,6 +223,9 @@ func (s *session) validateSpec(ctx context.Context, change manifest.Change) erro
 		return nil
 	}
 	_, err := s.ValidateVMSpec(ctx, &evacv1.ValidateVMSpecRequest{Spec: change.Spec, Update: !change.CreatesVM()})
+	if err == nil && change.IsInPlace && change.Spec.Image != change.Existing.Spec.Image { // Only this form checks the image.
+		_, err = s.ValidateVMSpec(ctx, &evacv1.ValidateVMSpecRequest{Spec: change.Spec})
+	}
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return nil
 	}
@@ -216,7 +235,8 @@ func (s *session) validateSpec(ctx context.Context, change manifest.Change) erro
 // applier makes the changes of one manifest.
 type applier struct {
 	*session
-	acceptsDataLoss bool
+	options applyOptions
+	desired []manifest.VM
 	// hasDeletion makes every VM that should run pass its probe first, because the deleted one may be its predecessor.
 	hasDeletion bool
 	// hasReplacementFailed reports a new VM that is not ready, as the remaining replacements may not be either.
@@ -228,31 +248,59 @@ type applier struct {
 // applyChanges prunes only after every other change has succeeded and startedVMs are ready, so that a failed rename keeps
 // the old VM, also when it is repeated. It relies on the order of ListChanges.
 func (s *applier) applyChanges(ctx context.Context, changes []manifest.Change, reports []changeReport, startedVMs []*evacv1.VM) error {
-	start := 0
-	for _, end := range []int{countKeptChanges(changes), len(changes)} {
-		var firstErr error
-		failureCount := 0
-		for index, err := range mapConcurrently(changes[start:end], maxConcurrentChanges, func(change manifest.Change) error { return s.applyChange(ctx, change) }) {
-			report := &reports[start+index]
-			if report.Result = "done"; err != nil {
-				report.Result, report.Error = "failed", formatError(err)
-				if failureCount++; firstErr == nil {
-					firstErr = fmt.Errorf("VM %s: %w", report.VM, err)
-				}
-			}
+	keptCount := countKeptChanges(changes)
+	err := s.applyStage(ctx, changes[:keptCount], reports, len(changes))
+	if err == nil {
+		err = s.rollGroups(ctx, changes, reports)
+	}
+	if ctx.Err() == nil { // The next command continues with the surge VMs of an interrupted one.
+		err = errors.Join(err, s.deleteSurgeVMs(ctx, changes))
+	}
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(bootTimeout)
+	if err := cmp.Or(mapConcurrently(startedVMs, maxConcurrentChanges, func(vm *evacv1.VM) error {
+		return s.requireProbe(ctx, vm, s.hasDeletion, s.waitUntilRunning(ctx, vm, deadline))
+	})...); err != nil {
+		return err
+	}
+	return s.applyStage(ctx, changes[keptCount:], reports[keptCount:], len(changes))
+}
+
+// applyStage makes those of changes that are no rollouts, and sets their results in reports. totalCount is for the error.
+func (s *applier) applyStage(ctx context.Context, changes []manifest.Change, reports []changeReport, totalCount int) error {
+	var firstErr error
+	failureCount := 0
+	for index, err := range s.applyConcurrently(ctx, changes) {
+		if !changes[index].IsInPlace {
+			reports[index].setResult(err)
 		}
-		if firstErr != nil {
-			return fmt.Errorf("%d of %d changes failed, and repeating the command retries them; %w", failureCount, len(changes), firstErr)
+		if err != nil {
+			failureCount, firstErr = failureCount+1, cmp.Or(firstErr, fmt.Errorf("VM %s: %w", reports[index].VM, err))
 		}
-		deadline := time.Now().Add(bootTimeout)
-		if err := cmp.Or(mapConcurrently(startedVMs, maxConcurrentChanges, func(vm *evacv1.VM) error {
-			return s.requireProbe(ctx, vm, s.hasDeletion, s.waitUntilRunning(ctx, vm, deadline))
-		})...); err != nil {
-			return err
-		}
-		start, startedVMs = end, nil
+	}
+	if firstErr != nil {
+		return fmt.Errorf("%d of %d changes failed, and repeating the command retries them; %w", failureCount, totalCount, firstErr)
 	}
 	return nil
+}
+
+// applyConcurrently skips rollouts. It begins all drains first, so that they overlap.
+func (s *applier) applyConcurrently(ctx context.Context, changes []manifest.Change) []error {
+	type drainedChange struct {
+		manifest.Change
+		err error
+	}
+	return mapConcurrently(mapConcurrently(changes, maxConcurrentChanges, func(change manifest.Change) drainedChange {
+		change, err := s.beginDrain(ctx, change)
+		return drainedChange{change, err}
+	}), maxConcurrentChanges, func(change drainedChange) error {
+		if change.err != nil || change.IsInPlace {
+			return change.err
+		}
+		return s.applyChange(ctx, change.Change)
+	})
 }
 
 // listStartedVMs returns the existing VMs that should run, and whose boot no change awaits.
@@ -280,14 +328,13 @@ func countKeptChanges(changes []manifest.Change) int {
 
 // applyChange destroys a VM only at the revision with which the manifest was compared.
 func (s *applier) applyChange(ctx context.Context, change manifest.Change) (err error) {
-	name, vmID, revision := change.Spec.Name, change.Existing.GetId(), change.Existing.GetRevision()
+	name, vmID, requiresReadiness := change.Spec.Name, change.Existing.GetId(), s.hasDeletion || change.Group.HasPolicy()
 	switch change.Action {
 	case manifest.ActionDelete:
-		response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name, VmId: vmID, Revision: revision, AcceptDataLoss: s.acceptsDataLoss})
-		if s.printDeletion(change.Existing, response.GetDeletion()); connect.CodeOf(err) == connect.CodeNotFound {
-			return nil
+		if err := s.deleteVM(ctx, change); connect.CodeOf(err) != connect.CodeNotFound {
+			return err
 		}
-		return err
+		return nil
 	case manifest.ActionReplace:
 		return s.replaceVM(ctx, change)
 	case manifest.ActionCreate:
@@ -295,7 +342,7 @@ func (s *applier) applyChange(ctx context.Context, change manifest.Change) (err 
 		if err != nil || change.IsStopped {
 			return err
 		}
-		return s.requireProbe(ctx, response.Vm, s.hasDeletion, s.requireBoot(ctx, response.Vm))
+		return s.requireProbe(ctx, response.Vm, requiresReadiness, s.requireBoot(ctx, response.Vm))
 	}
 	_, err = s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: change.Spec, VmId: vmID})
 	switch {
@@ -303,8 +350,21 @@ func (s *applier) applyChange(ctx context.Context, change manifest.Change) (err 
 	case change.Action == manifest.ActionStop:
 		_, err = s.stopAndWarn(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
 	case change.Action == manifest.ActionStart:
-		err = s.requireProbe(ctx, change.Existing, s.hasDeletion, s.startVM(ctx, change.Existing))
+		err = s.requireProbe(ctx, change.Existing, requiresReadiness, s.startVM(ctx, change.Existing))
 	}
+	return err
+}
+
+// deleteVM takes a result of beginDrain.
+func (s *applier) deleteVM(ctx context.Context, change manifest.Change) (err error) {
+	vm := change.Existing
+	if change.Group.HasPolicy() {
+		if vm, err = s.waitUntilDrained(ctx, vm); err != nil {
+			return err
+		}
+	}
+	response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, AcceptDataLoss: s.options.acceptsDataLoss})
+	s.printDeletion(vm, response.GetDeletion())
 	return err
 }
 
@@ -313,8 +373,15 @@ func (s *applier) replaceVM(ctx context.Context, change manifest.Change) error {
 	if s.hasReplacementFailed.Load() {
 		return newExitError(exitFailed, "it is unchanged, because another replacement is not ready")
 	}
+	// An image shows that the cluster has an object store, and may not boot.
+	if change.Spec.Image != "" && manifest.HasWholeDisk(change.Existing) {
+		snapshotName := "replaced-" + time.Now().UTC().Format(backup.TimeLayout)
+		if _, err := s.CreateSnapshot(ctx, &evacv1.CreateSnapshotRequest{Name: change.Spec.Name, VmId: change.Existing.Id, Snapshot: snapshotName}); err != nil {
+			return fmt.Errorf("it is unchanged, because its disk could not be saved: %w", err)
+		}
+	}
 	response, err := s.ReplaceVM(ctx, &evacv1.ReplaceVMRequest{
-		Spec: change.Spec, Stopped: change.IsStopped, VmId: change.Existing.Id, Revision: change.Existing.Revision, AcceptDataLoss: s.acceptsDataLoss,
+		Spec: change.Spec, Stopped: change.IsStopped, VmId: change.Existing.Id, Revision: change.Existing.Revision, AcceptDataLoss: s.options.acceptsDataLoss,
 	})
 	if s.printDeletion(change.Existing, response.GetDeletion()); err != nil || change.IsStopped {
 		return err
@@ -327,18 +394,24 @@ func (s *applier) replaceVM(ctx context.Context, change manifest.Change) error {
 
 func (s *applier) printDeletion(vm *evacv1.VM, outcome *evacv1.DeletionOutcome) {
 	if note := describeDeletion(vm, outcome); note != "" {
-		s.messageMu.Lock()
-		defer s.messageMu.Unlock()
-		printLine(s.messages, "%s", note)
+		s.printMessage(note)
 	}
 }
 
-// requireProbe returns startErr, the result of the start of vm. After a success it waits for the VM's probe if isRequired.
+func (s *applier) printMessage(line string) {
+	s.messageMu.Lock()
+	defer s.messageMu.Unlock()
+	printLine(s.messages, "%s", line)
+}
+
+// requireProbe returns startErr, the result of the start of vm. After a success it waits for the VM's probe, or else its boot, if isRequired.
 func (s *session) requireProbe(ctx context.Context, vm *evacv1.VM, isRequired bool, startErr error) (err error) {
 	if startErr != nil || !isRequired {
 		return startErr
 	} else if vm, err = s.refreshVM(ctx, vm); err == nil && vm.Spec.Probe != nil {
 		_, err = s.waitUntilReady(ctx, vm)
+	} else if err == nil && vm.Spec.Driver == "qemu" {
+		err = s.waitUntilBooted(ctx, vm)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,9 +11,14 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/workqueue"
+	"evac/internal/operator/rollout"
 )
 
-const readinessPollInterval = 250 * time.Millisecond
+const (
+	readinessPollInterval = 250 * time.Millisecond
+	// maxBootTime exceeds the time after which an owner reports a guest that does not boot.
+	maxBootTime = 5 * time.Minute
+)
 
 type restartOptions struct {
 	shutdownFlags
@@ -61,21 +65,7 @@ func getReadinessTimeout(vm *evacv1.VM) time.Duration {
 // listUnreadyVMs asks the owners. A VM on a host that does not answer is not ready, nor is one that has just moved and
 // was not probed yet. Both may serve, so failing holds only those that are known not to.
 func (s *session) listUnreadyVMs(ctx context.Context, vms ...*evacv1.VM) (unready, failing []string) {
-	hosts, instances := map[string]bool{}, map[string]*evacv1.Instance{}
-	for _, vm := range vms {
-		hosts[vm.Host] = true
-	}
-	delete(hosts, "")
-	for _, response := range mapConcurrently(slices.Collect(maps.Keys(hosts)), maxConcurrentChanges, func(name string) *evacv1.GetHostResponse {
-		response, _ := s.GetHost(ctx, &evacv1.GetHostRequest{Name: name})
-		return response
-	}) {
-		for _, instance := range response.GetDetail().GetInstances() {
-			if instance.Running && instance.Epoch > instances[instance.Vm].GetEpoch() {
-				instances[instance.Vm] = instance
-			}
-		}
-	}
+	instances := rollout.FetchInstances(ctx, s.Client, vms)
 	for _, vm := range vms {
 		instance := instances[vm.Spec.Name]
 		if !isRunning(vm) || instance.GetEpoch() < vm.Epoch || vm.Spec.Probe != nil && !instance.GetProbePassed() {
@@ -188,4 +178,24 @@ func selectBatch(remaining []*evacv1.VM, unready, failing []string, maxUnavailab
 		}
 	}
 	return append(batch, ready[:min(max(maxUnavailable-len(unready), 0), len(ready))]...)
+}
+
+// waitUntilBooted returns when the guest of vm, which runs, has used the network, or its owner has given up on that.
+func (s *session) waitUntilBooted(ctx context.Context, vm *evacv1.VM) (err error) {
+	for bootID, deadline := vm.BootId, time.Now().Add(maxBootTime); err == nil; vm, err = s.refreshVM(ctx, vm) {
+		switch instance := rollout.FetchInstances(ctx, s.Client, []*evacv1.VM{vm})[vm.Spec.Name]; {
+		case isStopped(vm), vm.BootId != bootID:
+			return fmt.Errorf("the new guest ended before it was ready; see evac events --vm %s", vm.Spec.Name)
+		case instance.GetReady():
+			return nil
+		case instance.GetBootFailure() != "":
+			return fmt.Errorf("the new guest does not boot: %s", instance.BootFailure)
+		case time.Now().After(deadline):
+			return fmt.Errorf("the new guest has not booted after %v", maxBootTime)
+		}
+		if err := workqueue.Sleep(ctx, readinessPollInterval); err != nil {
+			return err
+		}
+	}
+	return err
 }

@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addGroup("Operate a cluster:", newStatusCommand(), newVMCommand(), newApplyCommand(), newImageCommand(), newHostCommand(), newHostPoolCommand(), newAddressPoolCommand(), newEventsCommand(), newDashboardCommand(), newCostCommand(), newClusterCommand(), newRecoverAllCommand(), newCatalogCommand())
+	addGroup("Operate a cluster:", newStatusCommand(), newVMCommand(), newApplyCommand(), newRolloutCommand(), newImageCommand(), newHostCommand(), newHostPoolCommand(), newAddressPoolCommand(), newEventsCommand(), newDashboardCommand(), newCostCommand(), newClusterCommand(), newRecoverAllCommand(), newCatalogCommand())
 	addGroup("Run on a node:", newDoctorCommand(), newInitCommand(), newAgentCommand(), newGatewayCommand())
 	addGroup("Manage access:", newTokenCommand(), newCredentialsCommand(), newKeysCommand())
 	addGroup("Try and test:", drillcmd.NewCommands()...)

@@ -21,6 +21,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/operator/apiserver"
+	"evac/internal/operator/rollout"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vm", Short: "Create, inspect and move VMs"}
 	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMTopCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMRestartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMDismissCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
+		newVMStopCommand(), newVMStartCommand(), newVMRestartCommand(), newVMDrainCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMDismissCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
 	return command
 }
 
@@ -145,9 +146,7 @@ func (s *session) refreshVM(ctx context.Context, vm *evacv1.VM) (*evacv1.VM, err
 	return current.Vm, nil
 }
 
-func isRunning(vm *evacv1.VM) bool {
-	return vm.State == evacv1.VMState_VM_STATE_RUNNING || vm.State == evacv1.VMState_VM_STATE_MIGRATING
-}
+func isRunning(vm *evacv1.VM) bool { return rollout.IsRunning(vm) }
 
 func checkRunning(vm *evacv1.VM) error {
 	if isRunning(vm) {
@@ -244,6 +243,9 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Probe:", apiserver.ParseProbe(vm.Spec.Probe).String())
 	printRow(table, "Failover timeout:", vmrecord.Spec{FailoverTimeout: vm.Spec.FailoverTimeout.AsDuration()}.GetFailoverTimeout())
 	printRow(table, "Image:", vm.Spec.Image)
+	if vm.Rollout != nil {
+		printRow(table, "Rollout:", rollout.DescribePhase(vm.Rollout))
+	}
 	printRow(table, "Snapshots:", apiserver.ParseSnapshotSchedule(vm.Spec.SnapshotSchedule).String())
 	printRow(table, "Created:", vm.CreateTime.AsTime().Format(time.RFC3339))
 	printRow(table, "Epoch:", vm.Epoch)

@@ -79,9 +79,7 @@ func TestPlayersKeepTheirConnections(t *testing.T) {
 				t.Errorf("a player has connected to %s despite %s", address, cause)
 			}
 		}
-		resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return (&net.Dialer{}).DialContext(ctx, network, net.JoinHostPort(dnsAddress.String(), "53"))
-		}}
+		resolver := newClusterResolver()
 		_, services, err := resolver.LookupSRV(t.Context(), dirtierPort, "udp", "game.vm.evac.internal.")
 		requireNoError(t, err)
 		addresses, err := resolver.LookupHost(t.Context(), services[0].Target)
@@ -108,4 +106,10 @@ func TestPlayersKeepTheirConnections(t *testing.T) {
 			return cmp.Or(err, expect(strings.Contains(response.String(), "gateway-2"), "the pools are %v", response))
 		})
 	})
+}
+
+func newClusterResolver() *net.Resolver {
+	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, network, net.JoinHostPort(dnsAddress.String(), "53"))
+	}}
 }

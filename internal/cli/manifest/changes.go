@@ -13,6 +13,8 @@ import (
 	"evac/internal/base/units"
 	"evac/internal/cluster/catalog"
 	"evac/internal/operator/apiserver"
+	"evac/internal/operator/clusterstate"
+	"evac/internal/operator/rollout"
 )
 
 // Action is what has to happen to one VM.
@@ -24,6 +26,7 @@ const (
 	ActionUpdate  Action = "update"
 	ActionStart   Action = "start"
 	ActionStop    Action = "stop"
+	ActionRoll    Action = "roll"
 	ActionReplace Action = "replace"
 	ActionDelete  Action = "delete"
 )
@@ -35,6 +38,8 @@ type Change struct {
 	Detail string
 	// Existing is the VM with which the manifest was compared. It is nil for ActionCreate.
 	Existing *evacv1.VM
+	// IsInPlace reports a rollout. It is set for ActionRoll, and for an ActionReplace of only the image.
+	IsInPlace bool
 }
 
 // ListChanges returns the changes in the order of desired, followed by the deletions. A VM is deleted
@@ -51,7 +56,7 @@ func ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels map[string]str
 		if unmatched[vm.Spec.Name].GetStateReason() == catalog.PendingReplacementReason {
 			delete(unmatched, vm.Spec.Name) // A creation takes its name.
 		}
-		if change := compareVM(vm, unmatched[vm.Spec.Name]); change.Action != "" {
+		if change := CompareVM(vm, unmatched[vm.Spec.Name]); change.Action != "" {
 			changes = append(changes, change)
 		} else {
 			unchangedCount++
@@ -60,7 +65,7 @@ func ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels map[string]str
 	}
 	for _, name := range slices.Sorted(maps.Keys(unmatched)) {
 		if spec := unmatched[name].Spec; len(pruneLabels) > 0 && hasLabels(spec, pruneLabels) && !catalog.IsConflictName(name) {
-			changes = append(changes, Change{VM{Spec: spec}, ActionDelete, "not in the manifest", unmatched[name]})
+			changes = append(changes, Change{VM: VM{Spec: spec}, Action: ActionDelete, Detail: "not in the manifest", Existing: unmatched[name]})
 		}
 	}
 	return changes, unchangedCount
@@ -75,6 +80,7 @@ func ListWarnings(desired []VM, existing []*evacv1.VM, pruneLabels map[string]st
 	for _, vm := range existing {
 		name := vm.Spec.Name
 		switch isExpectedToRun, isListed := shouldRun[name]; {
+		case rollout.IsActive(vm.Rollout):
 		case isExpectedToRun && (vm.State == evacv1.VMState_VM_STATE_PENDING || vm.State == evacv1.VMState_VM_STATE_DISK_LOST):
 			warnings = append(warnings, fmt.Sprintf("VM %s is not running: %s", name, vm.StateReason))
 		case !isListed && len(pruneLabels) > 0 && hasLabels(vm.Spec, pruneLabels) && catalog.IsConflictName(name):
@@ -107,27 +113,29 @@ func (d *differences) compareField(field string, isEqual bool, existing, desired
 	}
 }
 
-// compareVM returns a Change without an Action if nothing differs. existing may be nil.
-func compareVM(desired VM, existing *evacv1.VM) Change {
+// CompareVM returns a Change without an Action if nothing differs. existing may be nil.
+func CompareVM(desired VM, existing *evacv1.VM) Change {
 	spec := desired.Spec
 	if existing == nil {
-		return Change{desired, ActionCreate, fmt.Sprintf("memory %s, disk %s", units.FormatBytes(spec.MemoryBytes), units.FormatBytes(spec.DiskBytes)), nil}
+		return Change{VM: desired, Action: ActionCreate, Detail: fmt.Sprintf("memory %s, disk %s", units.FormatBytes(spec.MemoryBytes), units.FormatBytes(spec.DiskBytes))}
 	}
 	old := existing.Spec
 	var found differences
-	found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`)
 	found.compareField("driver", old.Driver == spec.Driver, old.Driver, spec.Driver)
 	found.compareField("address", spec.Address == "" || spec.Address == old.Address || spec.Address == existing.Address, existing.Address, spec.Address)
 	found.compareField("zone", spec.Zone == "" || spec.Zone == old.Zone || spec.Zone == existing.HomeZone, `"`+existing.HomeZone+`"`, `"`+spec.Zone+`"`)
-	if len(found) > 0 {
-		return Change{desired, ActionReplace, strings.Join(found, ", "), existing}
+	needsNewVM := len(found) > 0 || old.Image != spec.Image && !canTakeImage(spec, existing)
+	if found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`); needsNewVM {
+		return Change{VM: desired, Action: ActionReplace, Detail: strings.Join(found, ", "), Existing: existing}
 	}
 	if maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption) {
 		desired.Spec = proto.CloneOf(spec)
 		desired.Spec.DriverOptions = old.DriverOptions
 	}
-	isStopped := IsStopped(existing)
-	if found = ListResourceChanges(old, desired.Spec); len(found) > 0 && !isStopped {
+	isStopped, isInPlace := IsStopped(existing), NeedsRollout(desired, existing) || rollout.IsActive(existing.Rollout)
+	if isInPlace {
+		found = append(found, ListResourceChanges(cmp.Or(existing.ActiveSpec, old), desired.Spec)...)
+	} else if found = ListResourceChanges(old, desired.Spec); len(found) > 0 && !isStopped {
 		found[len(found)-1] += " at the next restart"
 	}
 	oldProbe, probe := apiserver.ParseProbe(old.Probe), apiserver.ParseProbe(spec.Probe)
@@ -146,14 +154,49 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)
 	var action Action
 	switch {
+	case isInPlace && old.Image != spec.Image && !desired.Group.HasPolicy():
+		action = ActionReplace
+	case rollout.IsActive(existing.Rollout):
+		action, found = ActionRoll, append(found, "its rollout is "+rollout.DescribePhase(existing.Rollout))
+	case isInPlace:
+		action = ActionRoll
 	case desired.IsStopped && !isStopped:
 		action, found = ActionStop, append(found, "state running -> stopped")
 	case !desired.IsStopped && isStopped:
 		action, found = ActionStart, append(found, "state stopped -> running")
+	case !desired.IsStopped && existing.DrainEndTime != nil:
+		action, found = ActionStart, append(found, "state draining -> running")
 	case len(found) > 0:
 		action = ActionUpdate
 	}
-	return Change{desired, action, strings.Join(found, ", "), existing}
+	return Change{desired, action, strings.Join(found, ", "), existing, isInPlace}
+}
+
+func hasUnfinishedImport(vm *evacv1.VM) bool {
+	isUnfinished := vm.GetImportState() == evacv1.ImportState_IMPORT_STATE_AWAITED || vm.GetImportState() == evacv1.ImportState_IMPORT_STATE_INCOMPLETE
+	return isUnfinished && !rollout.IsActive(vm.Rollout)
+}
+
+// HasWholeDisk reports whether a snapshot of vm can be taken.
+func HasWholeDisk(vm *evacv1.VM) bool {
+	isBlocked := strings.HasPrefix(vm.StateReason, clusterstate.RecoveryBlockedPrefix)
+	return vm.State != evacv1.VMState_VM_STATE_DISK_LOST && !isBlocked && !hasUnfinishedImport(vm)
+}
+
+// canTakeImage reports whether a rollout can save the disk of existing, and give it the image of spec.
+func canTakeImage(spec *evacv1.VMSpec, existing *evacv1.VM) bool {
+	return spec.Image != "" && spec.DiskBytes >= existing.Spec.DiskBytes && HasWholeDisk(existing)
+}
+
+// NeedsRollout reports whether existing lacks the image of desired or, in a group with a policy, runs with other resources.
+func NeedsRollout(desired VM, existing *evacv1.VM) bool {
+	restartsGuest := desired.Group.HasPolicy() && !desired.IsStopped && !IsStopped(existing)
+	return existing.Spec.Image != desired.Spec.Image || restartsGuest && len(ListResourceChanges(cmp.Or(existing.ActiveSpec, existing.Spec), desired.Spec)) > 0
+}
+
+// StopsVM reports whether the change leaves a running VM stopped, apart from a replacement.
+func (c Change) StopsVM() bool {
+	return c.Action == ActionStop || c.Action == ActionRoll && c.IsStopped && !IsStopped(c.Existing) && !rollout.IsActive(c.Existing.Rollout)
 }
 
 // ListResourceChanges describes the differences that take effect at a restart.
@@ -170,7 +213,9 @@ func ListResourceChanges(old, spec *evacv1.VMSpec) []string {
 }
 
 // CreatesVM reports whether the change makes a new VM.
-func (c Change) CreatesVM() bool { return c.Action == ActionCreate || c.Action == ActionReplace }
+func (c Change) CreatesVM() bool {
+	return c.Action == ActionCreate || c.Action == ActionReplace && !c.IsInPlace
+}
 
 // ListRefusals returns, for each change, why the existing VMs or an earlier change make the cluster refuse it, or "".
 func ListRefusals(changes []Change, existing []*evacv1.VM) []string {
@@ -182,11 +227,11 @@ func ListRefusals(changes []Change, existing []*evacv1.VM) []string {
 	}
 	refusals := make([]string, len(changes))
 	for index, change := range changes {
-		name, address, importState := change.Spec.Name, change.Spec.Address, change.Existing.GetImportState()
+		name, address := change.Spec.Name, change.Spec.Address
 		switch {
 		case !change.CreatesVM() && change.Spec.DiskBytes < change.Existing.Spec.DiskBytes:
 			refusals[index] = "a disk cannot shrink"
-		case change.Action == ActionStart && (importState == evacv1.ImportState_IMPORT_STATE_AWAITED || importState == evacv1.ImportState_IMPORT_STATE_INCOMPLETE):
+		case change.Action == ActionStart && hasUnfinishedImport(change.Existing):
 			refusals[index] = "an import into its disk is unfinished"
 		case !change.CreatesVM() || address == "":
 		case cmp.Or(addressHolders[address], name) != name:

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"go.yaml.in/yaml/v3"
-	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/yamlfile"
@@ -24,16 +23,21 @@ const (
 	defaultDriver = "process"
 )
 
-// VM is one entry of a manifest.
+// VM is one VM of a manifest.
 type VM struct {
 	// Spec is as the cluster would store it: sizes are rounded up and the driver is named.
 	Spec      *evacv1.VMSpec
 	IsStopped bool
+	// Group is its entry. IsSurge reports a temporary VM of that entry's rollout.
+	Group   *Group
+	IsSurge bool
 }
 
 // Manifest is the content of one file.
 type Manifest struct {
-	VMs []VM
+	// VMs are those of Groups, numbered from 1.
+	VMs    []VM
+	Groups []*Group
 	// HasVMList is false if the file has only host pools.
 	HasVMList bool
 	HostPools []*evacv1.HostPoolSpec
@@ -49,7 +53,10 @@ func Parse(file string, data []byte) (Manifest, error) {
 		requiredKeys = []string{"vms"}
 	}
 	parser.ParseMapping(root, yamlfile.Setters{
-		"vms":        func(list yamlfile.Value) { parsed.VMs, parsed.HasVMList = parseVMs(parser, list), true },
+		"vms": func(list yamlfile.Value) {
+			parsed.VMs, parsed.Groups = parseVMs(parser, list)
+			parsed.HasVMList = true
+		},
 		"host_pools": func(list yamlfile.Value) { parsed.HostPools = parseHostPools(parser, list) },
 	}, requiredKeys...)
 	if parser.Err != nil {
@@ -58,14 +65,18 @@ func Parse(file string, data []byte) (Manifest, error) {
 	return parsed, nil
 }
 
-func parseVMs(parser *yamlfile.Parser, list yamlfile.Value) (vms []VM) {
+func parseVMs(parser *yamlfile.Parser, list yamlfile.Value) (vms []VM, groups []*Group) {
 	firstLines := map[string]int{}
 	// A truncated file must not pass for one that prunes every VM.
 	if list.IsNull() {
 		parser.RecordError(list.Node.Line, "vms has no value; write [] for no VMs")
 	}
 	parser.ParseList(list, maxVMCount, func(item yamlfile.Value) {
-		for _, vm := range parseEntry(parser, item) {
+		group := parseEntry(parser, item)
+		if groups = append(groups, group); parser.Err != nil {
+			return
+		}
+		for _, vm := range group.listVMs() {
 			if line, isRepeated := firstLines[vm.Spec.Name]; isRepeated {
 				parser.RecordError(item.Node.Line, "VM %q is repeated; it first appears on line %d", vm.Spec.Name, line)
 			}
@@ -75,13 +86,13 @@ func parseVMs(parser *yamlfile.Parser, list yamlfile.Value) (vms []VM) {
 			parser.RecordError(item.Node.Line, "the manifest has more than %d VMs", maxVMCount)
 		}
 	})
-	return vms
+	return vms, groups
 }
 
-// parseEntry returns the VM of item or, if that has a count, VMs with the suffixes from -1 on.
-func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
+func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) *Group {
 	spec := &evacv1.VMSpec{}
-	vm, optionsLine, count := VM{Spec: spec}, item.Node.Line, -1
+	group, optionsLine, count := &Group{Spec: spec}, item.Node.Line, -1
+	var update *yamlfile.Value
 	parser.ParseMapping(item, yamlfile.Setters{
 		"name": func(v yamlfile.Value) { spec.Name = parseName(parser, v) },
 		"memory": func(v yamlfile.Value) {
@@ -105,6 +116,7 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
 		"image":             func(v yamlfile.Value) { spec.Image = parseName(parser, v) },
 		"snapshot_schedule": func(v yamlfile.Value) { spec.SnapshotSchedule = parseSchedule(parser, v) },
 		"count":             func(v yamlfile.Value) { count = parser.ParseInteger(v, 0, maxVMCount) },
+		"update":            func(v yamlfile.Value) { update = &v },
 		"ssh_keys":          func(v yamlfile.Value) { spec.SshKeys = parseTexts(parser, v) },
 		"dns_servers":       func(v yamlfile.Value) { spec.DnsServers = parseTexts(parser, v) },
 		"user_data": func(v yamlfile.Value) {
@@ -112,7 +124,7 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
 			spec.UserData = v.Node.Value
 		},
 		"state": func(v yamlfile.Value) {
-			vm.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
+			group.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
 		},
 	}, "name", "memory", "disk")
 	if spec.Image != "" && spec.Driver == "" {
@@ -138,15 +150,13 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
 	if count > 1 && spec.Address != "" {
 		parser.RecordError(item.Node.Line, "%d VMs cannot share the address %s", count, spec.Address)
 	}
-	if count < 0 || parser.Err != nil {
-		return []VM{vm}
+	if group.Count = count; update != nil {
+		group.Policy = parsePolicy(parser, *update, max(count, 1))
 	}
-	vms := make([]VM, count)
-	for index := range vms {
-		vms[index] = VM{Spec: proto.CloneOf(spec), IsStopped: vm.IsStopped}
-		vms[index].Spec.Name += fmt.Sprint("-", index+1)
+	if group.GetPolicy().MaxSurge > 0 && spec.Address != "" {
+		parser.RecordError(item.Node.Line, "a surge VM cannot share the address %s; remove max_surge", spec.Address)
 	}
-	return vms
+	return group
 }
 
 func parseTexts(parser *yamlfile.Parser, list yamlfile.Value) (texts []string) {

@@ -9,6 +9,9 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
+// RecoveryBlockedPrefix begins the state reason of a VM with a vmrecord.RecoveryBlock.
+const RecoveryBlockedPrefix = "its recovery is blocked: "
+
 // GetVMState returns the state that the API, the problems and the metrics report for vm.
 func GetVMState(vm *catalog.Summary, outage Outage) evacv1.VMState {
 	switch record := &vm.Record; {
@@ -35,7 +38,7 @@ func GetStateReason(vm *catalog.Summary, outage Outage) string {
 	record, state := &vm.Record, GetVMState(vm, outage)
 	switch recorded := cmp.Or(record.WaitReason, record.Conflict); {
 	case record.ValidateNotBlocked() != nil:
-		return "its recovery is blocked: " + record.RecoveryBlock.Reason
+		return RecoveryBlockedPrefix + record.RecoveryBlock.Reason
 	case outage.Reason != "":
 		return outage.Reason
 	case record.Rollout.IsActive() && recorded == "" && state != evacv1.VMState_VM_STATE_DISK_LOST:

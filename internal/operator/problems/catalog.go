@@ -67,6 +67,8 @@ func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCo
 		f.addRecoverableProblem(KindStartBlocked, SubjectVM, name, outage.Reason)
 	case outage.Reason != "":
 		f.addProblem(KindStartBlocked, SubjectVM, name, "%s", outage.Reason)
+	case record.IsKeptDownByRollout(f.Time):
+		f.addProblem(KindRolloutStuck, SubjectVM, name, "%s", record.Rollout.Describe())
 	case record.IsCrashLooping(f.Time):
 		f.addProblem(KindVMFailing, SubjectVM, name, "its guest has failed %d times in a row", record.FailureCount)
 	case state == evacv1.VMState_VM_STATE_PENDING:

@@ -20,6 +20,7 @@ const (
 	KindStartBlocked         Kind = "start_blocked"
 	KindVMPending            Kind = "vm_pending"
 	KindVMFailing            Kind = "vm_failing"
+	KindRolloutStuck         Kind = "rollout_stuck"
 	KindVMNotBooted          Kind = "vm_not_booted"
 	KindProbeNotPassed       Kind = "probe_not_passed"
 	KindCapacityNeeded       Kind = "capacity_needed"
@@ -109,6 +110,7 @@ var Definitions = []Definition{
 	{KindStartBlocked, SeverityCritical, "check the storage and the links of the hosts with the copies, and bring back any that is missing"},
 	{KindVMPending, SeverityCritical, "add or uncordon hosts, or stop other VMs; the VM then starts by itself"},
 	{KindVMFailing, SeverityCritical, "evac events --vm VM gives each failure"},
+	{KindRolloutStuck, SeverityCritical, "evac rollout status VM names the snapshot of its former disk, which evac rollout undo VM restores"},
 	{KindVMNotBooted, SeverityCritical, "evac vm console VM shows where the boot has stopped; the image must boot with a BIOS, or have the option firmware=uefi, and configure its network by DHCP"},
 	{KindCapacityNeeded, SeverityCritical, "add or uncordon hosts, or stop other VMs"},
 	{KindDeadlineAtRisk, SeverityCritical, "nothing helps within the notice; afterwards check the other hosts with evac host plan"},

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const slowCopyTime = 15 * time.Minute
+
 // RolloutPhase is the progress of a Rollout.
 type RolloutPhase uint8
 
@@ -79,6 +81,21 @@ func (r *Rollout) IsAtStepOf(earlier *Rollout) bool {
 // HasRolloutCopied reports whether an import has finished that began in the current phase of the rollout.
 func (r *Record) HasRolloutCopied() bool {
 	return r.ImportID != r.Rollout.PhaseImportID && r.ImportState == ImportComplete
+}
+
+// IsKeptDownByRollout reports a VM that ran before its rollout, which has since copied its disk for longer than
+// slowCopyTime, or has failed and left it stopped. A later request ends the second case.
+func (r *Record) IsKeptDownByRollout(now time.Time) bool {
+	if r.Rollout == nil || !r.Rollout.WasRunning || r.Intent != IntentStopped {
+		return false
+	}
+	switch r.Rollout.Phase {
+	case RolloutWriting, RolloutRollingBack:
+		return now.Sub(r.Rollout.PhaseTime) > slowCopyTime
+	case RolloutFailed:
+		return !r.ChangeTime.After(r.Rollout.PhaseTime)
+	}
+	return false
 }
 
 // BeginRollout gives rollout to the VM with the given revision, whose guest drains for at most drainTimeout. The record

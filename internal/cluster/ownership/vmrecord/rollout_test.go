@@ -80,7 +80,10 @@ func TestForcedRecoveryEndsARolloutBeforeItWritesTheDisk(t *testing.T) {
 	r := newRolloutRecord(t)
 	requireApplied(t, r, Release(r.Epoch, "", ""), nil)
 	requireApplied(t, r, AdvanceRollout(r.Revision, RolloutWriting, ""), nil)
-	if requireApplied(t, r, ApplyRecovery(1000, RecoveryOutcome{}), nil); r.Rollout.Phase != RolloutFailed {
-		t.Errorf("the rollout is %+v, expected it to have failed", r.Rollout)
+	if now := r.Rollout.PhaseTime; r.IsKeptDownByRollout(now) || !r.IsKeptDownByRollout(now.Add(time.Hour)) {
+		t.Error("a copy is not reported exactly once it is slow")
+	}
+	if requireApplied(t, r, ApplyRecovery(1000, RecoveryOutcome{}), nil); r.Rollout.Phase != RolloutFailed || !r.IsKeptDownByRollout(time.Now()) {
+		t.Errorf("the rollout is %+v, expected it to have failed, and to be reported", r.Rollout)
 	}
 }

@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
+	"evac/internal/cli/manifest"
+	"evac/internal/operator/rollout"
+)
+
+const drainPollInterval = time.Second
+
+// countClients returns those of each VM whose owner knows them.
+func (s *session) countClients(ctx context.Context, vms []*evacv1.VM) map[string]int {
+	counts := map[string]int{}
+	for name, instance := range rollout.FetchInstances(ctx, s.Client, vms) {
+		if instance.ClientCount != nil {
+			counts[name] = int(*instance.ClientCount)
+		}
+	}
+	return counts
+}
+
+// rollGroups makes the changes that are in place, group by group, and sets their results in reports.
+func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, reports []changeReport) (failure error) {
+	var groups []*manifest.Group
+	for index, change := range changes {
+		if change.IsInPlace {
+			if reports[index].Result = "skipped"; !slices.Contains(groups, change.Group) {
+				groups = append(groups, change.Group)
+			}
+		}
+	}
+	for _, group := range groups {
+		var results map[string]error
+		results, failure = s.rollGroup(ctx, group, changes)
+		for index, change := range changes {
+			if err, isMember := results[change.Spec.Name]; isMember && change.IsInPlace && !errors.Is(err, rollout.ErrSkipped) {
+				reports[index].setResult(err)
+			}
+		}
+		if failure != nil {
+			return fmt.Errorf("the rollout of %s has not finished: %w", group.Spec.Name, failure)
+		}
+	}
+	return nil
+}
+
+// rollGroup returns the result of each member, and an error unless all have succeeded.
+func (s *applier) rollGroup(ctx context.Context, group *manifest.Group, changes []manifest.Change) (map[string]error, error) {
+	listing, err := s.ListVMs(ctx, &evacv1.ListVMsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	current, planned := map[string]*evacv1.VM{}, map[string]manifest.Change{}
+	for _, vm := range listing.Vms {
+		current[vm.Spec.Name] = vm
+	}
+	update := rollout.Update{API: s.Client, Policy: group.GetPolicy(), Report: s.printMessage}
+	for _, change := range changes {
+		if planned[change.Spec.Name] = change; change.Group == group && change.IsSurge && change.Action != manifest.ActionDelete {
+			update.SurgeNames = append(update.SurgeNames, change.Spec.Name)
+		}
+	}
+	var members []*evacv1.VM
+	for _, vm := range slices.DeleteFunc(slices.Clone(s.desired), func(vm manifest.VM) bool { return vm.Group != group }) {
+		target := rollout.Target{VM: current[vm.Spec.Name], Spec: vm.Spec, IsStopped: vm.IsStopped}
+		if change := planned[vm.Spec.Name]; change.IsInPlace { // Another VM of that name was not compared with the manifest.
+			target.VM, target.Spec = change.Existing, change.Spec
+		} else if target.VM == nil {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("VM %s has been deleted", vm.Spec.Name))
+		}
+		update.Targets, members = append(update.Targets, target), append(members, target.VM)
+	}
+	update.ID = rollout.ChooseID(members, group.Spec, time.Now())
+	update.IsOutdated = func(target rollout.Target, vm *evacv1.VM) bool {
+		change := planned[target.Spec.Name]
+		return change.IsInPlace && s.options.getMissingFlag(manifest.CompareVM(change.VM, vm)) == "" && manifest.NeedsRollout(change.VM, vm)
+	}
+	errs, failure := update.Run(ctx)
+	results := map[string]error{}
+	for index, target := range update.Targets {
+		name, err := target.Spec.Name, errs[index]
+		if change := planned[name]; err == nil && rollout.IsActive(change.Existing.GetRollout()) {
+			err = s.applyRemainder(ctx, change)
+		}
+		if results[name] = err; err != nil && !errors.Is(err, rollout.ErrSkipped) {
+			failure = cmp.Or(failure, fmt.Errorf("VM %s: %w", name, err))
+		}
+	}
+	return results, failure
+}
+
+// applyRemainder follows a rollout that another command has begun, perhaps for another manifest.
+func (s *applier) applyRemainder(ctx context.Context, planned manifest.Change) error {
+	vm, err := s.refreshVM(ctx, planned.Existing)
+	switch change := manifest.CompareVM(planned.VM, vm); {
+	case err != nil || change.Action == "":
+		return err
+	case change.Action == manifest.ActionUpdate || change.Action == manifest.ActionStart:
+		return s.applyChange(ctx, change)
+	default:
+		return newExitError(exitConflict, "it still differs after its earlier rollout (%s); repeat the command", change.Detail)
+	}
+}
+
+// deleteSurgeVMs drains and deletes those that changes have created or started.
+func (s *applier) deleteSurgeVMs(ctx context.Context, changes []manifest.Change) error {
+	var deletions []manifest.Change
+	for _, change := range changes {
+		if !change.IsSurge || change.Action == manifest.ActionDelete {
+			continue
+		}
+		response, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: change.Spec.Name})
+		if err == nil && change.Group.HasSurgeVM(response.Vm) {
+			deletions = append(deletions, manifest.Change{VM: change.VM, Action: manifest.ActionDelete, Existing: response.Vm})
+		} else if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return fmt.Errorf("delete the surge VM %s: %w", change.Spec.Name, err)
+		}
+	}
+	return cmp.Or(s.applyConcurrently(ctx, deletions)...)
+}
+
+// beginDrain returns change with the state of its VM after that.
+func (s *applier) beginDrain(ctx context.Context, change manifest.Change) (_ manifest.Change, err error) {
+	if change.Action != manifest.ActionDelete || !change.Group.HasPolicy() {
+		return change, nil
+	}
+	// A VM in a rollout may still have clients, and would start again after its drain.
+	change.Existing, err = s.waitWhile(ctx, change.Existing, func(vm *evacv1.VM) bool { return rollout.IsActive(vm.Rollout) })
+	vm := change.Existing
+	if err != nil || !isRunning(vm) || vm.DrainEndTime != nil {
+		return change, err
+	}
+	response, err := s.DrainVM(ctx, &evacv1.DrainVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, Timeout: durationpb.New(change.Group.Policy.DrainTimeout)})
+	if err == nil {
+		change.Existing = response.Vm
+		s.printMessage(vm.Spec.Name + ": draining")
+	}
+	return change, err
+}
+
+// waitUntilDrained returns vm once it has stopped, unless it does not drain. It fails if a request has canceled the drain.
+func (s *session) waitUntilDrained(ctx context.Context, vm *evacv1.VM) (_ *evacv1.VM, err error) {
+	isEnding := func(vm *evacv1.VM) bool {
+		return vm.DrainEndTime != nil || vm.State == evacv1.VMState_VM_STATE_STOPPING
+	}
+	if !isEnding(vm) {
+		return vm, nil
+	}
+	if vm, err = s.waitWhile(ctx, vm, isEnding); err == nil && vm.State != evacv1.VMState_VM_STATE_STOPPED {
+		return vm, newExitError(exitConflict, "VM %s is %s after its drain, expected stopped; see evac events --vm %[1]s", vm.Spec.Name, describeVMState(vm))
+	}
+	return vm, err
+}
+
+// waitWhile returns the first state of vm that isPending rejects. The cluster bounds that time.
+func (s *session) waitWhile(ctx context.Context, vm *evacv1.VM, isPending func(*evacv1.VM) bool) (_ *evacv1.VM, err error) {
+	for isFirstPoll := true; err == nil && isPending(vm); isFirstPoll = false {
+		if !isFirstPoll {
+			err = workqueue.Sleep(ctx, drainPollInterval)
+		}
+		if err == nil {
+			vm, err = s.refreshVM(ctx, vm)
+		}
+	}
+	return vm, err
+}
