@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/repair"
 	"evac/internal/disk/replicastore"
@@ -119,6 +120,13 @@ func (t *tracker) validateAddition(ctx context.Context, local *replicastore.Copy
 	record, err := t.readRecord(ctx)
 	if err != nil || record.HasReplica(t.host) {
 		return err
+	}
+	// A donor must stay in its branch until the merge has ended, after which its receiver answers in the new one.
+	if merge := record.Log.History.PartialMerge; merge != nil && record.GetPartialMerge(merge.Host) != nil && slices.Contains(merge.DonorHosts, t.host) {
+		request := diskprotocol.StatusRequest{Disk: t.disk, Version: record.GetVersion(), BranchID: record.GetBranchID()}
+		if _, err := diskpeers.CallHost(ctx, t.config.Node, diskprotocol.StatusMethod, merge.Host, request); err != nil {
+			return fmt.Errorf("the copy supplies the recovery of disk %s: %w", t.disk, err)
+		}
 	}
 	return validateNotForked(local, record)
 }

@@ -1,0 +1,82 @@
+package conversion_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/recovery"
+)
+
+// recoverDisk plans and executes the disk's part of a forced recovery. Its group has a majority.
+func (c *testCluster) recoverDisk(sources ...*testHost) error {
+	ctx, operator := c.newContext(), c.controlHosts[0].service
+	agents := listIDs(slices.DeleteFunc(c.listAllHosts(), func(host *testHost) bool { return host.stop == nil }))
+	operator.SurveyCopies(ctx, testDisk, agents) // It replaces the connections to restarted hosts.
+	request := recovery.Request{IsForOneVM: true}
+	for _, source := range sources {
+		request.Sources = append(request.Sources, source.id.String())
+	}
+	plan := recovery.ComputePlan(&recovery.Evidence{
+		Record: vmrecord.Record{ID: testDisk, BootID: 1, LastEpoch: c.epoch}, NeedsDisk: true, LiveAgents: agents, Disk: operator.SurveyCopies(ctx, testDisk, agents),
+	}, request)
+	if c.epoch = max(c.epoch, plan.Epoch); plan.Err != nil {
+		return plan.Err
+	}
+	return errors.Join(operator.CommitSelection(ctx, testDisk, *plan.Disk), operator.RestoreReplica(ctx, testDisk, *plan.Disk))
+}
+
+func (r *conversionRun) requireUniformValues(host *testHost, first, count int64, expected uint64) {
+	r.Helper()
+	values, err := r.attachLoggedDevice(host).readBlocks(r.newContext(), first, count)
+	if r.requireSuccess(err); slices.Min(values) != expected || slices.Max(values) != expected {
+		r.Fatalf("the values are %v, expected %d", values, expected)
+	}
+}
+
+func TestForcedRecoveryOpensTheOnlyReplicaThatAnswers(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		r := storeFilledDisk(c)
+		c.startHosts(append(slices.Clone(c.controlHosts), c.hosts[0])...)
+		c.requireSuccess(c.recoverDisk())
+		r.requireUniformValues(c.hosts[0], 0, testBlockCount, 1)
+		c.startHosts(c.hosts...)
+		c.waitUntilRecord("the disk is at full strength", func(record diskrecord.Record) bool { return len(record.ListCompleteHosts()) == 3 })
+		if forks := c.readRecord().ForkedHosts; len(forks) > 0 {
+			c.Errorf("the equal replicas on %v count as forked", forks)
+		}
+	})
+}
+
+func TestForcedRecoveryOpensAFormerCopyAndKeepsTheLaterOnes(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		r := storeFilledDisk(c)
+		former, later := c.hosts[0], c.hosts[1]
+		c.usesLog = false
+		c.startHosts(slices.Concat(c.controlHosts, c.hosts[1:3])...)
+		device := r.attachLoggedDevice(later)
+		c.requireSuccess(device.writeBlocks(c.newContext(), 0, 1))
+		written, err := device.readBlocks(c.newContext(), 0, 1)
+		c.requireSuccess(err)
+		c.crashHosts(c.listAllHosts()...)
+		c.usesLog = true
+		c.startHosts(append(slices.Clone(c.controlHosts), former)...)
+		if err := c.recoverDisk(); !errors.Is(err, recovery.ErrNoSource) {
+			c.Fatalf("the recovery without a source returned %v, expected ErrNoSource", err)
+		}
+		c.requireSuccess(c.recoverDisk(former))
+		r.requireUniformValues(former, 0, testBlockCount, 1)
+
+		c.startHosts(c.hosts[1:3]...)
+		c.waitUntilRecord("the forks are reported", func(record diskrecord.Record) bool { return len(record.ForkedHosts) == 2 })
+		c.requireSuccess(c.controlHosts[0].service.DeleteFork(c.newContext(), testDisk, c.hosts[2].id))
+		c.waitUntilRecord("the host has a replica again", func(record diskrecord.Record) bool { return len(record.ListCompleteHosts()) == 2 })
+		c.crashHosts(former, c.hosts[2])
+		time.Sleep(time.Minute)
+		c.requireSuccess(c.recoverDisk(later))
+		r.requireUniformValues(later, 0, 1, written[0])
+	})
+}
