@@ -2,10 +2,12 @@ package conversion_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/recovery"
@@ -79,4 +81,51 @@ func TestForcedRecoveryOpensAFormerCopyAndKeepsTheLaterOnes(t *testing.T) {
 		c.requireSuccess(c.recoverDisk(later))
 		r.requireUniformValues(later, 0, 1, written[0])
 	})
+}
+
+// The first protocol runs under faults, and then only some of its hosts return. A recovery without consent loses no write.
+func TestRandomStatesOpenThroughAForcedRecovery(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runCluster(t, seed, func(c *testCluster) {
+				c.linkRate = 4e6
+				r := &conversionRun{testCluster: c, log: &accessLog{ServingTimes: map[ids.Epoch]int64{}}}
+				r.runFirstProtocol()
+				c.crashHosts(c.controlHosts...)
+				c.usesLog = true
+				c.startHosts(c.controlHosts...)
+				hasConsent := r.recoverFromRandomHosts()
+				values, err := r.attachLoggedDevice(c.controlHosts[0]).readBlocks(c.newContext(), 0, testBlockCount)
+				c.requireSuccess(err)
+				for index := range values {
+					if !hasConsent && !r.log.isLinearizable(index) {
+						c.Fatalf("the operations on block %d are not linearizable: %+v\nthe record is %+v", index, r.log.Accesses[index], c.readRecord())
+					}
+				}
+				c.Log("consent to a loss:", hasConsent)
+			})
+		})
+	}
+}
+
+// recoverFromRandomHosts starts one host after another until a recovery succeeds, and reports whether that has named a source.
+func (r *conversionRun) recoverFromRandomHosts() (hasConsent bool) {
+	var err error
+	for _, index := range r.random.Perm(len(r.hosts)) {
+		r.startHosts(r.hosts[index])
+		time.Sleep(5 * time.Second)
+		if err = r.recoverDisk(); !errors.Is(err, recovery.ErrNoSource) {
+			break
+		}
+		if r.random.IntN(2) == 0 {
+			if err = r.recoverDisk(r.hosts[index]); !errors.Is(err, recovery.ErrInvalidSource) {
+				hasConsent = true
+				break
+			}
+		}
+	}
+	if err != nil {
+		r.Fatalf("the recovery returned %v; the record is %+v", err, r.readRecord())
+	}
+	return hasConsent
 }

@@ -17,6 +17,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/recovery"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/diskprotocol"
@@ -177,7 +178,6 @@ func TestForkedCopyIsNeitherMergedNorDeletedUntilAnOperatorDeletesIt(t *testing.
 		c.crashHosts(c.hosts[0])
 		c.requireErrorClass(operator.DeleteFork(c.newContext(), testDisk, forks[0].id), diskprotocol.ErrNoFork)
 		c.startHosts(c.hosts[0])
-		device = c.attachNextWriter(c.hosts[0])
 		time.Sleep(time.Minute)
 		for _, fork := range forks {
 			c.requireSuccess(operator.DeleteFork(c.newContext(), testDisk, fork.id))
@@ -228,15 +228,16 @@ func (c *recoveryCluster) storeCopy(host *testHost, blockIndexes []int64, entryN
 }
 
 func TestRecoveryMergesAnyNumberOfCopies(t *testing.T) {
-	runRecoveryCluster(t, clusterOptions{hostCount: 4}, func(c *recoveryCluster) {
+	runRecoveryCluster(t, clusterOptions{hostCount: 7}, func(c *recoveryCluster) {
+		c.crashHosts(slices.Concat(c.controlHosts[1:], c.hosts[:3])...) // No record lists the copies, so they do not fill each other.
 		blockIndexes := []int64{0, 1, 2, 3, 0}
 		for index, entryNumbers := range [][]int{{1}, {2, 4}, {5}, {3}} {
-			c.storeCopy(c.hosts[3-index], blockIndexes, entryNumbers...)
+			c.storeCopy(c.hosts[3+index], blockIndexes, entryNumbers...)
 		}
 		if plan := c.requireRecovery(); len(plan.Losses) > 0 {
 			c.Errorf("the plan reports the losses %q", plan.Losses)
 		}
-		c.requireBlocks(c.attachNextWriter(c.hosts[0]), 5, 2, 3, 4)
+		c.requireBlocks(c.attachNextWriter(c.hosts[3]), 5, 2, 3, 4)
 	})
 }
 
@@ -422,4 +423,25 @@ func (c *recoveryCluster) damageSecondLastFrame(host *testHost) {
 	lastOffset := bytes.LastIndex(content, content[:8])
 	content[bytes.LastIndex(content[:lastOffset], content[:8])+blockSize/2] ^= 1
 	c.requireSuccess(durable.ReplaceFile(host.diskFS, path, content))
+}
+
+func TestQuarantinedCopySuppliesTheWritesThatTheReplicasLack(t *testing.T) {
+	runRecoveryCluster(t, clusterOptions{hostCount: 4}, func(c *recoveryCluster) {
+		blockIndexes, writer := []int64{0, 1}, diskrecord.Writer{Epoch: 1, AttachCount: 1}
+		for _, host := range c.hosts[:3] {
+			c.storeCopy(host, blockIndexes, 2)
+		}
+		// The recovery has counted on a checkpoint for the first write, which has since been lost.
+		_, err := c.controlHosts[0].service.node.ProposeCommand(c.newContext(), testDisk, diskrecord.ApplyRecovery(diskrecord.RecoveryChange{
+			Epoch: replicastore.RecoveryEpochGap, Acknowledged: writer.GetStampAfter(writer.GetStampAfter(diskrecord.Stamp{})), FirstVersion: 1,
+			Log: &diskrecord.LogRecovery{Hosts: listIDs(c.hosts[:3]...), History: replicastore.Lineage{}.BeginBranch(1, coverage.MaxStamp)},
+		}))
+		c.requireSuccess(err)
+		c.storeCopy(c.hosts[3], blockIndexes, 1)
+		for deadline := time.Now().Add(time.Minute); !slices.Equal(c.readLocalValues(c.hosts[0], 2), []uint64{1, 2}); time.Sleep(time.Second) {
+			if time.Now().After(deadline) {
+				c.Fatalf("the replica has the values %v, expected 1, 2; the record is %+v", c.readLocalValues(c.hosts[0], 2), c.readRecord())
+			}
+		}
+	})
 }

@@ -157,6 +157,7 @@ func (t *tracker) collectUnlistedCopy(ctx context.Context, local *replicastore.C
 	}
 	if err = t.deleteCopy(ctx, local, t.collectEvidence(ctx, local, record), validateLocked); err != nil && !t.isUndeletable.Load() {
 		t.quarantineCopy()
+		t.offerQuarantinedCopy(ctx, local, record)
 	}
 	return err
 }
