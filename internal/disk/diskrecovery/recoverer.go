@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"evac/internal/base/ids"
@@ -28,10 +29,12 @@ const (
 	pollInterval        = 250 * time.Millisecond
 )
 
-// Recoverer implements recovery.Disks, whose methods have the contracts. It has no state of its own.
+// Recoverer implements recovery.Disks, whose methods have the contracts.
 type Recoverer struct {
 	node        diskpeers.Node
 	checkpoints *checkpointer.Client
+	// intactObjects has the names of those that an unfinished verifyCheckpoint has read.
+	intactObjects sync.Map
 }
 
 // New returns the Recoverer of one host.
@@ -122,6 +125,9 @@ func (r *Recoverer) commitChange(ctx context.Context, disk ids.VMID, selection d
 ) error {
 	if selection.Source == nil {
 		r.collectAnswers(ctx, selection.RequiredHosts, diskprotocol.SurveyRequest{Disk: disk, SalvageBytes: selection.SizeBytes})
+	}
+	if err := r.verifyCheckpoint(ctx, selection.Merge); err != nil {
+		return err
 	}
 	sealID := ids.New[uint64]()
 	// A seal that is not released expires.

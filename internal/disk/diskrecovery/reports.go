@@ -90,12 +90,21 @@ func describeUnconverted(state replicastore.State, needsCheckpoint bool) diskcop
 // listWrittenHosts returns the hosts whose replicas have received every write that the record's latest writer has committed.
 func (e evidence) listWrittenHosts() []ids.HostID {
 	record := e.record
-	return slices.DeleteFunc(record.ListHosts(), func(host ids.HostID) bool {
+	hosts := slices.DeleteFunc(record.ListHosts(), func(host ids.HostID) bool {
 		replica, _ := record.GetReplica(host)
 		state := e.answers[host].Unconverted
 		isFormerCopy := !record.Log.IsEnabled && !replica.Complete && !replica.HoldsTail && state != nil && state.Rebuilding && !state.IsFollowingChain
 		return isFormerCopy || record.Log.IsOpen() && !record.Log.HasMember(host)
 	})
+	// The volume of a member may have returned under another host ID.
+	for _, host := range slices.Sorted(maps.Keys(e.answers)) {
+		surveyed := e.answers[host].Copy
+		isMember := func(member diskrecord.Member) bool { return member.Incarnation == surveyed.LastMember }
+		if surveyed != nil && !slices.Contains(hosts, host) && slices.ContainsFunc(record.Log.Members, isMember) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // isStale reports whether the record's latest writer may have committed writes that neither report nor any member among reports has.

@@ -21,7 +21,7 @@ const resolutionInterval = 2 * time.Second
 
 // Resolver finishes the recoveries that have found no usable copy, once enough recorded replicas have returned.
 type Resolver struct {
-	recoverer   Recoverer
+	recoverer   *Recoverer
 	ctx         context.Context
 	cancel      context.CancelFunc
 	unsubscribe func()
@@ -34,7 +34,7 @@ type Resolver struct {
 
 // StartResolver serves the groups that the local host leads until Close.
 func StartResolver(node diskpeers.Node) *Resolver {
-	r := &Resolver{recoverer: Recoverer{node: node}, isResolving: map[ids.VMID]bool{}}
+	r := &Resolver{recoverer: New(node, nil), isResolving: map[ids.VMID]bool{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.unsubscribe = node.Groups.OnChange(ids.KindDisk, r.handleGroupChange)
 	for _, info := range node.Groups.ListLocalGroups() {

@@ -132,23 +132,34 @@ func TestUsedCopyOutlastsAFailedCreationOfItsDisk(t *testing.T) {
 	})
 }
 
+// unlistCopyBesideDamage leaves host 0 with an unlisted copy, and block 5 corrupt on the others and on corruptHosts.
+func (c *testCluster) unlistCopyBesideDamage(corruptHosts ...*testHost) {
+	unlisted := c.hosts[0]
+	c.writeBlocks(0, 4*extentBlockCount)
+	c.closeLog()
+	c.waitUntilComplete(c.hosts[:3]...)
+	for _, host := range append(corruptHosts, c.hosts[1:3]...) {
+		c.corruptBlock(host, 5)
+	}
+	c.crashHost(unlisted)
+	c.deleteReplica(unlisted)
+	c.listUnservedBlocks(c.hosts[1]) // The reads find the damage.
+	c.listUnservedBlocks(c.hosts[2])
+	c.startHost(unlisted)
+}
+
+func TestUnlistedCopyRepairsABlockThatTheReplicasHaveLost(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.unlistCopyBesideDamage()
+		time.Sleep(time.Minute)
+		c.requireCurrentDisk(c.hosts[1])
+	})
+}
+
 func TestCopyIsDeletedBesideTwoThatHaveLostOnlyWhatItHasLost(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		unlisted := c.hosts[0]
-		c.writeBlocks(0, 4*extentBlockCount)
-		c.closeLog()
-		c.waitUntilComplete(c.hosts[:3]...)
-		c.crashHost(unlisted)
-		c.deleteReplica(unlisted)
-		c.corruptBlock(c.hosts[1], 5)
-		c.corruptBlock(c.hosts[2], 5)
-		c.listUnservedBlocks(c.hosts[1]) // The reads find the damage.
-		c.listUnservedBlocks(c.hosts[2])
-		c.startHost(unlisted)
-		if time.Sleep(time.Minute); !unlisted.hasFiles(testDisk) {
-			c.Fatal("the only copy of block 5 was deleted")
-		}
-		c.corruptBlock(unlisted, 5)
+		c.unlistCopyBesideDamage(unlisted)
 		c.listUnservedBlocks(unlisted)
 		c.waitUntil("the copy is deleted", func() bool { return !unlisted.hasFiles(testDisk) })
 	})

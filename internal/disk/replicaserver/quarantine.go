@@ -16,13 +16,16 @@ func (t *tracker) offerQuarantinedCopy(ctx context.Context, local *replicastore.
 	node := t.config.Node
 	statuses, _ := node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: t.disk}, nil)
 	inventories := node.PollInventories(ctx, t.disk, record, statuses)
-	if len(inventories) == 0 {
+	if len(inventories) == 0 && !record.Lost {
 		return
 	}
 	status, statusErr := local.GetStatus()
 	own, err := t.buildInventory(local)
 	common, _ := status.CompareHistory(record, false)
-	if statusErr != nil || err != nil || !hasMissingWrite(own.Coverage, common, inventories) || t.validateAddition(ctx, local, record.GetVersion()) != nil {
+	// A closed log says which writes there are, so any copy that has them is current.
+	isCurrent := record.Lost && !record.Log.IsOpen() && !common.IsBefore(record.Log.Start) && local.GetCoverage(record.Log.Start).HasAllThrough(record.Log.Start)
+	isNeeded := isCurrent || len(inventories) > 0 && hasMissingWrite(own.Coverage, common, inventories)
+	if statusErr != nil || err != nil || !isNeeded || t.validateAddition(ctx, local, record.GetVersion()) != nil {
 		return
 	}
 	if _, err := node.ProposeCommand(ctx, t.disk, diskrecord.AddReplicas(record.GetVersion(), t.host)); err == nil {

@@ -3,10 +3,12 @@ package replicaserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
@@ -54,12 +56,15 @@ func (r *replicaSet) surveyCopy(ctx context.Context, request diskprotocol.Survey
 	status, err := local.GetStatus()
 	return &diskprotocol.CopySurvey{
 		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue,
-		MayLackEntries: status.MayLackEntries, FenceEpoch: local.GetLatestEpoch(),
+		MayLackEntries: status.MayLackEntries, LastMember: status.LastMember, FenceEpoch: local.GetLatestEpoch(),
 	}, err
 }
 
 // salvageCopy yields an older copy with truthful holes, which no takeover trusts.
 func (r *replicaSet) salvageCopy(ctx context.Context, disk ids.VMID, sizeBytes int64) error {
+	if err := r.deleteEmptyCopy(ctx, disk); err != nil {
+		return err
+	}
 	status, err := r.engine.SalvageReplica(ctx, disk, sizeBytes, false)
 	if err == nil {
 		r.config.Node.Logger.Warn("salvaged a disk replica, which may lack acknowledged writes", "disk", disk, "progress", status.Progress)
@@ -68,4 +73,25 @@ func (r *replicaSet) salvageCopy(ctx context.Context, disk ids.VMID, sizeBytes i
 		r.startTrackerLocked(disk).recordWake.Notify()
 	}
 	return err
+}
+
+// deleteEmptyCopy deletes the copy that a leader has created beside an orphan, unless it has received a write.
+func (r *replicaSet) deleteEmptyCopy(ctx context.Context, disk ids.VMID) error {
+	t, local, err := r.findCopy(disk, diskrecord.Version{})
+	if errors.Is(err, replicastore.ErrNotFound) || errors.Is(err, replicastore.ErrNotConverted) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := t.beginDeletion(func() error { return nil }); err != nil {
+		return err
+	}
+	status, err := local.Seal(ctx, diskrecord.Writer{}) // It waits for the entries in flight.
+	var permit removal.Permit
+	if hasWrites := !status.LastValue.IsZero() || len(status.Pending) > 0; err == nil && hasWrites {
+		err = fmt.Errorf("disk %s has a written copy beside its orphan: %w", disk, replicastore.ErrNotFound)
+	} else if err == nil {
+		permit, err = r.config.Removals.Authorize(removal.NewDiskSubject(disk, r.host), removal.NeverWritten{Disk: disk})
+	}
+	return t.finishDeletion(ctx, local, permit, err)
 }

@@ -43,6 +43,7 @@ type Copy struct {
 	mayLackEntries bool
 	// markedVersion is the version of the disk's record from which Lineage.IsImporting comes.
 	markedVersion diskrecord.Version
+	lastMember    ids.Incarnation
 }
 
 // CreateCopy returns the copy of disk, which it creates empty if there is none, and grows to at least sizeBytes.
@@ -129,7 +130,7 @@ func (c *Copy) GetStatus() (CopyStatus, error) {
 	status := CopyStatus{
 		Incarnation: c.incarnation, Coverage: c.coverage, SizeBytes: r.GetSizeBytes(), StoredBytes: r.table.dataBlockCount * BlockSize,
 		DamagedExtentCount: r.GetDamagedExtentCount(), IsReadOnly: r.journal.isReadOnly, MayLackEntries: c.mayLackEntries,
-		Lineage: r.state.Lineage, LastValue: r.table.latestStamp,
+		Lineage: r.state.Lineage, LastValue: r.table.latestStamp, LastMember: c.lastMember,
 	}
 	for _, pending := range c.pending {
 		status.Pending = append(status.Pending, pending.Interval)

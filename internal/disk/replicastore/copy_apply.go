@@ -1,6 +1,7 @@
 package replicastore
 
 import (
+	"cmp"
 	"slices"
 
 	"evac/internal/cluster/ownership/diskrecord"
@@ -61,7 +62,7 @@ func (c *Copy) applyRecordLocked(content *record) error {
 		c.applyBranchLocked(*change.Branch)
 	}
 	if mark := change.Mark; mark != nil && mark.Version.Compare(c.markedVersion) > 0 {
-		c.markedVersion, r.state.Lineage.IsImporting = mark.Version, mark.IsImporting
+		c.markedVersion, c.lastMember, r.state.Lineage.IsImporting = mark.Version, cmp.Or(mark.Member, c.lastMember), mark.IsImporting
 	}
 	c.updateStateLocked()
 	return nil

@@ -34,6 +34,8 @@ type branchChange struct {
 type recordMark struct {
 	Version     diskrecord.Version `cbor:"1,keyasint,omitzero"`
 	IsImporting bool               `cbor:"2,keyasint,omitempty"`
+	// Member, unless it is zero, is the incarnation in which the record names the copy as a member.
+	Member ids.Incarnation `cbor:"3,keyasint,omitempty"`
 }
 
 // NewLineage converts the history of a disk's record.
@@ -134,7 +136,13 @@ func (c *Copy) EnterBranch(ctx context.Context, record diskrecord.Record, merge 
 		err = fmt.Errorf("disk %s has values up to %s, and shares the history up to %s: %w", c.GetDisk(), status.LastValue, entered.Common, ErrForked)
 	default:
 		mark := recordMark{Version: record.GetVersion(), IsImporting: record.Log.IsImporting}
-		if err := c.storeChange(ctx, copyChange{Branch: &entered, Mark: &mark}); err != nil {
+		if status.IsReadOnly {
+			// No later record can be stored, and the replay that ends this state yields a copy that enters the branch again.
+			c.replica.mu.Lock()
+			c.applyBranchLocked(entered)
+			c.updateStateLocked()
+			c.replica.mu.Unlock()
+		} else if err := c.storeChange(ctx, copyChange{Branch: &entered, Mark: &mark}); err != nil {
 			return err // The record may still be applied, so the copy takes no offers until the next call.
 		}
 	}
@@ -154,6 +162,7 @@ func (c *Copy) applyBranchLocked(entered branchChange) {
 	applied := GetEarlierStamp(c.coverage.Applied, entered.Common)
 	c.coverage = coverage.Coverage{Applied: applied, Holes: c.coverage.GetMissing(applied).Subtract(coverage.NewDiskSet(entered.Abandoned))}
 	c.replica.state.Lineage, c.replica.tail, c.markedVersion = entered.Lineage, tailMeter{}, diskrecord.Version{}
+	c.mayLackEntries = false // The copy has not been a member in the new branch.
 }
 
 // SealWriter rejects the latest writer that has contacted the copy. That writer can attach again if its group has a majority.
@@ -174,22 +183,26 @@ func (c *Copy) GetLatestEpoch() ids.Epoch {
 	return max(epoch, c.markedVersion.Epoch)
 }
 
-// selectRecordMark returns the mark to store for the given version of the record, or nil if that adds nothing. logEpoch is
-// zero, or that of Log.Writer.
-func (c *Copy) selectRecordMark(version diskrecord.Version, isImporting bool, logEpoch ids.Epoch) *recordMark {
+// selectRecordMark returns the mark to store for the given version of the record, or nil if that adds nothing. log is
+// zero, or that of the record.
+func (c *Copy) selectRecordMark(version diskrecord.Version, isImporting bool, log diskrecord.Log) *recordMark {
 	c.replica.mu.RLock()
 	defer c.replica.mu.RUnlock()
-	hasNewLog := logEpoch == version.Epoch && c.markedVersion.Epoch < logEpoch
+	mark := &recordMark{Version: version, IsImporting: isImporting}
+	if slices.ContainsFunc(log.Members, func(member diskrecord.Member) bool { return member.Incarnation == c.incarnation }) {
+		mark.Member = c.incarnation
+	}
+	hasNewLog := log.Writer.Epoch == version.Epoch && c.markedVersion.Epoch < version.Epoch || mark.Member != 0 && mark.Member != c.lastMember
 	if isRelevant := hasNewLog || isImporting || c.replica.state.Lineage.IsImporting; !isRelevant || version.Compare(c.markedVersion) <= 0 {
 		return nil
 	}
-	return &recordMark{Version: version, IsImporting: isImporting}
+	return mark
 }
 
 // MarkImporting durably stores whether the disk has an unfinished import in the given version of its record, which has
 // committed commitPoint. It precedes every Append, and usually writes nothing.
 func (c *Copy) MarkImporting(ctx context.Context, version diskrecord.Version, isImporting bool, commitPoint diskrecord.Stamp) error {
-	mark := c.selectRecordMark(version, isImporting, 0)
+	mark := c.selectRecordMark(version, isImporting, diskrecord.Log{})
 	if mark == nil {
 		return nil
 	}

@@ -148,7 +148,7 @@ func (c *Copy) ApplyRecord(ctx context.Context, diskRecord diskrecord.Record) er
 		return err
 	}
 	c.Grow(diskRecord.SizeBytes)
-	decided := copyChange{Mark: c.selectRecordMark(diskRecord.GetVersion(), diskRecord.Log.IsImporting, diskRecord.Log.Writer.Epoch)}
+	decided := copyChange{Mark: c.selectRecordMark(diskRecord.GetVersion(), diskRecord.Log.IsImporting, diskRecord.Log)}
 	for _, pending := range status.Pending {
 		switch diskRecord.GetEntryOutcome(pending.Through) {
 		case diskrecord.EntryCommitted:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/coverage"
 	"evac/internal/format/wire"
@@ -31,6 +32,7 @@ type storedCopy struct {
 	MayLackEntries bool               `cbor:"3,keyasint,omitempty"`
 	IsConverting   bool               `cbor:"4,keyasint,omitempty"`
 	MarkedVersion  diskrecord.Version `cbor:"30,keyasint,omitzero"`
+	LastMember     ids.Incarnation    `cbor:"31,keyasint,omitempty"`
 }
 
 func (p *pendingEntry) getRecord() *record {
@@ -108,7 +110,7 @@ func (c *Copy) takeSnapshotLocked() *storedCopy {
 	if c == nil {
 		return nil
 	}
-	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load(), MarkedVersion: c.markedVersion}
+	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load(), MarkedVersion: c.markedVersion, LastMember: c.lastMember}
 	for _, pending := range c.pending {
 		stored.Pending = append(stored.Pending, *pending)
 	}
@@ -129,7 +131,7 @@ func (s *storedCopy) abbreviateForDescription() *storedCopy {
 	if s == nil {
 		return nil
 	}
-	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true, IsConverting: s.IsConverting}
+	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true, IsConverting: s.IsConverting, LastMember: s.LastMember}
 	if len(wire.Encode(s.Coverage)) > maxDescribedCoverageBytes {
 		holes := s.Coverage.Holes
 		abbreviated.Coverage.Holes = coverage.NewSet(holes[0].First, holes[len(holes)-1].End, holes.GetBounds())
@@ -143,7 +145,7 @@ func (r *Replica) loadCopy(stored *storedCopy) error {
 		return nil
 	}
 	c := r.enableCopy(stored.IsConverting)
-	c.coverage, c.mayLackEntries, c.markedVersion = stored.Coverage, stored.MayLackEntries, stored.MarkedVersion
+	c.coverage, c.mayLackEntries, c.markedVersion, c.lastMember = stored.Coverage, stored.MayLackEntries, stored.MarkedVersion, stored.LastMember
 	c.branchID.Store(r.state.Lineage.BranchID)
 	for _, pending := range stored.Pending {
 		if err := pending.getRecord().validateRecord(r.getBlockCount()); err != nil {

@@ -41,4 +41,6 @@ type CopyStatus struct {
 	Lineage        Lineage
 	// LastValue is not before the stamp of any block.
 	LastValue diskrecord.Stamp
+	// LastMember is the last incarnation in which the copy has known itself to be a member of the log, or zero.
+	LastMember ids.Incarnation
 }

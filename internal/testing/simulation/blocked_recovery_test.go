@@ -95,6 +95,7 @@ func runSilentVolumeCluster(t *testing.T, test func(*testing.T, silentVolumeClus
 		time.Sleep(time.Minute)
 		b.api = startAPINetwork(c).newClient(&sendGate{}, survivor)
 		c.RequireNoError(getError(b.api.RecoverGroups(t.Context(), &evacv1.RecoverGroupsRequest{})))
+		c.DisableRelays()
 		c.BlockLink(survivor, current)
 		test(t, silentVolumeCluster{b, survivor, current})
 	})
