@@ -192,7 +192,7 @@ func TestListedHostThatReturnsWithAForkSuppliesNoBlock(t *testing.T) {
 	runRecoveryCluster(t, clusterOptions{hostCount: 3}, func(c *recoveryCluster) {
 		c.leaveOutdatedSurvivor()
 		forkedFiles := c.hosts[1].diskFS
-		c.hosts[1].diskFS, c.hosts[2].diskFS = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		c.hosts[1].diskFS, c.hosts[2].diskFS = newDiskVolume(), newDiskVolume()
 		c.requireRecovery(c.hosts[0])
 		c.startHosts(c.hosts...)
 		device := c.attachNextWriter(c.hosts[0])
@@ -377,7 +377,7 @@ func TestRecoverySalvagesTheLastCopy(t *testing.T) {
 		t.Run(damage, func(t *testing.T) {
 			runRecoveryCluster(t, clusterOptions{hostCount: 3}, func(c *recoveryCluster) {
 				device, holder := c.attachNextWriter(c.hosts[1]), c.hosts[0]
-				c.writeCommittedBlock(device, 0, 1)
+				c.writeBlock(device, 0, 1) // It is pending at the table commit.
 				holder.service.GetEngine().RequestTableCommit()
 				time.Sleep(time.Second)
 				c.writeCommittedBlock(device, 1, 2)

@@ -10,8 +10,11 @@ import (
 	"evac/internal/format/wire"
 )
 
-// maxDescribedCoverageBytes is the part of descriptionBaseBytes that the holes may take.
-const maxDescribedCoverageBytes = 512
+// These bound the parts of descriptionBaseBytes that the holes and the stamps of the pending entries may take.
+const (
+	maxDescribedCoverageBytes = 384
+	maxDescribedPendingCount  = 6
+)
 
 // pendingEntry is a log entry that is stored and not applied. It is immutable, and owns the slots of Rows.
 type pendingEntry struct {
@@ -33,6 +36,8 @@ type storedCopy struct {
 	IsConverting   bool               `cbor:"4,keyasint,omitempty"`
 	MarkedVersion  diskrecord.Version `cbor:"30,keyasint,omitzero"`
 	LastMember     ids.Incarnation    `cbor:"31,keyasint,omitempty"`
+	// PendingStamps replaces Pending in a description.
+	PendingStamps []diskrecord.Stamp `cbor:"32,keyasint,omitempty"`
 }
 
 func (p *pendingEntry) getRecord() *record {
@@ -132,11 +137,28 @@ func (s *storedCopy) abbreviateForDescription() *storedCopy {
 		return nil
 	}
 	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true, IsConverting: s.IsConverting, LastMember: s.LastMember}
+	for _, pending := range s.Pending[max(len(s.Pending)-maxDescribedPendingCount, 0):] {
+		abbreviated.PendingStamps = append(abbreviated.PendingStamps, pending.Interval.Through)
+	}
 	if len(wire.Encode(s.Coverage)) > maxDescribedCoverageBytes {
 		holes := s.Coverage.Holes
 		abbreviated.Coverage.Holes = coverage.NewSet(holes[0].First, holes[len(holes)-1].End, holes.GetBounds())
 	}
 	return abbreviated
+}
+
+// restorePendingEntries takes the entries that a description only names from the journal records before it. It accepts a nil receiver.
+func (s *storedCopy) restorePendingEntries(records []*record, recordNumber uint64) {
+	for index := 0; s != nil && index < len(s.PendingStamps); index++ {
+		for _, content := range slices.Backward(records) { // A repeated delivery has replaced the earlier one.
+			if content.Number <= recordNumber && content.Copy != nil && content.Copy.Entry.Through == s.PendingStamps[index] {
+				s.Pending = append(s.Pending, pendingEntry{
+					Interval: content.Copy.Entry, Ranges: content.Ranges, Rows: content.Rows, Blocks: content.Blocks, Data: slices.Clone(content.data), Nonce: content.Nonce,
+				})
+				break
+			}
+		}
+	}
 }
 
 // loadCopy takes a replica's element of the manifest, which may be nil. No other goroutine has the replica.

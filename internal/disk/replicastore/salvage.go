@@ -127,6 +127,7 @@ func (e *Engine) loadOrphan(d directory, current *journal, identity replicaIdent
 		return nil, err
 	}
 	replica.state = description.State
+	description.Copy.restorePendingEntries(records, description.RecordNumber)
 	if err := replica.loadTable(description); err != nil {
 		return nil, err
 	}
