@@ -5,11 +5,10 @@ GOLANGCI_LINT := .tools/golangci-lint
 SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI,RAPID_SEED env "PATH=$$PATH")
 # The seed of the property tests. RAPID_SEED=0 selects a random one.
 export RAPID_SEED ?= 1
-list-importers = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*$(1)/ { print $$1 }')
-SINGLE_THREAD_PACKAGES = $(call list-importers,racetest)
+SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
 SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
 
-.PHONY: build demo check test lint unit-test simulation-test cluster-test known-bugs-test aws-test test-packages generate release clean
+.PHONY: build demo check test lint unit-test simulation-test cluster-test known-bugs-test aws-test pause-benchmark test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -35,7 +34,7 @@ unit-test: test-packages
 # Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
 # each kind runs that way.
 simulation-test: test-packages
-	go test -timeout 20m ./internal/testing/simulation
+	go test -timeout 20m ./internal/testing/simulation ./internal/disk/diskservice
 	scripts/build-replayable-simulation .tools/simulation
 	scripts/run-simulation .tools/simulation .tools/failed-seeds 1 200 >.tools/seeds.txt || { cat .tools/seeds.txt; exit 1; }
 	@echo "200 seeds passed; each repeated seed must have the same log"
@@ -53,12 +52,16 @@ cluster-test: test-packages
 known-bugs-test: build test-packages
 	$(SUDO) go test -count 1 -parallel 4 -timeout 60m ./test/bugs -binary-directory $(CURDIR)/bin
 
-# Runs the AWS provider and the AWS hook against the emulator moto. Needs micromamba.
+# Checks the promise that the pause of a migration is under 200 ms. It needs an idle machine.
+pause-benchmark: test-packages
+	$(SUDO) go test -tags cluster -count 1 -run '^$$' -bench Pause ./test/cluster
+
+# Runs the AWS provider, the OpenTofu module and the AWS hook against the emulator moto. Needs micromamba.
 aws-test: .tools/aws
-	EVAC_TEST_AWS=1 PATH="$(CURDIR)/.tools/aws/bin:$$PATH" go test -count 1 -run '^TestMoto' $(call list-importers,motoserver)
+	EVAC_TEST_AWS=1 PATH="$(CURDIR)/.tools/aws/bin:$$PATH" go test -tags aws -count 1 ./packaging/hooks ./internal/control/poolcontrol/provider/aws ./cmd/evac-provider-aws
 
 .tools/aws:
-	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge moto flask flask-cors awscli jq
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge moto flask flask-cors awscli jq opentofu terraform-provider-aws
 
 test-packages:
 	@$(SUDO) scripts/install-test-packages
