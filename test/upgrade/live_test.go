@@ -201,8 +201,8 @@ func checkLiveUpgrade(t *testing.T, previousDirectory string, timing restartTimi
 	c.checkEarlyStarts()
 	c.waitForWrites(ctx)
 
-	c.installRelease(sandboxtest.GetBinaryPath(""))
 	lateHost := c.readVM("vm-0").Host
+	c.installRelease(sandboxtest.GetBinaryPath(""))
 	killTime := time.Now()
 	c.restartNodes(lateHost, timing)
 	c.waitForWrites(ctx)
