@@ -99,6 +99,7 @@ func newScenarioRun(t *testing.T, sequences map[string]string) *scenarioRun {
 	t.Cleanup(func() {
 		r.crashHosts(slices.Collect(maps.Values(r.hosts)))
 		r.network.Close()
+		time.Sleep(time.Minute) // The clock stops with this goroutine, and a closed engine does not wait for a hung read.
 	})
 	return r
 }
