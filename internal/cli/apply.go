@@ -261,7 +261,8 @@ func (s *applier) applyChanges(ctx context.Context, changes []manifest.Change, r
 	}
 	deadline := time.Now().Add(bootTimeout)
 	if err := cmp.Or(mapConcurrently(startedVMs, maxConcurrentChanges, func(vm *evacv1.VM) error {
-		return s.requireProbe(ctx, vm, s.hasDeletion, s.waitUntilRunning(ctx, vm, deadline))
+		hasFailedRollout := vm.Rollout.GetPhase() == evacv1.RolloutPhase_ROLLOUT_PHASE_FAILED
+		return s.requireProbe(ctx, vm, s.hasDeletion || hasFailedRollout, s.waitUntilRunning(ctx, vm, deadline))
 	})...); err != nil {
 		return err
 	}

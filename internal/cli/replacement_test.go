@@ -60,3 +60,20 @@ func TestApplyNeedsConsentToDestroyALostDisk(t *testing.T) {
 		service.requireChanges(t)
 	}
 }
+
+// bootFailureService has an owner that reports the guest of db as not booted.
+type bootFailureService struct{ *fleetService }
+
+func (bootFailureService) GetHost(context.Context, *evacv1.GetHostRequest) (*evacv1.GetHostResponse, error) {
+	return &evacv1.GetHostResponse{Detail: &evacv1.HostDetail{Instances: []*evacv1.Instance{{Vm: "db", Epoch: 1 << 20, Running: true, BootFailure: "no boot sector"}}}}, nil
+}
+
+func TestApplyKeepsFailingWhileTheGuestOfAFailedRolloutDoesNotBoot(t *testing.T) {
+	service := startFleetService(t, evacv1.VMState_VM_STATE_RUNNING)
+	service.vm.Host, service.vm.Spec.Driver, service.vm.Rollout = "a-0", "qemu", &evacv1.Rollout{Phase: evacv1.RolloutPhase_ROLLOUT_PHASE_FAILED}
+	startService(t, bootFailureService{service})
+	if _, message := runCommand(t, exitFailed, "apply", "-f", writeManifest(t, "driver: qemu")); !strings.Contains(message, "no boot sector") {
+		t.Errorf("the error lacks the cause: %s", message)
+	}
+	service.requireChanges(t)
+}

@@ -333,3 +333,22 @@ func TestDrainingVMMovesLiveAndStopsWithoutClients(t *testing.T) {
 		owner.Terminate()
 	})
 }
+
+func TestRolloutBeginsNoVMWhileARevokedHostHasOne(t *testing.T) {
+	runRolloutCluster(t, getFirstSeed(t), 1, func(r *rolloutCluster) {
+		revoked := getAPIHost(r.Cluster, r.apiHost)
+		moveVM(r.Cluster, subjectVM, revoked)
+		setCordoned(r.Cluster, true, listOtherHosts(r.Cluster, revoked)...)
+		r.RequireNoError(revoked.Revoke(10 * time.Minute))
+		update, result := r.newUpdate(rollout.Policy{MaxUnavailable: 1}, nil), make(chan error)
+		go func() { result <- joinResults(update.Run(r.t.Context())) }()
+		time.Sleep(20 * time.Second)
+		if vm := readSubjectVM(r.Cluster, r.api); vm.Host != revoked.Name || vm.Rollout != nil {
+			r.t.Errorf("the VM is %v, expected it on %s without a rollout", vm, revoked.Name)
+		}
+		setCordoned(r.Cluster, false, listOtherHosts(r.Cluster, revoked)...)
+		r.RequireNoError(<-result)
+		r.requireImages("v2")
+		revoked.Terminate()
+	})
+}
