@@ -1,16 +1,13 @@
 # What remains before the new disk protocol becomes the default
 
 Writes, reads, discards, growth, imports, takeovers, changes of members, fills, deletion and the closing of a dead writer's log work under
-[the switch](protocol-switch.md). [The replica's side](replica-side-gaps.md) lists its own gaps: displacement and lineage.
+[the switch](protocol-switch.md). [The replica's side](replica-side-gaps.md) lists its own gaps.
 
 ## Missing on the side of the writer, the leader and the record
 
 | Subject | What is missing |
 |---|---|
-| Conversion | [Some states](conversion.md#states-that-are-not-converted) stay unconverted, and nothing opens them without a forced recovery. |
 | Checkpoints | A checkpoint does not count for invariant 7, in the code or in the model. |
-| Forced recovery | `diskservice.Recovery` returns `ErrUnsupported`, and the record rejects `ApplyRecovery` and `SetForked`. See the next section. |
-| Imports | The mark of an unfinished import is in the record only. A forced recovery needs it in the copies and the checkpoints. |
 | Handoff | `Device.Stop` and `AttachAfterHandoff` exist, but no migration carries the final stamp. The target runs an ordinary takeover. |
 | Damage | A disk with a block that no copy has, beside one silent replica, is reported as lost as a whole. |
 | Placement | The leader ignores `diskrisk` when it rebalances, does not move a fill to a host with a shorter queue, does not delay the replacement of a small disk during migrations, and does not avoid a zone that the writer cannot reach. The forecast counts a last copy at its full size. |
@@ -18,21 +15,6 @@ Writes, reads, discards, growth, imports, takeovers, changes of members, fills, 
 | Reports | `Replica.IsLagging` reaches neither `evac status` nor the metrics. No failpoint keeps a stale device writing, which the fencing drills need. |
 | Availability | [One restarted member of two](last-member-after-a-restart.md) is not trusted. Nothing keeps the group's leader outside the log, so a crash of that host stalls writes until an election. |
 | Speed | Nothing was measured. Each entry is one message per member, is not compressed, and does not wait for the rest of its extent. A takeover sends the recovered entries also to members that have them. |
-
-## The report to a forced recovery
-
-The new protocol can fill `diskcopy.Report`, but `diskprotocol.Status` must grow:
-
-| Field | Source |
-|---|---|
-| `Acknowledged`, `Last` | `Applied`, and the last pending entry that follows it without a gap. A pending entry of a closed log counts only if `Ends` includes it; without a record it may have been discarded. |
-| `Holes` | The union of the intervals in `Coverage.Holes`. That ignores their ranges of blocks, so two copies that complete each other block by block would look insufficient. `Status` has only their number. |
-| `SizeBytes` | The engine's status has it. |
-| `FenceEpoch` | The fence is in memory only, so after a restart this is the epoch of `Last`. |
-| `IsStale` | Not a property of a copy. It follows from a record whose open log omits the host. |
-| `Lineage`, `IsImporting`, `IsForked` | Not stored yet. |
-
-`Selection.Source` and `Base` name two copies, where a merge can use any number.
 
 ## The gate
 
@@ -50,7 +32,6 @@ One run with `EVAC_SIMULATION_DISK_LOG=1` covered the files on evacuation, failu
 
 | Test | Symptom |
 |---|---|
-| `TestTwoCrashesAfterReleaseOfTwoOfFiveHostsLoseNoWrite` | It needs a forced recovery. |
 | `TestSecondSignalStartsNoDrain` | One VM does not boot while the last of five hosts stays down. A log of two members would explain it; that was not confirmed. |
 | `TestRecordedLastHolderIsNotReleasedAfterRestartWithoutVotes` | The VM never reaches the state that the test waits for. Not analyzed. |
 | `TestRecordedLastHolderIsNotReleased` | The test panics, because it finds no other host for its API calls. Not analyzed. |

@@ -63,8 +63,8 @@ Their files and their record stay as they are. Only a [forced recovery](../recov
 |---|---|
 | One replica answers, another recorded one is silent, and the record has no final stamp | The disk is reported as lost until a second answers. The first protocol waits in the same way. |
 | The copies that answer leave an interval of the history uncovered | The same, after asking every agent. |
-| An unlisted copy that may be a fork: it has another lineage, the record marks it, or it is over 512 epochs old and has no commit point | It stays quarantined until its disk is deleted. This includes harmless former copies from before a recovery. |
-| A copy with an acknowledged batch after the end, which takes two rollbacks without evidence | It stays quarantined. If the record lists it, the leader does not replace it. |
+| An unlisted copy that may be a fork: it has another lineage, the record marks it, or it is over 512 epochs old and has no commit point | It is reported as forked, and an operator can name or delete it. This includes harmless former copies from before a recovery. |
+| A copy with an acknowledged batch after the end, which takes two rollbacks without evidence | It leaves the record, and is reported as forked. |
 | A replica on a full or read-only volume | Its report counts, but it supplies no block until it can write. |
 | Files that no manifest names, and replicas whose group is unknown | They stay quarantined. |
 
@@ -73,7 +73,7 @@ Their files and their record stay as they are. Only a [forced recovery](../recov
 - The former image, and the written values in the undo log. They can repair a block that is corrupt on every replica.
 - The commit points of hosts that were silent at the decision. A late copy may therefore lose up to four batches to holes, or all its unproven blocks if it ends
   with two unproven attachments. Both are filled from the others.
-- A suspended checkpoint, which `repair` does not read. A backed replica that a recovery has adopted then has unfillable holes.
+- A suspended checkpoint, which `repair` does not read. A backed replica that a recovery has adopted then has holes until another recovery proves the checkpoint.
 
 ## Remaining risks
 

@@ -16,7 +16,6 @@ Both protocols use [one checkpoint service](one-checkpoint-service.md). The new 
   [parallel verification](last-full-replica.md) before the last full replica ends.
 - A fill uses the checkpoint and the replicas at once. The old one prefers the store, whose traffic is free between zones.
 - The record does not report which replicas lack only checkpointed writes, so `evac status` shows them as rebuilding.
-- After a forced recovery, the stored checkpoints are no source until a whole copy has uploaded a new one. That needs lineage.
 - A lost block is uploaded as corrupt only by a copy that had it. If all remaining copies have a hole for it after the latest checkpoint,
   uploads stop until the guest overwrites the block.
 
@@ -24,8 +23,6 @@ With `EVAC_SIMULATION_DISK_LOG=1`, 76 of the simulation's 90 tests of the object
 
 | Tests | Cause |
 |---|---|
-| Ten | They need a forced recovery. |
-| `TestSnapshotsOfSeveralVolumesServeNoOldData`, `TestRecoveryTrustsSnapshotsOfAllVolumes` | The VM boots although several replicas were rolled back. The file of high-water marks is missing; see below. |
 | `TestStatusReportsWhatTheStoreDoesNotProtect` | It expects a replica that is complete and still depends on the checkpoint. |
 | `TestLostDiskIsDeletedOnlyWithConsentAndKeepsItsCheckpoint` | The VM is still running a minute after all replicas were erased. Whether its checkpoint had every write was not examined. |
 
@@ -37,12 +34,8 @@ With `EVAC_SIMULATION_DISK_LOG=1`, 76 of the simulation's 90 tests of the object
   the replicas in `DiskLoad.Occupancy`.
 - A host has no backoff after a storage failure, and a draining host that will restart does not keep its files.
 
-## Recovery and rollback
+## Damage
 
-- A copy has no lineage. Copies from before and after a forced recovery would merge, so no forced recovery may be offered.
-- Only the record's replicas are sources. A quarantined copy is kept, but nothing reads it.
-- An orphan's description has the coverage, but no request salvages it.
-- There is no file of high-water marks outside the replica directory. `MayLackEntries` reports only lost journal records.
 - The scrub verifies local checksums, and does not compare digests with other replicas.
 
 ## Speed

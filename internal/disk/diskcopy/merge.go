@@ -31,7 +31,7 @@ func (m Merge) GetCheckpoint() diskrecord.Checkpoint {
 }
 
 // ComputeMerge returns the latest exact state that has every value of source, or else the state with the newest values
-// of source and of the copies in its branch. others may include source.
+// of source and of the copies in its branch. others may include source, and has the checkpoints in descending order of version.
 func ComputeMerge(source Report, others []Report) Merge {
 	for _, end := range []diskrecord.Stamp{source.Last, source.Coverage.Applied, source.LastValue} {
 		if merge := mergeThrough(source, others, end); merge.IsExact() && !end.IsBefore(source.LastValue) {
@@ -45,9 +45,11 @@ func ComputeMerge(source Report, others []Report) Merge {
 }
 
 func mergeThrough(source Report, others []Report, end diskrecord.Stamp) Merge {
-	// The replicas that reach furthest come first, because a record cannot list any number. Of the checkpoints, the latest has all.
-	others = slices.Clone(others)
-	slices.SortStableFunc(others, func(a, b Report) int { return b.LastValue.Compare(a.LastValue) })
+	// The replicas that reach furthest come first, because a record cannot list any number. The checkpoints keep their order:
+	// one from before the acceptance of an outdated record can have a later stamp than its successors.
+	replicas := slices.DeleteFunc(slices.Clone(others), Report.IsCheckpoint)
+	slices.SortStableFunc(replicas, func(a, b Report) int { return b.LastValue.Compare(a.LastValue) })
+	others = append(slices.DeleteFunc(slices.Clone(others), func(other Report) bool { return !other.IsCheckpoint() }), replicas...)
 	merge, head := Merge{End: end, Copies: []Report{source}}, source
 	head.Last = end
 	for _, other := range others {
