@@ -15,6 +15,7 @@ import (
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
@@ -126,10 +127,11 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	isLost := c.isLost(o, writer)
 	switch command, isNeeded := o.planCommand(); {
+	case isLost && !record.Lost && c.isFailureDisputed(ctx, o, record.ListHosts(), voters):
 	case isLost != record.Lost:
 		c.node.Logger.Warn("disk loss status changed", "disk", c.disk, "lost", isLost, "answers", len(statuses))
 		c.proposeChange(ctx, diskrecord.SetLost(record.GetVersion(), isLost))
-	case isNeeded:
+	case isNeeded && !c.isFailureDisputed(ctx, o, command.ListUnlistedHosts(), voters):
 		c.proposeChange(ctx, command)
 	case c.mustCloseLog(o, writer) && c.closeLog(ctx, record):
 	case o.isSettled() && (writer == writerRunning || writer == writerUnreachable || !record.Log.IsOpen()):
@@ -140,6 +142,14 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 		return min(c.passDelay, c.startRelocation(ctx, o, voters))
 	}
 	return c.passDelay
+}
+
+// isFailureDisputed reports whether other voters still hear one of hosts that stays, and has failed in the local view.
+func (c *controller) isFailureDisputed(ctx context.Context, o observation, hosts, voters []ids.HostID) bool {
+	failed := listHosts(o.selectReplicas(func(r replicaObservation) bool {
+		return slices.Contains(hosts, r.Host) && r.state.IsFailed() && !r.state.IsLeaving()
+	}))
+	return len(failed) > 0 && len(quorumcheck.ListDisputedHosts(ctx, c.node.Transport, c.node.Hosts.Liveness, voters, failed)) > 0
 }
 
 // startRelocation looks for a move in the background, so that the controller stays responsive. It returns the interval of the searches.

@@ -85,7 +85,7 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	}
 	record := f.getRecord()
 	p := &pass{
-		Filler: f, target: target, hosts: record.ListHosts(), checkpointBytes: record.Checkpoints.Latest.StoredBytes,
+		Filler: f, target: target, hosts: record.ListHosts(), fullHosts: record.ListFullHosts(), checkpointBytes: record.Checkpoints.Latest.StoredBytes,
 		situation: situation{holes: held.Holes, lost: lost, blockCount: target.GetSizeBytes() / replicastore.BlockSize},
 	}
 	if f.checkpoints.HasObjectStore() {

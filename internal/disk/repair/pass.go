@@ -16,6 +16,7 @@ import (
 	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 )
@@ -38,8 +39,8 @@ var errPlanChanged = errors.New("the rank or the sources of the fill have change
 type pass struct {
 	*Filler
 	target *replicastore.Copy
-	// hosts are those of the record's replicas, in its order.
-	hosts []ids.HostID
+	// hosts are those of the record's replicas, in its order. Those of fullHosts are reported to have every write.
+	hosts, fullHosts []ids.HostID
 	// checkpointBytes is the stored size of the latest checkpoint.
 	checkpointBytes int64
 	situation       situation
@@ -86,7 +87,7 @@ func (p *pass) refreshSituation() situation {
 	current.lifetime = node.Hosts.GetState(node.Transport.GetHost()).GetRemainingLifetime(now)
 	checkpoints := p.getRecord().Checkpoints
 	current.lostInStore, current.hasCorruptCheckpoint = p.objects.getLostBlocks(checkpoints), checkpoints.Latest.HasCorruptBlocks
-	if failure := p.checkpoints.GetReadFailure(); failure != nil {
+	if failure := p.checkpoints.GetReadFailure(); failure != nil && !objectstore.IsObjectLost(failure.Err) {
 		// The host's last request may have been long ago, so each fill tries the store.
 		current.storeFailureTime = max(min(now.Sub(failure.StartTime), now.Sub(p.startTime)), time.Nanosecond)
 	}
@@ -128,7 +129,11 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		return false, errNoSlot
 	}
 	defer release()
-	sources := []source{p.newCheckpointSource(p.situation.checkpointed, func() (linksched.Class, int) {
+	stored := p.situation.getStored()
+	if planned.retriesLostObjects {
+		stored = p.situation.checkpointed
+	}
+	sources := []source{p.newCheckpointSource(stored, func() (linksched.Class, int) {
 		priority := copyrank.SelectPriority(*r.fill.Load())
 		return priority.Class, priority.Order
 	})}
@@ -157,10 +162,8 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	if err = t.run(ctx, planned.needed, sources); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	if planned.isRepair {
-		return p.countRepairs(p.target, planned.needed) > 0, err
-	}
-	return len(planned.needed.Subtract(p.target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0, err
+	hasRepaired := (planned.isRepair || planned.retriesLostObjects) && p.countRepairs(p.target, planned.needed.Intersect(p.situation.lost)) > 0
+	return hasRepaired || len(planned.needed.Intersect(p.situation.holes).Subtract(p.target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0, err
 }
 
 func (r *runningJob) describeFill(current situation) copyrank.Copy {
@@ -180,12 +183,25 @@ func (r *runningJob) monitorPlan(ctx context.Context) error {
 		current := r.refreshSituation()
 		r.describeFill(current)
 		isReplanned := current.mayPlanDifferently(previous) && !slices.EqualFunc(jobs, current.planJobs(), job.hasSamePriority)
-		if isReplanned || !slices.Equal(r.hosts, r.getRecord().ListHosts()) {
+		if isReplanned || r.haveReplicasChanged(current) {
 			return errPlanChanged
 		}
 		previous = current
 	}
 	return nil
+}
+
+// haveReplicasChanged reports whether the record has another source, or may give the job another rank. A replica that is added
+// after the local one does neither, unless it would outlast a local copy that still lacks much.
+func (r *runningJob) haveReplicasChanged(current situation) bool {
+	record := r.getRecord()
+	hosts := record.ListHosts()
+	lackingCount := r.target.GetCoverage(diskrecord.Stamp{}).Holes.CountBlocks(current.blockCount)
+	if current.lifetime == hoststate.UnlimitedLifetime || 2*lackingCount < current.blockCount {
+		hosts = hosts[:min(len(hosts), len(r.hosts))]
+	}
+	hasNewSource := slices.ContainsFunc(record.ListFullHosts(), func(host ids.HostID) bool { return !slices.Contains(r.fullHosts, host) })
+	return !slices.Equal(hosts, r.hosts) || hasNewSource && !r.usesOnlyStore
 }
 
 // monitorSilentPeers returns errPlanChanged once a replica that has missed the poll answers, or nil when ctx ends.

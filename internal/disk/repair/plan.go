@@ -55,6 +55,8 @@ type job struct {
 	isRepair bool
 	// usesOnlyStore spares the links of the replicas, and the price of traffic between zones.
 	usesOnlyStore bool
+	// retriesLostObjects is set for the only job that reads them.
+	retriesLostObjects bool
 }
 
 func (j job) hasSamePriority(other job) bool {
@@ -66,8 +68,7 @@ func (s situation) planJobs() (jobs []job) {
 	boundaries := s.listBoundaries()
 	for index := len(boundaries) - 1; index > 0; index-- {
 		part := s.holes.Intersect(coverage.NewDiskSet(coverage.Interval{After: boundaries[index-1], Through: boundaries[index]}))
-		lostPart := part.Intersect(s.checkpointed).Intersect(s.lostInStore)
-		for _, needed := range []coverage.Set{lostPart, part.Subtract(lostPart)} {
+		for _, needed := range s.splitByBlocks(part) {
 			if !s.hasSource(needed) {
 				continue
 			}
@@ -83,7 +84,34 @@ func (s situation) planJobs() (jobs []job) {
 	if s.hasSource(s.lost) {
 		jobs = append(jobs, job{needed: s.lost, rank: s.computeRank(s.lost), isRepair: true})
 	}
+	// The store may have an object again. Its reads must not delay anything else.
+	if retried := s.holes.Union(s.lost).Intersect(s.checkpointed).Intersect(s.lostInStore); len(retried) > 0 {
+		jobs = append(jobs, job{needed: retried, rank: copyrank.Surplus, usesOnlyStore: true, retriesLostObjects: true})
+	}
 	return jobs
+}
+
+// splitByBlocks divides a part without a boundary, the most endangered blocks first: those of lost objects, and those of a first
+// copy that its longest-lived sources lack.
+func (s situation) splitByBlocks(part coverage.Set) []coverage.Set {
+	lost := part.Intersect(s.checkpointed).Intersect(s.lostInStore)
+	rest := part.Subtract(lost)
+	if s.computeRank(rest) != copyrank.First {
+		return []coverage.Set{lost, rest}
+	}
+	var longest time.Duration
+	for _, p := range s.peers {
+		if len(rest.Intersect(p.covered)) > 0 {
+			longest = max(longest, p.lifetime)
+		}
+	}
+	endangered := rest
+	for _, p := range s.peers {
+		if !copyrank.Outlasts(longest, p.lifetime) {
+			endangered = endangered.Subtract(p.covered)
+		}
+	}
+	return []coverage.Set{lost, endangered, rest.Subtract(endangered)}
 }
 
 // planJob takes a part without a boundary. One that the store has follows the first two copies of every other, because the replica
@@ -101,8 +129,11 @@ func (s situation) planJob(needed coverage.Set) job {
 }
 
 func (s situation) isInStore(needed coverage.Set) bool {
-	return len(needed.Subtract(s.checkpointed.Subtract(s.lostInStore))) == 0
+	return len(needed.Subtract(s.getStored())) == 0
 }
+
+// getStored returns what the intact objects of the checkpoint cover.
+func (s situation) getStored() coverage.Set { return s.checkpointed.Subtract(s.lostInStore) }
 
 // listBoundaries returns, in ascending order, the stamps at which the holes or the set of their sources change.
 func (s situation) listBoundaries() (boundaries []diskrecord.Stamp) {
@@ -126,7 +157,7 @@ func (s situation) listBoundaries() (boundaries []diskrecord.Stamp) {
 }
 
 func (s situation) hasSource(needed coverage.Set) bool {
-	return len(needed.Intersect(s.checkpointed)) > 0 ||
+	return len(needed.Intersect(s.getStored())) > 0 ||
 		slices.ContainsFunc(s.peers, func(p peer) bool { return len(needed.Intersect(p.covered)) > 0 })
 }
 

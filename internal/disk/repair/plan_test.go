@@ -69,6 +69,12 @@ func TestJobsFollowTheLastingCopiesOfEachPart(t *testing.T) {
 			},
 			[]string{"0-90 rank 0"},
 		},
+		"the blocks that only the earlier deadline has are a job of their own": {
+			situation{holes: whole, lifetime: staying, peers: []peer{
+				makePeer(0, 90, time.Minute), {covered: makeStamps(0, 90).SelectBlocks(0, 50), hasAnswered: true, lifetime: time.Hour},
+			}},
+			[]string{"0-90 rank 0", "0-90 rank 0"},
+		},
 		"only a leaving host has the later writes": {
 			situation{holes: whole, lifetime: staying, peers: []peer{makePeer(0, 40, staying), makePeer(0, 90, time.Minute)}},
 			[]string{"40-90 rank 0", "0-40 rank 1"},
@@ -83,7 +89,7 @@ func TestJobsFollowTheLastingCopiesOfEachPart(t *testing.T) {
 		},
 		"a lost object has no other copy": {
 			situation{holes: whole, lifetime: staying, checkpointed: whole, lostInStore: whole.SelectBlocks(5, 9), peers: []peer{makePeer(0, 90, time.Minute)}},
-			[]string{"0-90 rank 0", "0-90 rank 2 store"},
+			[]string{"0-90 rank 0", "0-90 rank 2 store", "0-90 rank 3 store"},
 		},
 		"a short failure of the store uses no lasting replica": {
 			situation{holes: whole, lifetime: staying, checkpointed: whole, storeFailureTime: time.Second, peers: []peer{makePeer(0, 90, staying)}},

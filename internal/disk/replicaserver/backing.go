@@ -61,7 +61,9 @@ func (t *tracker) mustVerifyObjects(status replicastore.CopyStatus, record diskr
 	})
 	hasRevokedCopy := slices.ContainsFunc(record.ListHosts(), func(host ids.HostID) bool { return hosts.GetState(host).Deadline.After(now) })
 	isEndangered := hasRevokedCopy && !hasLastingCopy && !record.Checkpoints.GetUsableStamp().IsZero()
-	return isEndangered && slices.Index(staying, t.host) == 0 && t.estimateFetchTime(status, record) > diskprotocol.MaxAwaitedFetchTime
+	index := slices.Index(staying, t.host)
+	isResponsible := index == 0 || index == 1 && record.Checkpoints.NeedsRewrite // The blocks of a lost object need two copies.
+	return isEndangered && isResponsible && t.estimateFetchTime(status, record) > diskprotocol.MaxAwaitedFetchTime
 }
 
 // startBackingTasks confirms the checkpoint of a copy that has holes, and has its objects read if that is due.

@@ -162,6 +162,16 @@ func (t *tracker) collectUnlistedCopy(ctx context.Context, local *replicastore.C
 	return err
 }
 
+// isFailedCopyUnneeded reports whether a copy that cannot even be read would be deleted whatever it has.
+func (t *tracker) isFailedCopyUnneeded(ctx context.Context) bool {
+	record, err := t.config.Node.ReadRecord(ctx, t.disk)
+	if err != nil || record.HasReplica(t.host) || slices.Contains(record.ForkedHosts, t.host) {
+		return errors.Is(err, diskprotocol.ErrDiskLost)
+	}
+	evidence, _ := t.confirmRedundancy(ctx, t.disk, record, removal.MinRemainingCopyCount)
+	return len(evidence.VerifiedHosts) >= removal.MinRemainingCopyCount
+}
+
 // mayReturn reports whether the leader may list the copy again, which then needs only the writes that it has missed.
 func (t *tracker) mayReturn(record diskrecord.Record) bool {
 	isStaying := !t.config.Node.Hosts.GetState(t.host).IsLeaving() || t.isReturning.Load()

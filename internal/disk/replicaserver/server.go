@@ -188,7 +188,7 @@ func (s *Server) GetUsage() Usage {
 		if t == nil || !t.isUndeletable.Load() {
 			usage.Replicas = append(usage.Replicas, replica.GetDisk())
 		}
-		if t == nil || t.isQuarantined.Load() {
+		if t == nil || t.isQuarantined.Load() && !t.isUndeletable.Load() {
 			usage.Quarantined = append(usage.Quarantined, replica.GetDisk())
 		}
 		usage.DamagedExtents += replica.GetDamagedExtentCount()

@@ -207,6 +207,12 @@ func (t *tracker) removeIfUnused() bool {
 // reconcileCopy performs one step, and returns the delay until the next.
 func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 	local, err := t.engine.GetCopy(t.disk)
+	if err == nil {
+		_, err = local.GetStatus()
+	}
+	if errors.Is(err, replicastore.ErrStorageFailed) {
+		t.isUndeletable.Store(t.isFailedCopyUnneeded(ctx))
+	}
 	if err != nil {
 		return 0, err
 	}

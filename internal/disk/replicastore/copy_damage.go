@@ -8,8 +8,12 @@ import (
 	"evac/internal/disk/coverage"
 )
 
-// maxInspectedExtentCount bounds the entry pages that one call of CloseOverwrittenHoles reads.
-const maxInspectedExtentCount = 1024
+const (
+	// maxInspectedExtentCount bounds the entry pages that one call of CloseOverwrittenHoles reads.
+	maxInspectedExtentCount = 1024
+	// closedRunBlockCount is the unit in which it closes a hole, so that scattered writes do not fragment the set.
+	closedRunBlockCount = ExtentBlockCount / 4
+)
 
 // VerifyExtent reads every block of extent, and updates whether it counts as damaged. It returns the lost blocks, each with
 // the stamps up to the highest of their bounds.
@@ -85,7 +89,7 @@ func (c *Copy) FindStoredExtent(first int64) (extent, dataBytes int64, isFound b
 // VerifyIndex is Replica.VerifyIndex.
 func (c *Copy) VerifyIndex() error { return c.replica.VerifyIndex() }
 
-// CloseOverwrittenHoles closes the holes that no longer matter, because all their blocks in an extent have later values. Such
+// CloseOverwrittenHoles closes the holes that no longer matter, because all their blocks in a part of an extent have later values. Such
 // a hole otherwise outlasts the last copy that could fill it.
 func (c *Copy) CloseOverwrittenHoles(ctx context.Context) error {
 	view := c.getCommittedView(diskrecord.Stamp{})
@@ -111,10 +115,13 @@ func (c *Copy) CloseOverwrittenHoles(ctx context.Context) error {
 		}
 		first := extent * ExtentBlockCount
 		for _, region := range holes.SelectBlocks(first, first+ExtentBlockCount) {
-			earliest := slices.MinFunc(stamps[region.First-first:region.End-first], diskrecord.Stamp.Compare)
-			closed = closed.AppendRegion(region.First, region.End, slices.DeleteFunc(slices.Clone(region.Stamps), func(hole coverage.Interval) bool {
-				return earliest.IsBefore(hole.Through)
-			}))
+			for start := region.First; start < region.End; start += closedRunBlockCount {
+				end := min(start+closedRunBlockCount, region.End)
+				earliest := slices.MinFunc(stamps[start-first:end-first], diskrecord.Stamp.Compare)
+				closed = closed.AppendRegion(start, end, slices.DeleteFunc(slices.Clone(region.Stamps), func(hole coverage.Interval) bool {
+					return earliest.IsBefore(hole.Through)
+				}))
+			}
 		}
 	}
 	if len(closed) == 0 {

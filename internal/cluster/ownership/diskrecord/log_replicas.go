@@ -25,6 +25,14 @@ func ForgetReplica(expected Version, host ids.HostID) Command {
 	return Command{Operation: operationForgetReplica, Expected: expected, Hosts: []ids.HostID{host}}
 }
 
+// ListUnlistedHosts returns the replicas that c removes from a record with Log.IsEnabled.
+func (c Command) ListUnlistedHosts() []ids.HostID {
+	if c.Operation == operationDeleteReplicas || c.Operation == operationForgetReplica {
+		return c.Hosts
+	}
+	return nil
+}
+
 // ListLeavingHosts returns the hosts of the replicas that have IsLeaving set.
 func (r Record) ListLeavingHosts() []ids.HostID {
 	return r.selectHosts(func(replica Replica) bool { return replica.IsLeaving })
