@@ -86,6 +86,9 @@ func (r *Receiver) updateFill(disk ids.VMID, fill copyrank.Copy) copyrank.Copy {
 		for _, other := range disks {
 			firstCopies = append(firstCopies, r.fills[other])
 		}
+		if len(firstCopies) == 1 { // A burst of guest traffic must not make it yield to no other copy on this link.
+			firstCopies[0].NeededTime = r.node.EstimateLinkTime(fill.RemainingBytes)
+		}
 		fill.IsLate = slices.Contains(copyrank.FindLateCopies(firstCopies), slices.Index(disks, disk))
 	}
 	return fill
