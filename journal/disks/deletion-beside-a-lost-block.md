@@ -17,3 +17,9 @@ An inventory is the coverage without the blocks that are known to be lost. It re
 while another reports damage or a hole that it cannot fill. The leader compares before it changes the record, and the host again before it deletes its files.
 
 The deleted replica's pending entries count as its writes unless the record discards them. The model has that rule, and the mutation `remove-with-pending-entry` loses a write.
+
+## An I/O error is no proof
+
+The first inventory also omitted the blocks whose reads fail. In `TransientReadErrorsAreNotStoredAsCorruption` all three holders return EIO for 20 s under a drain. Their inventories were
+empty, two empty successors included them, and the record dropped all three. `Inventory.Unreadable` now keeps such blocks among those that the successors must have. The cost is that a
+bad sector with the only value of a block keeps its host from being released until the guest overwrites the block.

@@ -29,3 +29,15 @@ the detector and 34 with it, 14 of those on the same commit. In those 34 the rep
 
 Two causes are possible by reading. The loss is reported only after the copy, so nothing keeps the full replicas while one slow verifier uses up the margin. Or a fetch of a range of extents
 fails as a whole, so that the damaged object blocks its intact neighbours. Neither has been shown.
+
+## Under the log
+
+A replica whose holes are all in the latest checkpoint counts for invariant 7 while the store has lately listed every object. The model got that rule first, and its mutation
+`remove-beside-older-checkpoint` loses a write. The record checks `NeedsRewrite` when it applies the deletion, so a report of a lost object keeps the full replicas even if the leader's poll is older.
+
+Both possible causes above are excluded. A verifier's finding is committed before any block is copied, and the full replica stays until 5 s before its deadline while objects are unread. A
+range that fails is halved until one extent fails alone.
+
+The blocks of a lost object are a job of their own, with the rank of a first copy. The first version of that job still had the checkpoint among its sources, and lost the disk in each of three runs of the
+scenario `DamagedObjectIsFoundBeforeLastFullReplicaLeaves`. The damage was found 13.6 s after the notice. The store's source then claimed the extents, and spent the link on reads that failed: two of
+four extents arrived in 17 s. The job now uses only the replicas, and a last job tries the store again. RUNS
