@@ -145,6 +145,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Disk replication: one chain of batches per disk](disks/disk-replication.md)
 - [Review of the disk engine](disks/disk-review.md)
 - [Disks that share their replica hosts](disks/disks-that-share-hosts.md)
+- [Giving up a copy, and moving a fill, under the log](disks/displacement-without-a-role.md)
 - [A leader removed the only replica that the writer reached](disks/disputed-replicas.md)
 - [An attachment to a lost disk](disks/final-stamp.md)
 - [Repair from replicas that have left the set](disks/former-copies.md)

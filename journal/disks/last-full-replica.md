@@ -40,4 +40,4 @@ range that fails is halved until one extent fails alone.
 
 The blocks of a lost object are a job of their own, with the rank of a first copy. The first version of that job still had the checkpoint among its sources, and lost the disk in each of three runs of the
 scenario `DamagedObjectIsFoundBeforeLastFullReplicaLeaves`. The damage was found 13.6 s after the notice. The store's source then claimed the extents, and spent the link on reads that failed: two of
-four extents arrived in 17 s. The job now uses only the replicas, and a last job tries the store again. RUNS
+four extents arrived in 17 s. The job now uses only the replicas, and a last job tries the store again.

@@ -104,7 +104,7 @@ func (o observation) isComplete(r replicaObservation) bool {
 	} else if r.isMissing || !o.receivesWrites(r) {
 		return false
 	}
-	isRefuted := r.status.HoleCount > 0 && !r.status.IsBackedBy(o.record.Checkpoints) && !r.status.HasOnlyBlockHoles
+	isRefuted := r.status.HoleCount > 0 && !r.status.IsBackedBy(o.record.Checkpoints) && !r.status.HasOnlyShortHoles
 	isCheckpointed := o.record.Checkpoints.CanReplaceWritesThrough(r.status.Backing.Stamp) && !r.status.Backing.HasStoreFailed
 	return r.Complete && !isRefuted || o.hasHistory(r) || isCheckpointed && !r.status.Applied.IsBefore(o.record.Log.Start)
 }
@@ -183,7 +183,8 @@ func (o observation) hasHistory(r replicaObservation) bool {
 }
 
 func (o observation) lacksOnlyLostBlocks(r replicaObservation) bool {
-	isFilled := r.status.HoleCount == 0 && r.status.IsDamaged || r.status.HasOnlyBlockHoles && r.status.IsFillBlocked
+	haveAllAnswered := len(o.selectReplicas(replicaObservation.hasAnswered)) == len(o.replicas)
+	isFilled := r.status.HoleCount == 0 && r.status.IsDamaged || r.status.HasOnlyLostBlocksAsHoles(haveAllAnswered)
 	return isFilled && !r.status.Applied.IsBefore(o.record.Log.Start)
 }
 

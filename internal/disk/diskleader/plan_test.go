@@ -45,8 +45,9 @@ func makeObservation(t *testing.T, descriptions ...string) observation {
 				},
 				"lost-block": func() {
 					r.status.HoleCount, r.status.CompleteThrough, r.status.Applied = 1, diskrecord.Stamp{}, testStart
-					r.status.HasOnlyBlockHoles, r.status.IsFillBlocked = true, true
+					r.status.HasOnlyBlockHoles, r.status.HasOnlyShortHoles, r.status.IsFillBlocked = true, true, true
 				},
+				"long-hole":   func() { r.status.HasOnlyShortHoles = false },
 				"abandoned":   func() { r.isAbandoned = true },
 				"recent":      func() { r.isNoticeRecent = true },
 				"empty":       func() { r.status.StoredBytes = 0 },
@@ -184,6 +185,8 @@ func TestUnavailability(t *testing.T) {
 		"filling blocked,filling,failed":        {false, false},
 		"filling blocked,missing,failed":        {true, true},
 		"filling blocked,filling blocked":       {true, true},
+		"lost-block long-hole,failed":           {true, true},
+		"lost-block long-hole":                  {false, false},
 		"lost-block,lost-block,failed":          {false, false},
 		"outside,outside,failed,failed,missing": {false, true},
 	} {

@@ -114,6 +114,6 @@ func findHead(status diskprotocol.Status, log diskrecord.Log) diskrecord.Stamp {
 func (s Statuses) IsHistoryMissing(record diskrecord.Record) bool {
 	return len(record.Replicas) > 0 && !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
 		status, hasAnswered := s[replica.Host]
-		return hasAnswered && (!status.IsFillBlocked || status.HasOnlyBlockHoles)
+		return hasAnswered && (!status.IsFillBlocked || status.HasOnlyLostBlocksAsHoles(len(s) == len(record.Replicas)))
 	})
 }

@@ -60,6 +60,14 @@ type Status struct {
 	RolledBackFrom diskrecord.Stamp `cbor:"15,keyasint,omitzero"`
 	// HasOnlyBlockHoles reports that fills have reached the end of the disk for every hole, and have left out some blocks.
 	HasOnlyBlockHoles bool `cbor:"51,keyasint,omitempty"`
+	// HasOnlyShortHoles reports that those blocks are too few in a row to be the rest of an interrupted fill.
+	HasOnlyShortHoles bool `cbor:"52,keyasint,omitempty"`
 	// Backing is zero without a hole.
 	Backing Backing `cbor:"50,keyasint,omitzero"`
+}
+
+// HasOnlyLostBlocksAsHoles reports whether the replica's holes are single blocks that no source has supplied. While another
+// replica is silent, a whole extent may only be waiting for it.
+func (s Status) HasOnlyLostBlocksAsHoles(haveAllAnswered bool) bool {
+	return s.IsFillBlocked && (s.HasOnlyShortHoles || s.HasOnlyBlockHoles && haveAllAnswered)
 }

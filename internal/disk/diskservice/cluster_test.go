@@ -30,6 +30,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskclient"
@@ -160,6 +161,7 @@ func (c *testCluster) startHost(host *testHost) {
 	c.requireSuccess(err)
 	directory := c.members.Join(membership.Member{ID: host.id, Name: host.name, Zone: host.zone, Cordoned: host.isCordoned})
 	monitor := liveness.New(peers, ids.New[ids.Incarnation]())
+	quorumcheck.Serve(peers, monitor)
 	groups, err := multiraft.Open(multiraft.Config{
 		FS: host.groupFS, Directory: "/groups", Transport: peers, Liveness: monitor, Logger: logger,
 		Machines: map[ids.GroupKind]multiraft.Machine{ids.KindDisk: diskrecord.Type.GetMachine()},

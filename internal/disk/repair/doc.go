@@ -9,9 +9,9 @@
 //     last as long as the local one, and that have the part or precede the local replica in the record. A checkpoint that
 //     has the part counts as one more, and makes it at most a third copy. The extents of a lost object are a part of their own.
 //  3. The part with the lowest rank goes first, and among equal ranks the latest, which is the smallest. Lost blocks go last.
-//  4. All sources of that part supply it at once, each as fast as it can. A new replica takes from the store alone what that
-//     has, unless the store fails. Package copyrank turns the rank into a slot on
-//     both hosts and a priority on their links. A change of the rank or of the sources ends the pass.
+//  4. All sources of that part supply it at once, each as fast as it can, and first the blocks that no longer-lived one has.
+//     A new replica takes from the store alone what that has, unless the store fails. Package copyrank turns the rank into
+//     a slot on both hosts and a priority on their links. A change of the rank or of the sources ends the pass.
 //
 // Each answer is durable together with the holes that it closes, so an interrupted pass loses only the answers in flight.
 //

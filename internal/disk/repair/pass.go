@@ -139,7 +139,10 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	})}
 	for _, other := range p.situation.peers {
 		if !planned.usesOnlyStore {
-			sources = append(sources, source{covered: other.covered, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) }})
+			sources = append(sources, source{
+				covered: other.covered, preferred: p.situation.selectEndangered(planned.needed, other.lifetime),
+				connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) },
+			})
 		}
 	}
 	var monitor sync.WaitGroup
@@ -222,7 +225,11 @@ func (r *runningJob) monitorSilentPeers(ctx context.Context) error {
 // getPriority returns that of the stream from host. On the uplink of a leaving host only a first copy outranks memory: its
 // guests have no other path, but a second copy can also be made from the first.
 func (r *runningJob) getPriority(state hoststate.State) copyrank.Priority {
-	priority := copyrank.SelectPriority(*r.fill.Load())
+	fill := *r.fill.Load()
+	if lifetime := state.GetRemainingLifetime(time.Now()); r.rank == copyrank.First && copyrank.Outlasts(lifetime, fill.TimeToDeadline) {
+		fill.TimeToDeadline = lifetime // What this source has can wait for the blocks that end earlier.
+	}
+	priority := copyrank.SelectPriority(fill)
 	if r.rank != copyrank.First && state.IsLeaving() {
 		priority.Class = linksched.ClassRepair
 	}

@@ -68,7 +68,8 @@ func (s situation) planJobs() (jobs []job) {
 	boundaries := s.listBoundaries()
 	for index := len(boundaries) - 1; index > 0; index-- {
 		part := s.holes.Intersect(coverage.NewDiskSet(coverage.Interval{After: boundaries[index-1], Through: boundaries[index]}))
-		for _, needed := range s.splitByBlocks(part) {
+		lostPart := part.Intersect(s.checkpointed).Intersect(s.lostInStore)
+		for _, needed := range []coverage.Set{lostPart, part.Subtract(lostPart)} {
 			if !s.hasSource(needed) {
 				continue
 			}
@@ -91,27 +92,14 @@ func (s situation) planJobs() (jobs []job) {
 	return jobs
 }
 
-// splitByBlocks divides a part without a boundary, the most endangered blocks first: those of lost objects, and those of a first
-// copy that its longest-lived sources lack.
-func (s situation) splitByBlocks(part coverage.Set) []coverage.Set {
-	lost := part.Intersect(s.checkpointed).Intersect(s.lostInStore)
-	rest := part.Subtract(lost)
-	if s.computeRank(rest) != copyrank.First {
-		return []coverage.Set{lost, rest}
-	}
-	var longest time.Duration
+// selectEndangered returns the part of needed that no source has which outlasts the given lifetime.
+func (s situation) selectEndangered(needed coverage.Set, lifetime time.Duration) coverage.Set {
 	for _, p := range s.peers {
-		if len(rest.Intersect(p.covered)) > 0 {
-			longest = max(longest, p.lifetime)
+		if copyrank.Outlasts(p.lifetime, lifetime) {
+			needed = needed.Subtract(p.covered)
 		}
 	}
-	endangered := rest
-	for _, p := range s.peers {
-		if !copyrank.Outlasts(longest, p.lifetime) {
-			endangered = endangered.Subtract(p.covered)
-		}
-	}
-	return []coverage.Set{lost, endangered, rest.Subtract(endangered)}
+	return needed
 }
 
 // planJob takes a part without a boundary. One that the store has follows the first two copies of every other, because the replica
@@ -184,16 +172,19 @@ func (s situation) isFarAhead(needed coverage.Set, p peer) bool {
 	return 2*needed.CountBlocks(s.blockCount) < coverage.NewDiskSet(needed.GetBounds()).Subtract(p.covered).CountBlocks(s.blockCount)
 }
 
-// computeTimeToDeadline returns the time until the last leaving source of needed ends, or hoststate.UnlimitedLifetime if none is leaving.
+// computeTimeToDeadline returns the time until the first block of needed loses its last source. If every block has a staying one, it returns
+// the time until the last leaving source ends, or hoststate.UnlimitedLifetime if none is leaving.
 func (s situation) computeTimeToDeadline(needed coverage.Set) time.Duration {
-	longest := time.Duration(-1)
+	longest, earliest := time.Duration(-1), hoststate.UnlimitedLifetime
 	for _, p := range s.peers {
-		if p.lifetime != hoststate.UnlimitedLifetime && len(needed.Intersect(p.covered)) > 0 {
-			longest = max(longest, p.lifetime)
+		if supplied := needed.Intersect(p.covered); p.lifetime != hoststate.UnlimitedLifetime && len(supplied) > 0 {
+			if longest = max(longest, p.lifetime); len(s.selectEndangered(supplied, p.lifetime)) > 0 {
+				earliest = min(earliest, p.lifetime)
+			}
 		}
 	}
-	if longest < 0 {
-		return hoststate.UnlimitedLifetime
+	if longest < 0 || earliest != hoststate.UnlimitedLifetime {
+		return earliest
 	}
 	return longest
 }

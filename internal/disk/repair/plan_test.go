@@ -69,12 +69,6 @@ func TestJobsFollowTheLastingCopiesOfEachPart(t *testing.T) {
 			},
 			[]string{"0-90 rank 0"},
 		},
-		"the blocks that only the earlier deadline has are a job of their own": {
-			situation{holes: whole, lifetime: staying, peers: []peer{
-				makePeer(0, 90, time.Minute), {covered: makeStamps(0, 90).SelectBlocks(0, 50), hasAnswered: true, lifetime: time.Hour},
-			}},
-			[]string{"0-90 rank 0", "0-90 rank 0"},
-		},
 		"only a leaving host has the later writes": {
 			situation{holes: whole, lifetime: staying, peers: []peer{makePeer(0, 40, staying), makePeer(0, 90, time.Minute)}},
 			[]string{"40-90 rank 0", "0-40 rank 1"},
@@ -142,5 +136,13 @@ func TestDeadlineIsThatOfTheLastLeavingSourceOfThePart(t *testing.T) {
 		if actual := s.computeTimeToDeadline(makeStamps(after, 99)); actual != expected {
 			t.Errorf("the part after %d has %v, expected %v", after, actual, expected)
 		}
+	}
+}
+
+func TestDeadlineIsThatOfTheMostEndangeredBlock(t *testing.T) {
+	whole := makeStamps(0, 90)
+	s := situation{peers: []peer{makePeer(0, 90, time.Minute), {covered: whole.SelectBlocks(0, 50), lifetime: time.Hour}}}
+	if endangered := s.selectEndangered(whole, time.Minute); endangered.FindBlock(0) != 50 || s.computeTimeToDeadline(whole) != time.Minute {
+		t.Errorf("%v is endangered in %v, expected the blocks from 50 on in a minute", endangered, s.computeTimeToDeadline(whole))
 	}
 }

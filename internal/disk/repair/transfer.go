@@ -33,6 +33,8 @@ type fetchFunc func(context.Context, replicastore.FillRequest) (replicastore.Off
 // source is a copy or a checkpoint that covers a part of a job.
 type source struct {
 	covered coverage.Set
+	// preferred is what it supplies first.
+	preferred coverage.Set
 	// connect returns a function that is valid until ctx ends.
 	connect func(ctx context.Context) (fetchFunc, error)
 }
@@ -63,7 +65,9 @@ type transfer struct {
 	mu sync.Mutex
 	// untried has, for each source, the needed pairs that it covers and has not been asked for.
 	untried []coverage.Set
-	claims  []*claim
+	// preferred has source.preferred for each.
+	preferred []coverage.Set
+	claims    []*claim
 	// changed is closed and replaced when a claim ends.
 	changed chan struct{}
 }
@@ -74,7 +78,7 @@ func (t *transfer) run(ctx context.Context, needed coverage.Set, sources []sourc
 	defer cancel()
 	t.changed = make(chan struct{})
 	for _, s := range sources {
-		t.untried = append(t.untried, needed.Intersect(s.covered))
+		t.untried, t.preferred = append(t.untried, needed.Intersect(s.covered)), append(t.preferred, s.preferred)
 	}
 	errs := make([]error, len(sources))
 	var activeCount atomic.Int64
@@ -169,9 +173,13 @@ func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount
 	for ctx.Err() == nil {
 		t.mu.Lock()
 		isDrained, changed := len(t.untried[index]) == 0, t.changed
-		claimed, needed := t.tryClaimLocked(index, windowExtentCount, func(*claim) bool { return true })
+		isAnyClaim := func(*claim) bool { return true }
+		claimed, needed := t.tryClaimLocked(index, t.untried[index].Intersect(t.preferred[index]), windowExtentCount, isAnyClaim)
 		if claimed == nil {
-			claimed, needed = t.tryClaimLocked(index, windowExtentCount, func(other *claim) bool {
+			claimed, needed = t.tryClaimLocked(index, t.untried[index], windowExtentCount, isAnyClaim)
+		}
+		if claimed == nil {
+			claimed, needed = t.tryClaimLocked(index, t.untried[index], windowExtentCount, func(other *claim) bool {
 				return other.owner == index || time.Since(other.startTime) < t.hedgeDelay
 			})
 		}
@@ -188,13 +196,13 @@ func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount
 	return nil, nil, context.Cause(ctx)
 }
 
-// tryClaimLocked claims the first untried blocks outside the claims that isExclusive accepts.
-func (t *transfer) tryClaimLocked(index int, windowExtentCount int64, isExclusive func(*claim) bool) (*claim, coverage.Set) {
+// tryClaimLocked claims the untried blocks from the first of candidates on that is outside the claims that isExclusive accepts.
+func (t *transfer) tryClaimLocked(index int, candidates coverage.Set, windowExtentCount int64, isExclusive func(*claim) bool) (*claim, coverage.Set) {
 	exclusive := slices.DeleteFunc(slices.Clone(t.claims), func(other *claim) bool { return !isExclusive(other) })
-	first := t.untried[index].FindBlock(0)
+	first := candidates.FindBlock(0)
 	for _, other := range exclusive {
 		if other.first <= first && first < other.end {
-			first = t.untried[index].FindBlock(other.end)
+			first = candidates.FindBlock(other.end)
 		}
 	}
 	if first == coverage.EndOfDisk {

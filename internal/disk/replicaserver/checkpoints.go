@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -101,6 +102,13 @@ func (t *tracker) getLostWrites(held coverage.Coverage) coverage.Set {
 
 func hasOnlyBlockHoles(held coverage.Coverage) bool {
 	return len(held.Holes) > 0 && held.Holes[len(held.Holes)-1].End != coverage.EndOfDisk
+}
+
+// hasOnlyShortHoles relies on fills, and the writes that replace their blocks, leaving at least a quarter of an extent.
+func hasOnlyShortHoles(held coverage.Coverage) bool {
+	return len(held.Holes) > 0 && !slices.ContainsFunc(held.Holes, func(region coverage.Region) bool {
+		return region.End-region.First >= replicastore.ExtentBlockCount/4
+	})
 }
 
 // checkpointReplica implements checkpointer.Replica.

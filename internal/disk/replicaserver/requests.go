@@ -123,7 +123,7 @@ func describeCopy(local replicastore.CopyStatus, isVerified, isFillBlocked bool)
 	status := diskprotocol.Status{
 		Incarnation: local.Incarnation, Applied: held.Applied, HoleCount: held.CountHoles(), MayLackEntries: local.MayLackEntries,
 		IsReadOnly: local.IsReadOnly, IsFillBlocked: isFillBlocked && len(held.Holes) > 0, StoredBytes: local.StoredBytes,
-		IsDamaged: local.DamagedExtentCount > 0, HasOnlyBlockHoles: hasOnlyBlockHoles(held),
+		IsDamaged: local.DamagedExtentCount > 0, HasOnlyBlockHoles: hasOnlyBlockHoles(held), HasOnlyShortHoles: hasOnlyShortHoles(held),
 	}
 	switch {
 	case !isVerified, local.DamagedExtentCount > 0:
