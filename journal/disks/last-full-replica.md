@@ -41,3 +41,5 @@ range that fails is halved until one extent fails alone.
 The blocks of a lost object are a job of their own, with the rank of a first copy. The first version of that job still had the checkpoint among its sources, and lost the disk in each of three runs of the
 scenario `DamagedObjectIsFoundBeforeLastFullReplicaLeaves`. The damage was found 13.6 s after the notice. The store's source then claimed the extents, and spent the link on reads that failed: two of
 four extents arrived in 17 s. The job now uses only the replicas, and a last job tries the store again.
+
+A silent store held claims in the same way, in 1 of 16 runs of another scenario, and two fills made no progress for 5 minutes. Beside replicas, the store now supplies only what they lack.

@@ -95,7 +95,11 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	p.pollPeers(ctx, held.Applied)
 	var failure error
 	p.situation = p.refreshSituation()
-	for _, next := range p.situation.planJobs() {
+	for _, next := range append(p.situation.planJobs(), p.situation.planFallback()) {
+		// A store that fails would delay the next attempt with a replica that has only been busy.
+		if next.isFallback && (len(next.needed) == 0 || failure != nil && p.refreshSituation().storeFailureTime > 0) {
+			break
+		}
 		switch hasGained, err := p.runJob(ctx, next); {
 		case hasGained, errors.Is(err, errPlanChanged):
 			return Progressed, nil

@@ -129,11 +129,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		return false, errNoSlot
 	}
 	defer release()
-	stored := p.situation.getStored()
-	if planned.retriesLostObjects {
-		stored = p.situation.checkpointed
-	}
-	sources := []source{p.newCheckpointSource(stored, func() (linksched.Class, int) {
+	sources := []source{p.newCheckpointSource(p.situation.selectStored(planned), func() (linksched.Class, int) {
 		priority := copyrank.SelectPriority(*r.fill.Load())
 		return priority.Class, priority.Order
 	})}
@@ -165,7 +161,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	if err = t.run(ctx, planned.needed, sources); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	hasRepaired := (planned.isRepair || planned.retriesLostObjects) && p.countRepairs(p.target, planned.needed.Intersect(p.situation.lost)) > 0
+	hasRepaired := (planned.isRepair || planned.isFallback) && p.countRepairs(p.target, planned.needed.Intersect(p.situation.lost)) > 0
 	return hasRepaired || len(planned.needed.Intersect(p.situation.holes).Subtract(p.target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0, err
 }
 

@@ -55,8 +55,8 @@ type job struct {
 	isRepair bool
 	// usesOnlyStore spares the links of the replicas, and the price of traffic between zones.
 	usesOnlyStore bool
-	// retriesLostObjects is set for the only job that reads them.
-	retriesLostObjects bool
+	// isFallback is set by planFallback.
+	isFallback bool
 }
 
 func (j job) hasSamePriority(other job) bool {
@@ -85,11 +85,28 @@ func (s situation) planJobs() (jobs []job) {
 	if s.hasSource(s.lost) {
 		jobs = append(jobs, job{needed: s.lost, rank: s.computeRank(s.lost), isRepair: true})
 	}
-	// The store may have an object again. Its reads must not delay anything else.
-	if retried := s.holes.Union(s.lost).Intersect(s.checkpointed).Intersect(s.lostInStore); len(retried) > 0 {
-		jobs = append(jobs, job{needed: retried, rank: copyrank.Surplus, usesOnlyStore: true, retriesLostObjects: true})
-	}
 	return jobs
+}
+
+// planFallback returns the job that follows if no other has gained anything. It asks the store for what the replicas cover and have
+// not supplied, and for the objects that were lost.
+func (s situation) planFallback() job {
+	return job{needed: s.holes.Union(s.lost).Intersect(s.checkpointed), rank: copyrank.Surplus, usesOnlyStore: true, isFallback: true}
+}
+
+// selectStored returns what the store supplies to planned. Beside replicas that is only what they lack: a silent store would
+// keep its blocks from them, and it cannot skip the extents that the missing writes have left alone.
+func (s situation) selectStored(planned job) coverage.Set {
+	if planned.isFallback {
+		return s.checkpointed
+	}
+	stored := s.getStored()
+	for _, p := range s.peers {
+		if !planned.usesOnlyStore {
+			stored = stored.Subtract(p.covered)
+		}
+	}
+	return stored
 }
 
 // selectEndangered returns the part of needed that no source has which outlasts the given lifetime.
@@ -103,7 +120,7 @@ func (s situation) selectEndangered(needed coverage.Set, lifetime time.Duration)
 }
 
 // planJob takes a part without a boundary. One that the store has follows the first two copies of every other, because the replica
-// already counts as a copy of it. Only the earliest writes come from the store alone: it cannot skip the extents that later ones leave alone.
+// already counts as a copy of it. A replica that lacks the earliest writes takes it from the store alone.
 func (s situation) planJob(needed coverage.Set) job {
 	rank := s.computeRank(needed)
 	if !s.isInStore(needed) || s.hasCorruptCheckpoint || s.storeFailureTime >= peerFillDelay {

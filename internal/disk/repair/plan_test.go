@@ -83,7 +83,7 @@ func TestJobsFollowTheLastingCopiesOfEachPart(t *testing.T) {
 		},
 		"a lost object has no other copy": {
 			situation{holes: whole, lifetime: staying, checkpointed: whole, lostInStore: whole.SelectBlocks(5, 9), peers: []peer{makePeer(0, 90, time.Minute)}},
-			[]string{"0-90 rank 0", "0-90 rank 2 store", "0-90 rank 3 store"},
+			[]string{"0-90 rank 0", "0-90 rank 2 store"},
 		},
 		"a short failure of the store uses no lasting replica": {
 			situation{holes: whole, lifetime: staying, checkpointed: whole, storeFailureTime: time.Second, peers: []peer{makePeer(0, 90, staying)}},
@@ -144,5 +144,15 @@ func TestDeadlineIsThatOfTheMostEndangeredBlock(t *testing.T) {
 	s := situation{peers: []peer{makePeer(0, 90, time.Minute), {covered: whole.SelectBlocks(0, 50), lifetime: time.Hour}}}
 	if endangered := s.selectEndangered(whole, time.Minute); endangered.FindBlock(0) != 50 || s.computeTimeToDeadline(whole) != time.Minute {
 		t.Errorf("%v is endangered in %v, expected the blocks from 50 on in a minute", endangered, s.computeTimeToDeadline(whole))
+	}
+}
+
+func TestStoreSuppliesBesideReplicasOnlyWhatTheyLack(t *testing.T) {
+	whole := makeStamps(0, 90)
+	s := situation{holes: whole, checkpointed: whole, lostInStore: whole.SelectBlocks(0, 5), peers: []peer{{covered: whole.SelectBlocks(0, 50)}}}
+	for expectedFirst, planned := range map[int64]job{0: s.planFallback(), 5: {usesOnlyStore: true}, 50: {}} {
+		if first := s.selectStored(planned).FindBlock(0); first != expectedFirst {
+			t.Errorf("the store supplies job %+v from block %d on, expected %d", planned, first, expectedFirst)
+		}
 	}
 }
