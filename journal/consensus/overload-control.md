@@ -41,5 +41,6 @@ Four agents were profiled three times each. They had about 3,000 goroutines, mos
 | Before | 40 of 60, at 15 s | Not in 113 s | 329 MiB |
 | All changes | 60 of 60, at 10 s | 20 s | 207 MiB |
 | The same with [relays](relays.md), three runs in a row | 52, 51 and 45 of 60, at 14 to 15 s; all by 22 s | 32, 32 and 43 s | 226 MiB |
+| The same with the new disk protocol, one run | 60 of 60, at 11 s | 22 s | 227 MiB |
 
-The changes were not measured alone. The load average was 145 to 233 in the last three runs, and the two builds were not timed alternately.
+The changes were not measured alone. The load average was 145 to 233 in the three runs in a row, and the two builds were not timed alternately.

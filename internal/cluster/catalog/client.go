@@ -31,7 +31,8 @@ type Client struct {
 	FS           vfs.FS
 	SettingsPath string
 
-	settings settingsCache
+	settings   settingsCache
+	viewHedges viewHedgeBudget
 	// pools is the decoded value of AddressPools in settings.
 	pools atomic.Pointer[PoolCopy]
 }

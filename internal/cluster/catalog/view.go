@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
@@ -17,6 +19,20 @@ import (
 
 // viewHedgeDelay is the time without a response after which ViewShard asks the next replica as well.
 const viewHedgeDelay = 100 * time.Millisecond
+
+// These limit the hedges of all views of a client, each of which can make a replica decode its whole shard.
+const viewHedgesPerSecond, viewHedgeBurstCount = 50, 16 * ShardCount
+
+// viewHedgeBudget is ready for use as a zero value.
+type viewHedgeBudget struct {
+	once   sync.Once
+	budget retry.Budget
+}
+
+func (b *viewHedgeBudget) trySpend() bool {
+	b.once.Do(func() { b.budget = retry.NewBudget(viewHedgesPerSecond, viewHedgeBurstCount) })
+	return b.budget.TrySpend()
+}
 
 var viewMethod = transport.Method[ViewRequest, ShardView]{Name: "catalog.view", Class: linksched.ClassControl}
 
@@ -77,7 +93,7 @@ func (c *Client) ViewShard(ctx context.Context, request ViewRequest) ShardView {
 	rand.Shuffle(len(hosts), func(a, b int) { hosts[a], hosts[b] = hosts[b], hosts[a] })
 	views := make(chan ShardView, len(hosts))
 	for pendingCount := 0; pendingCount > 0 || len(hosts) > 0; {
-		if len(hosts) > 0 {
+		if len(hosts) > 0 && (pendingCount == 0 || c.viewHedges.trySpend()) {
 			go func(host ids.HostID) {
 				view, _ := viewMethod.Call(ctx, c.Transport, host, request) // A failed call has no voters.
 				views <- view

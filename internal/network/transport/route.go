@@ -8,6 +8,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
+	"evac/internal/network/linksched"
 )
 
 const (
@@ -239,8 +240,10 @@ func (t *Transport) maintainRoute(peer ids.HostID, r *route) {
 func (t *Transport) rerouteConnections(peer ids.HostID, state routeState) (hasRelayedConnection bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for key, c := range t.connections {
-		if key.peer != peer {
+	for class := range linksched.Class(linksched.ClassCount) {
+		key := connectionKey{peer, class}
+		c := t.connections[key]
+		if c == nil {
 			continue
 		}
 		relay := ids.HostID(c.relay.Load())
