@@ -42,6 +42,19 @@ type leadership struct {
 	transferStart    time.Time
 	transferee       uint64
 	transferFailures map[uint64]time.Time
+	// suggestedHost is the argument of SuggestLeader. It applies until suggestionExpiry.
+	suggestedHost    ids.HostID
+	suggestionExpiry time.Time
+}
+
+// SuggestLeader makes a local leader of group try once to transfer its leadership to the voter on host. It does not block.
+func (n *Node) SuggestLeader(group ids.GroupID, host ids.HostID) {
+	n.postTask(func() {
+		if r := n.replicas[group]; r != nil && r.isLeader() {
+			r.leadership.suggestedHost, r.leadership.suggestionExpiry = host, time.Now().Add(transferRetryDelay)
+			r.wakeReplica()
+		}
+	})
 }
 
 func newLeadership(term uint64) *leadership {
@@ -107,8 +120,11 @@ func (r *replica) chooseTransferee() (member, bool) {
 	self, _ := r.storage.Config.findMember(r.id)
 	mustTransfer := self.isOutgoing() || r.node.isWriteStalled()
 	var requiredHost ids.HostID
+	isSuggested := time.Now().Before(l.suggestionExpiry)
 	if !mustTransfer && r.node.localState.CanLead() {
-		if requiredHost = r.getColocationHost(); requiredHost == 0 {
+		if isSuggested {
+			requiredHost = l.suggestedHost
+		} else if requiredHost = r.getColocationHost(); requiredHost == 0 {
 			return member{}, false
 		}
 	}
@@ -118,7 +134,7 @@ func (r *replica) chooseTransferee() (member, bool) {
 		switch {
 		case m.ID == r.id, m.isOutgoing(), !r.isResponsive(m), matchIndexes[m.ID] < r.storage.Commit:
 		case !mustTransfer && rankLeader(r.node.getHostState(m.Host)) > requiredRank:
-		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !r.hasUnverifiedMember()):
+		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !isSuggested && !r.hasUnverifiedMember()):
 		case !hasFailed || time.Since(failureTime) >= transferRetryDelay:
 			return m, true
 		}

@@ -180,6 +180,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 		select {
 		case <-resync.C:
 			r.requestAudits()
+			r.moveLeadersOutOfLogs()
 			r.resolveOrphans(ctx)
 			r.removeDestroyedVMs(ctx)
 		case <-r.Groups.GetFenceSignal():
