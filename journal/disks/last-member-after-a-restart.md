@@ -1,22 +1,12 @@
-# A log of two members is unavailable after one loss and one restart
+# A log of two members, after one loss and one restart
 
 ## Problem
 
-`TestRandomFaults` in `diskservice` fails a seed if the disk stays unavailable although the running hosts together have every acknowledged block. One state breaks that
-rule by design. The log is open, its writer is gone, and at most one member is left, which has restarted. Its files could be a rollback, so it cannot deny a later entry.
+A takeover trusts no single restarted member, because its files could be a rollback. So a log of two members was unavailable after one permanent loss and one
+restart. The first protocol has that limit too, but it keeps a silent replica for 1.5 s, and the new one only for 200 ms. Five of 1,200 seeds of `TestRandomFaults` ended
+that way after a single loss. `TestSecondSignalStartsNoDrain`, which crashes five hosts half a second apart, failed under the new protocol and passed with the fix below.
 
-Of 1,200 seeds, each with 40 faults on seven hosts, 30 ended with an unavailable disk:
-
-| Hosts destroyed or rolled back | Members of the log | Left | Seeds |
-|---|---|---|---|
-| 1 | 2 | 1, restarted | 5 |
-| 2 or 3 | 2 | 1, restarted | 20 |
-| 2 | 2 | 0 | 1 |
-| 2 or 3 | 3 | 1, restarted | 3 |
-| 3 | | No host has some block | 1 |
-
-The first row matters: it takes one permanent loss. The first protocol has the same limit for a disk with two replicas. But the new one removes a member after
-200 ms instead of 1.5 s, and keeps it out for a second or more, so its logs have two members more often. That rate was not measured.
+Any write that only two hosts know of has this weakness. A third party must know at least its stamp.
 
 ## Options
 
@@ -24,8 +14,35 @@ The first row matters: it takes one permanent loss. The first protocol has the s
 |---|---|
 | Trust the one restarted member | Rejected. The model loses an acknowledged write after one rollback (`trust-one-restarted-member`). |
 | Count the removed replica as the second answer | Rejected. Entries have bypassed it, so it can deny none. |
-| Trust a member whose high-water mark outside the replica directory agrees | Not built. It would cover a power loss, but not the rollback of a whole data directory, unless the restart rule of the Raft groups vouches for that directory. It needs the model first. |
-| Close the log of an idle writer | Not built. A closed log needs no member. It helps only idle disks. |
-| Leave it to a forced recovery | For now, although the new protocol has none yet. |
+| Trust a member whose high-water mark agrees | Rejected. A rollback of the whole data directory restores the mark too. |
+| Trust a member whose keeper remembers its position | Not built. It covers an agent's restart, but no power loss. |
+| Close the log of an idle writer | Not built. It helps only idle disks, and delays the next write. |
+| Add a spare with every removal | Rejected on paper. Each pause of 200 ms would reserve and fill a whole disk, and a full cluster has no spare. |
+| Let the disk's Raft group witness each commit | Built, as the commit limit. |
 
-The test accepts exactly this state, and only if at least as many hosts were destroyed or rolled back as the log has other members. It logs each such seed.
+## The commit limit
+
+While `Log.HasCommitLimit` is set, the writer commits an entry only after both members have it and the record has then accepted its stamp. A member that has every entry
+up to that stamp has every acknowledged one, whatever has happened to its host. A rolled-back member falls short of it, and is not trusted.
+
+- **The limit is an upper bound, not a commit point.** The first sketch advanced `Log.Start`. A delayed proposal could then have declared an entry committed that the
+  members of a later `SetLog` lack. Raising an upper bound is always safe, so the command needs no compare-and-swap and changes no version.
+- **The record comes after the members.** In parallel it would be faster, but a power loss could then leave a limit that no member has reached.
+- **It lasts 15 s,** which exceeds the 10 s until a replica outside the log is replaced. A permanent limit would put the group on the write path of every cluster that
+  has no third host. After those 15 s a log of two has the limit of the first protocol again.
+- **One host raises at most 500 limits per second,** because a zone's failure shortens a third of all logs at once. That rate is a guess, and was not measured.
+
+The cost is one Raft commit per round, and writes wait for the group during those 15 s. The first version took a round that waited for the limit for one that waited
+for hosts without a notice, and so took a removed member back at once; `TestMemberIsNeededFromItsProposalOn` failed in 44 of 60 runs.
+
+The model has the rule, and a counterexample for each of three mutations: ignoring a proposed limit, raising it after an attachment, and trusting a member before it.
+
+## Two related rules
+
+- A member that its high-water mark exposes is the one rollback that the protocol allows for. It therefore confirms another restarted member, unless that one is behind the mark too.
+- A writer that has too few members records the new incarnation of one that has restarted read-only. That member can then end the log alone.
+
+## What remains
+
+`TestRandomFaults` accepts an unavailable disk whose blocks all exist only if the log is open and at most one restarted member is left. That takes two destructive faults,
+or one beside a log that has had two members for over 15 s. [The gate's seeds](fault-seeds.md) count those cases.

@@ -154,6 +154,26 @@ func TestSilentMemberDelaysOneWriteAndReturns(t *testing.T) {
 	})
 }
 
+func TestCrashedOrPausedMemberDelaysNoWriteByOver300Milliseconds(t *testing.T) {
+	for name, stopHost := range map[string]func(*testCluster, *testHost){
+		"crashed": (*testCluster).crashHost,
+		"paused":  func(c *testCluster, host *testHost) { c.network.Isolate(host.id); host.isStalled.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+				device := c.attachDisk(c.hosts[1], 1)
+				c.writeBlock(device, 0, 7)
+				stopHost(c, c.hosts[0])
+				// The time covers the removal, the commit limit and the replacement.
+				if _, durations := c.writeForDuration(device, 20*time.Second); durations[0] > 300*time.Millisecond {
+					c.Errorf("the longest writes took %v", durations[:3])
+				}
+				c.waitUntilRecord("a spare has joined", hasThreeMembers)
+			})
+		})
+	}
+}
+
 func TestSlowReplicaIsReplacedWithoutAStorm(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
 		device := c.attachDisk(c.hosts[1], 1)
