@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 
@@ -10,19 +11,19 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
-// moveLeadersOutOfLogs hands over each VM group that the local host leads while it is a member of the log of that VM's disk. The
-// disk's group follows. A writer removes a silent member by a commit in that group, which would otherwise wait for an election.
-func (r *Reconciler) moveLeadersOutOfLogs() {
-	for _, info := range r.Groups.ListLocalGroups() {
-		if info.Group.Kind != ids.KindVM || !info.IsLeader || len(info.OutgoingVoters)+len(info.Learners) > 0 {
-			continue
-		}
-		vm, _, _ := vmrecord.Type.GetLocal(r.Groups, ids.VMID(info.Group.Key))
-		disk, _, _ := diskrecord.Type.GetLocal(r.Groups, ids.VMID(info.Group.Key))
-		if hosts := listLeadersOutsideLog(info.Leader, info.Voters, disk, r.getHostState); len(hosts) > 0 && vm.Migration == nil {
-			r.Groups.SuggestLeader(info.Group, hosts[rand.N(len(hosts))])
-		}
+// moveLeaderOutOfLog hands the group of vm over if its local leader is a member of the log of the VM's disk. The disk's group
+// follows. A writer removes a silent member by a commit in that group, which would otherwise wait for an election.
+func (r *Reconciler) moveLeaderOutOfLog(_ context.Context, vm ids.VMID) error {
+	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
+	isMoving := record.Migration != nil || record.PageSource.Host != 0
+	if !info.IsLeader || isMoving || len(info.OutgoingVoters)+len(info.Learners) > 0 {
+		return nil
 	}
+	disk, _, _ := diskrecord.Type.GetLocal(r.Groups, vm)
+	if hosts := listLeadersOutsideLog(info.Leader, info.Voters, disk, r.getHostState); len(hosts) > 0 && disk.Owner == record.Owner.Host {
+		r.Groups.SuggestLeader(info.Group, hosts[rand.N(len(hosts))])
+	}
+	return nil
 }
 
 // listLeadersOutsideLog returns the voters that should lead instead of leader. The owner may lead, because its guest stops with

@@ -83,13 +83,13 @@ type Reconciler struct {
 	unsubscribers []func()
 	fleetChanged  chan struct{}
 
-	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
-	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
-	fenceQueue                                                             *workqueue.Queue[struct{}]
-	addressQueue, separationQueue                                          *workqueue.Queue[ids.VMID]
-	rebuildQueue, hostAdditionQueue, hostRemovalQueue                      *workqueue.Queue[catalog.Shard]
-	orphanQueue                                                            *workqueue.Queue[ids.VMID]
-	orphanSlots                                                            *semaphore.Weighted
+	watchQueue, ownershipQueue, suspensionQueue, memberQueue, leaderQueue, publishQueue *workqueue.Queue[ids.VMID]
+	shardQueue, cleanupQueue                                                            *workqueue.Queue[catalog.Shard]
+	fenceQueue                                                                          *workqueue.Queue[struct{}]
+	addressQueue, separationQueue                                                       *workqueue.Queue[ids.VMID]
+	rebuildQueue, hostAdditionQueue, hostRemovalQueue                                   *workqueue.Queue[catalog.Shard]
+	orphanQueue                                                                         *workqueue.Queue[ids.VMID]
+	orphanSlots                                                                         *semaphore.Weighted
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
 	mergedFenceDigests map[uint64]bool
 
@@ -112,6 +112,7 @@ func Start(config Config) *Reconciler {
 	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
 	r.suspensionQueue = newQueue(r, "suspension", r.reconcileSuspension)
 	r.memberQueue = newLimitedQueue(r, "members", r.reconcileMembers)
+	r.leaderQueue = newQueue(r, "leader", r.moveLeaderOutOfLog)
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
 	r.addressQueue = newQueue(r, "address", r.reconcileAddress)
@@ -159,7 +160,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.orphanQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.leaderQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.orphanQueue} {
 		queue.Close()
 	}
 }
@@ -180,7 +181,6 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 		select {
 		case <-resync.C:
 			r.requestAudits()
-			r.moveLeadersOutOfLogs()
 			r.resolveOrphans(ctx)
 			r.removeDestroyedVMs(ctx)
 		case <-r.Groups.GetFenceSignal():
@@ -265,6 +265,7 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	if info.IsLeader {
 		r.ownershipQueue.Add(vm)
 		r.memberQueue.Add(vm)
+		r.leaderQueue.Add(vm)
 		r.publishQueue.Add(vm)
 		if hasAddress && isAddressOutdated(address, record) {
 			r.addressQueue.Add(vm)

@@ -2,6 +2,7 @@ package diskservice
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,11 +31,16 @@ func (c *testCluster) requireBlockedIO(device *diskclient.Device) {
 }
 
 func TestMemberIsNeededUntilItsRemovalIsCommitted(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
-		device := c.attachDisk(c.hosts[3], 1)
-		c.partitionHost(c.hosts[3], append(c.controlHosts, c.hosts[0])...)
-		c.requireBlockedIO(device)
-	})
+	// Host 0 is the first to be read. Only a read of another one shows the rule apart from the commit limit.
+	for _, hostIndex := range []int{0, 2} {
+		t.Run(fmt.Sprint("host", hostIndex), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+				device := c.attachDisk(c.hosts[3], 1)
+				c.partitionHost(c.hosts[3], append(c.controlHosts, c.hosts[hostIndex])...)
+				c.requireBlockedIO(device)
+			})
+		})
+	}
 }
 
 func TestMemberIsNeededFromItsProposalOn(t *testing.T) {

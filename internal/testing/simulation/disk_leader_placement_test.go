@@ -6,16 +6,13 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/control/supervisor"
 )
 
 func TestDiskLogGroupsAreLedByTheOwnerOrFromOutsideTheLog(t *testing.T) {
-	options := diskLogOptions
-	options.GroupSize, options.Workload.Interval = 5, supervisor.SyncInterval/30
-	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{UsesDiskLog: true, HostCount: 7, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
 		const vmCount = 8
 		createVMs(c, vmCount)
-		c.WaitUntil(3*supervisor.SyncInterval, func() error {
+		c.WaitUntil(ConvergenceTimeout, func() error {
 			placedCount := 0
 			for _, host := range c.ListRunningHosts() {
 				groups := host.GetNode().Groups
