@@ -34,8 +34,8 @@ tail holder, merge source. A reading of the 62 entries on disks in this journal 
 ## The model
 
 `test/models/disklog` checks the rules on one block. Beside the takeover, the change of members and the merge it has the leader's closing of a log, the
-handoff in one commit, and checkpoints as a source. CI searches eight small bounds, walks 30,000 times, and finds a counterexample for each of 20 mutations, in 4 s on four
-cores. Before checkpoints were added, `-long` passed 11 searches of 1.7 to 112 million states and three million walks, in 10 minutes on four busy cores.
+handoff in one commit, and checkpoints as a source. It also has [the commit limit](last-member-after-a-restart.md). CI searches small bounds, walks 30,000 times,
+and finds a counterexample for each mutation. Before checkpoints were added, `-long` passed 11 searches of 1.7 to 112 million states and three million walks, in 10 minutes on four busy cores.
 
 ## The same mutations in the code
 
@@ -43,3 +43,7 @@ Each of the model's first 17 mutations was made in the real code, one at a time,
 They caught 16. `TestRandomFaults` was among the tests that failed for only two of the eight that reached it, so the states of the commit rule have tests of their own, which hold a writer
 away from its group. The seal without a fence was missed: the test of a stale writer passed anyway, presumably because the new writer's first probe raises the fence too.
 `TestSealAloneRejectsTheEarlierWriter` seals without a new writer, and catches it.
+
+`go test ./test/mutations -mutate` repeats that check through the compiler's overlay, for those 17, the quorum with the present takeover rule, and the three mutations
+of the commit limit. Each names the tests that must fail, which pass without it. Its first run caught 20 of 21: the commit limit had begun to block the write by which
+`TestMemberIsNeededUntilItsRemovalIsCommitted` showed a commit without the old members. That test now also shows it by a read.

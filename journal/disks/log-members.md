@@ -36,4 +36,23 @@ Simulated time, one-way latency of 0.1 to 0.5 ms, one write every 50 ms, and the
 | The writer is partitioned for 3 s, runs once per 900 ms, or loses 10% of its packets | The record does not change in a minute. |
 | All members need 0.4 to 1.2 s per sync | The record does not change in a minute. |
 
-If the silent member also leads the group, the removal waits for an election. Nothing places the leader outside the log yet, and nothing was measured on real hosts.
+Nothing was measured on real hosts.
+
+## The leader of the disk's group
+
+If the silent member also leads the group, the removal waits for an election, which starts after 1.5 s.
+
+| Option | Verdict |
+|---|---|
+| A faster election for disk groups | Rejected. A pause of 200 ms would wake every group of the host. |
+| Lead from the owner | Rejected. Every migration would move the leader, and every failover would need an election. |
+| Move only the disk group's leader | Rejected. It follows the leader of the VM's group, which changes its voters. |
+| Move the VM group's leader to a voter without a replica | Built, in the reconciler. A leader on the owner stays, because its guest stops with it. |
+
+The first version acted on the periodic sync, and so woke groups that had been idle for up to 30 s. A group whose voters all hold replicas, as with three hosts or
+groups of three, has no such voter and keeps the longer stall.
+
+## A member whose reads hang
+
+An idle writer sends no round that would expose it. After a read has timed out, the device repeats it in the background, and reports the replica as lagging if that
+takes 32 s although its host answers heartbeats.

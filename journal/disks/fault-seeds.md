@@ -1,0 +1,30 @@
+# The seeds that the disk protocol must pass
+
+## Problem
+
+Random faults rarely hit a step that lasts a millisecond, and the first version of `TestRandomFaults` in `diskservice` had disks of 8 extents, no damage, no object
+store and no host that ends after its release. A seed of the whole simulation costs 14 core-seconds, too much for 10,000.
+
+## What a seed does
+
+Seven storage hosts get 40 faults while superseded writers keep running. Each block must be a linearizable register.
+
+| Subject | How |
+|---|---|
+| Takeovers, changes of members, removals | The test provokes one, waits until the record shows it, and strikes within a few round trips. |
+| Fills, table commits, deletions of files | A hook in the file system holds the operation while the files are cloned. |
+| The strike | A crash, a restart, a destruction or a power loss of all hosts. Each keeps none, half or all of the unsynced pages. |
+| Revocations | A host without replicas is replaced by a new one. One that has a replica at its deadline counts as destroyed. |
+| Other faults | Partitions, pauses, slow and full volumes, stalled reads of blocks, corrupt blocks and entry pages, a rollback, lost replies of the object store |
+| Variants | Two of five disks have 600 extents, of which about 20 or 70 are written. Half have an object store, and half a slow link. |
+| Workload | Small and whole-extent writes, unaligned discards, growth, handoffs and aborted handoffs |
+
+A disk that stays unavailable fails the seed after at most one destructive fault, and otherwise if the running hosts have every block, with
+[one exception](last-member-after-a-restart.md#what-remains).
+
+## What went wrong in the test
+
+- Stalled reads stopped the simulated clock, because the engine reads entry pages and the blocks of a pin under a mutex. Only other reads stall now.
+- `vfs.MemFS` copies a whole file for each sync and each clone. Sharing immutable pages took a seed from 1.9 to 1.2 core-seconds (ten seeds, one run each, load
+  average above 100), although it has more extents since. A fifth of the rest is TLS handshakes after restarts.
+- One of the first 800 seeds failed in the final check, which read a replica that a better placement had just replaced.
