@@ -140,5 +140,6 @@ func (c *Client) handleHostChange(host ids.HostID) {
 }
 
 func (c *Client) handleWriterQuery(_ context.Context, _ ids.HostID, request diskprotocol.WriterRequest) (bool, error) {
+	c.ObserveRecord(request.Disk, request.Record)
 	return slices.ContainsFunc(c.listDevices(), func(d *Device) bool { return d.disk == request.Disk && d.attachID == request.AttachID }), nil
 }

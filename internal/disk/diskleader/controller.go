@@ -253,7 +253,7 @@ func (c *controller) queryWriter(ctx context.Context, record diskrecord.Record) 
 	if !record.Log.IsOpen() || record.Log.IsSuspended {
 		return writerEnded
 	}
-	isRunning, err := diskpeers.CallHost(ctx, c.node, diskprotocol.WriterMethod, record.Owner, diskprotocol.WriterRequest{Disk: c.disk, AttachID: record.AttachID})
+	isRunning, err := diskpeers.CallHost(ctx, c.node, diskprotocol.WriterMethod, record.Owner, diskprotocol.WriterRequest{Disk: c.disk, AttachID: record.AttachID, Record: record})
 	switch {
 	case err == nil && isRunning:
 		return writerRunning

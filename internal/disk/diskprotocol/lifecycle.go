@@ -67,4 +67,6 @@ type GrowthRequest struct {
 type WriterRequest struct {
 	Disk     ids.VMID `cbor:"1,keyasint"`
 	AttachID uint64   `cbor:"2,keyasint"`
+	// Record is the sender's. It reaches a writer that has missed a RecordMessage and sees no reason to read the record.
+	Record diskrecord.Record `cbor:"3,keyasint,omitzero"`
 }

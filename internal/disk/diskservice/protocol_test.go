@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
@@ -277,6 +278,22 @@ func TestWriterContinuesOnSparesAfterTwoCrashes(t *testing.T) {
 		c.waitUntilReplicasAre(c.hosts[0], c.hosts[3], c.hosts[4])
 		c.crashHost(c.hosts[0])
 		c.requireBlock(c.attachDisk(c.hosts[3], 2), 0, 7)
+	})
+}
+
+func TestWriterThatMissesTheRecordMessageAddsANewReplica(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+		c.crashHost(c.hosts[3])
+		c.members.SetAlive(c.hosts[3].id, false)
+		c.writeBlock(c.attachDisk(c.hosts[0], 1), 0, 7)
+		c.hosts[2].setNotice(time.Now().Add(time.Hour))
+		c.waitUntilRecord("two replicas are left, without a commit limit", func(record diskrecord.Record) bool {
+			return len(record.Replicas) == 2 && !record.Log.HasCommitLimit
+		})
+		time.Sleep(time.Second) // The writer learns the outcome.
+		c.hosts[0].config.Transport.HandleMessage(diskprotocol.RecordMessageName, func(ids.HostID, []byte) {})
+		c.startHost(c.hosts[3])
+		c.waitUntilRecord("the new replica is a member", hasThreeMembers)
 	})
 }
 
