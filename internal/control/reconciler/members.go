@@ -33,7 +33,8 @@ var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 
 func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 	request, info, err := r.buildVoterRequest(ctx, vm)
-	if err == nil && info.IsLeader && len(request.Required) < placement.DiskReplicaCount {
+	// A leader on a leaving host is about to hand the group over, and its successor decides when to replace it.
+	if err == nil && info.IsLeader && (len(request.Required) < placement.DiskReplicaCount || !r.isHealthy(info.Leader)) {
 		if err = workqueue.Sleep(ctx, diskRepairDelay); err == nil {
 			request, info, err = r.buildVoterRequest(ctx, vm)
 		}
