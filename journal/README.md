@@ -147,6 +147,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Disks that share their replica hosts](disks/disks-that-share-hosts.md)
 - [Giving up a copy, and moving a fill, under the log](disks/displacement-without-a-role.md)
 - [A leader removed the only replica that the writer reached](disks/disputed-replicas.md)
+- [The seeds that the disk protocol must pass](disks/fault-seeds.md)
 - [An attachment to a lost disk](disks/final-stamp.md)
 - [Repair from replicas that have left the set](disks/former-copies.md)
 - [A former copy after a growth](disks/former-copy-growth.md)
@@ -162,12 +163,13 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A last copy that no host takes](disks/last-copy-without-a-host.md)
 - [The last full replica under a deadline](disks/last-full-replica.md)
 - [Writes that only revoked hosts had](disks/last-lasting-replica.md)
-- [A log of two members is unavailable after one loss and one restart](disks/last-member-after-a-restart.md)
+- [A log of two members, after one loss and one restart](disks/last-member-after-a-restart.md)
 - [A moment without a complete replica restarted a VM](disks/last-reachable-replica.md)
 - [The status and the repair of a disk with one restarted holder](disks/last-restarted-holder.md)
 - [A late replacement when every holder's volume is full](disks/late-replacement-of-full-holders.md)
 - [A leader that was cut from the writer added unreachable replicas](disks/leader-cut-from-writer.md)
 - [Writes beside two leaving holders](disks/leaving-holders.md)
+- [The final stamp travels with a live migration](disks/live-handoff.md)
 - [When a writer removes a member from its log, and takes it back](disks/log-members.md)
 - [A working disk that one agent reported as lost](disks/lost-disk-from-a-cut-agent.md)
 - [A lost journal frame of an unknown replica](disks/lost-frame-without-owner.md)
