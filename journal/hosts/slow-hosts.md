@@ -80,5 +80,7 @@ their rank among the gossiped ones. The existing limit for lost gateways was uns
 
 ## A starvation that begins with a stop of over 4 s
 
+With 1% of a CPU from the first moment, one of two further runs evicted 7 of 12 VMs. Its logs were not kept.
+
 A crash can be told from it, because a starved host's kernel acknowledges. A freeze cannot: in both cases the kernel answers and no process of the host does, and a CPU limit
 on the agent's cgroup stops the keeper too. So the choice is between these VMs and a restart within 10 s of every freeze, which the scenarios require. The default stays. A VM's `failover_timeout` makes the other choice.
