@@ -127,7 +127,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Damage while the tail holder is away](disks/absent-tail-holder.md)
 - [A disk protocol that applies after the commit and merges by stamp](disks/apply-after-commit.md)
 - [A resync from a backed source](disks/backed-resync.md)
-- [What remains before the new disk protocol becomes the default](disks/before-the-gate.md)
+- [The gate of the new disk protocol](disks/before-the-gate.md)
 - [A checkpoint when writes are applied after their commit](disks/checkpoint-after-commit.md)
 - [A leader may close the log of a writer that still runs](disks/closing-a-live-log.md)
 - [Converting the disks of the first protocol](disks/conversion.md)
@@ -193,7 +193,6 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Replica format 2: slots under a hash chain](disks/replica-format.md)
 - [A host took a replica just after its cordon](disks/replica-on-cordoned-host.md)
 - [Replica sets that keep two copies](disks/replica-set-durability.md)
-- [What the replica's side of the new protocol still lacks](disks/replica-side-gaps.md)
 - [Review of the rules that trust a disk replica](disks/replica-trust-review.md)
 - [A restarted tail holder restarted a running VM](disks/restarted-tail-holder.md)
 - [A resync requested every discarded extent](disks/resync-after-missed-discard.md)
