@@ -244,6 +244,20 @@ func TestDeletedPoolKeepsHostsThatVMsNeed(t *testing.T) {
 	})
 }
 
+func TestPoolIsRefilledAfterLossOfEverySpotHost(t *testing.T) {
+	t.Parallel()
+	runPoolCluster(t, 1, newPoolSpec(8), func(t *testing.T, p *poolCluster) {
+		p.WaitUntilConverged()
+		lost := p.listInstanceIDs(hostpool.Spot)
+		for _, id := range lost {
+			p.cloud.DestroyInstance(id)
+		}
+		if count := p.waitUntilPlanned(); count != len(lost) {
+			t.Fatalf("the pool has %d hosts, expected %d", count, len(lost))
+		}
+	})
+}
+
 func TestLaunchIsRequestedWithinSecondOfFortyNotices(t *testing.T) {
 	t.Parallel()
 	spec := newPoolSpec(90)

@@ -256,11 +256,12 @@ func (p *poolCluster) DestroyMachine(id string, isRequested bool) {
 	if host == nil {
 		return
 	}
-	if process := host.process.Load(); isRequested && process != nil {
+	if process := host.process.Load(); process != nil {
 		node := process.node
 		guestCount, diskCount, groupCount := len(node.Supervisor.ListInstances()), len(node.Disks.GetUsage().Replicas), len(node.Groups.ListLocalGroups())
-		if guestCount+diskCount+groupCount > 0 {
-			p.reportViolation("instance %s was terminated with %d guests, %d disk replicas and %d Raft replicas", id, guestCount, diskCount, groupCount)
+		// A reclaim does not wait for the release, but every VM must have left.
+		if guestCount > 0 || isRequested && diskCount+groupCount > 0 {
+			p.reportViolation("instance %s has ended with %d guests, %d disk replicas and %d Raft replicas; requested: %t", id, guestCount, diskCount, groupCount, isRequested)
 		}
 	} else if isRequested && !p.isForced(id) {
 		p.reportViolation("instance %s was terminated while its agent was down", id)
