@@ -32,10 +32,11 @@ type pathQuality struct {
 	hasUnreportedLoss bool
 }
 
-// recordHeartbeat counts a gap of any length as one loss, so that an outage does not look like lasting loss.
+// recordHeartbeat counts a gap of any length as one loss, so that an outage does not look like lasting loss. A gap
+// within one interval does not count: probes follow each other so closely that a queue reorders them.
 func (q *pathQuality) recordHeartbeat(received, previous heartbeat, now time.Duration) {
 	q.heardExpiry = now + pathMemory
-	hasGap := received.sequence > previous.sequence+1
+	hasGap := received.sequence > previous.sequence+1 && received.sendTime-previous.sendTime >= heartbeatInterval
 	if q.hasUnreportedLoss = q.hasUnreportedLoss || hasGap; hasGap || received.flags&flagLoss != 0 {
 		q.lossExpiry = now + pathMemory
 	}
