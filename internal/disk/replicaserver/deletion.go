@@ -37,14 +37,12 @@ func describeContent(local *replicastore.Copy) (removal.NeverWritten, error) {
 // deleteCopy deletes local if evidence permits that, and if validateLocked, which runs under stateMu, returns nil. No request
 // is answered between that check and the deletion.
 func (t *tracker) deleteCopy(ctx context.Context, local *replicastore.Copy, evidence removal.Evidence, validateLocked func() error) error {
-	permit, err := t.config.Removals.Authorize(removal.NewDiskSubject(t.disk, t.host), evidence)
-	if err != nil {
-		return err
-	}
 	if err := t.beginDeletion(validateLocked); err != nil {
 		return err
 	}
-	return t.finishDeletion(ctx, local, permit, nil)
+	// The gate's observer takes each permit for a deletion, so nothing may refuse that afterwards.
+	permit, err := t.config.Removals.Authorize(removal.NewDiskSubject(t.disk, t.host), evidence)
+	return t.finishDeletion(ctx, local, permit, err)
 }
 
 // beginDeletion makes the copy reject all requests until finishDeletion, if validateLocked returns nil.
