@@ -42,7 +42,7 @@ type linkClaims struct {
 }
 
 // storeClaim removes the claim of a lease that has ended, and passes the resulting ranks to link.
-func (c *linkClaims) storeClaim(claim receivedClaim, link *linksched.Scheduler) linkGrant {
+func (c *linkClaims) storeClaim(claim receivedClaim, link *linksched.Scheduler) (_ linkGrant, isPaused bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byVM[claim.lease.VM] = claim; claim.lease.Bytes <= 0 {
@@ -56,7 +56,18 @@ func (c *linkClaims) storeClaim(claim receivedClaim, link *linksched.Scheduler) 
 		ranks[vm] = grant.rank
 	}
 	link.SetGrantRanks(ranks)
-	return grants[claim.lease.VM]
+	return grants[claim.lease.VM], isClaimPaused(claim, c.byVM, grants)
+}
+
+// isClaimPaused reports whether claim waits for a transfer that is running. While the preceding ones are only planned, it has the link.
+func isClaimPaused(claim receivedClaim, claims map[ids.VMID]receivedClaim, grants map[ids.VMID]linkGrant) bool {
+	grant := grants[claim.lease.VM]
+	for vm, other := range claims {
+		if grant.waitTime > 0 && other.source != claim.source && other.lease.MaxRate > 0 && grants[vm].rank < grant.rank {
+			return true
+		}
+	}
+	return false
 }
 
 // previewClaim returns the grant that claim would get, and whether that would precede those of all standby loads.

@@ -115,3 +115,21 @@ func TestTargetCountsTheLatestPlanOfEachSource(t *testing.T) {
 		t.Errorf("the VMs are %d, expected %d", actual, expected)
 	}
 }
+
+func TestTransferIsPausedOnlyBehindOneThatRuns(t *testing.T) {
+	waiting := receivedClaim{lease: linksched.Lease{VM: 2, MaxRate: testRate}, source: 2}
+	grants := map[ids.VMID]linkGrant{1: {rank: 0}, 2: {rank: 1, waitTime: time.Second}, 3: {rank: 2, waitTime: time.Minute}}
+	for name, test := range map[string]struct {
+		other    receivedClaim
+		expected bool
+	}{
+		"a running one":        {receivedClaim{lease: linksched.Lease{VM: 1, MaxRate: testRate}, source: 1}, true},
+		"a queued one":         {receivedClaim{lease: linksched.Lease{VM: 1}, source: 1}, false},
+		"a later one":          {receivedClaim{lease: linksched.Lease{VM: 3, MaxRate: testRate}, source: 1}, false},
+		"one of the same host": {receivedClaim{lease: linksched.Lease{VM: 1, MaxRate: testRate}, source: 2}, false},
+	} {
+		if actual := isClaimPaused(waiting, map[ids.VMID]receivedClaim{2: waiting, test.other.lease.VM: test.other}, grants); actual != test.expected {
+			t.Errorf("beside %s: isClaimPaused is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

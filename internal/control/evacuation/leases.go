@@ -65,6 +65,8 @@ type leaseReply struct {
 	// WaitTime and IsLate are those of the linkGrant of a request with a Claim.
 	WaitTime time.Duration `cbor:"5,keyasint,omitempty"`
 	IsLate   bool          `cbor:"6,keyasint,omitempty"`
+	// IsPaused is set while a transfer of another source takes the link.
+	IsPaused bool `cbor:"7,keyasint,omitempty"`
 }
 
 var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.lease-link", Class: linksched.ClassControl}
@@ -79,7 +81,7 @@ func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request le
 	case request.isConditional():
 		grant, precedesLoads = e.claims.previewClaim(claim, e.Link)
 	default:
-		grant = e.claims.storeClaim(claim, e.Link)
+		grant, reply.IsPaused = e.claims.storeClaim(claim, e.Link)
 	}
 	reply.WaitTime, reply.IsLate = grant.waitTime, grant.isLate
 	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool { return request.isAcceptable(offer, precedesLoads) })
@@ -181,7 +183,7 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, key migr
 		request, renewTime = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}, time.Now()
 		reply, err := e.requestLease(target, request, linksched.LeaseLifetime)
 		if ctx.Err() == nil {
-			e.Supervisor.SetAwaitingGrant(key, reply.WaitTime > 0)
+			e.Supervisor.SetAwaitingGrant(key, reply.IsPaused)
 		}
 		if roundTrip := time.Since(renewTime); err == nil {
 			e.mu.Lock()
@@ -210,7 +212,7 @@ func (e *Evacuator) YieldLinkToDeadlines(key migration.Key, target vmrecord.Owne
 			request = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}
 			request.Lease.RequiredRate = 0
 			if reply, _ := e.requestLease(target, request, linksched.LeaseLifetime); ctx.Err() == nil && !e.hasDeadline() {
-				e.Supervisor.SetAwaitingGrant(key, reply.WaitTime > 0) // A failed request leaves no reason to wait.
+				e.Supervisor.SetAwaitingGrant(key, reply.IsPaused) // A failed request leaves no reason to wait.
 			}
 		}
 		if request.Lease.Bytes > 0 {

@@ -31,7 +31,7 @@ type managedMigration struct {
 }
 
 func (m *managedMigration) addReply(reply leaseReply, roundTrip time.Duration) {
-	if reply.WaitTime+m.reply.WaitTime > 0 {
+	if reply.IsPaused || m.reply.IsPaused {
 		// A transfer that waits for its grant shows nothing about the rate of its target.
 		m.starvedCount, m.load = 0, loadMeter{}
 	}

@@ -15,7 +15,11 @@ const sharedLinkMemoryBytes = 16 * DefaultMemoryBytes
 
 // runSharedLinkCluster puts the VMs batch and important on two hosts, and adds their only target. Each VM needs about 3.5 s of its link.
 func runSharedLinkCluster(t *testing.T, hasStandby bool, test func(c *Cluster, batchHost, importantHost *Host)) {
-	const memoryBytes, linkRate = sharedLinkMemoryBytes, 4e6
+	runSharedLinkClusterOfRate(t, hasStandby, 4e6, test)
+}
+
+func runSharedLinkClusterOfRate(t *testing.T, hasStandby bool, linkRate int64, test func(c *Cluster, batchHost, importantHost *Host)) {
+	const memoryBytes = sharedLinkMemoryBytes
 	options := Options{GroupSize: 3, HostCount: 6, MemoryBytes: 8 * memoryBytes, DiskBytes: 256 << 20, LinkBytesPerSecond: linkRate}
 	if !hasStandby {
 		options.ConfigureNode = disableStandby
@@ -190,4 +194,24 @@ func TestVMThatYieldsToAnEarlierDeadlineKeepsItsRoom(t *testing.T) {
 			c.t.Errorf("important has %d aborted migrations, expected none", count)
 		}
 	})
+}
+
+// The wait outlasts the stall timeouts of a pre-copy and of a standby load.
+func TestMigrationThatWaitsLongForTheTargetsLinkIsNotAborted(t *testing.T) {
+	t.Parallel()
+	for _, hasStandby := range []bool{false, true} {
+		t.Run(fmt.Sprint("standby=", hasStandby), func(t *testing.T) {
+			runSharedLinkClusterOfRate(t, hasStandby, 1e6, func(c *Cluster, batchHost, importantHost *Host) {
+				c.RequireNoError(importantHost.Revoke(2 * time.Minute))
+				time.Sleep(time.Second)
+				c.RequireNoError(batchHost.Revoke(18 * time.Second))
+				time.Sleep(45 * time.Second)
+				requireBootCount(c, "batch", 1)
+				requireBootCount(c, "important", 1)
+				if count := countEvents(c, "important", vmrecord.EventMigrationAborted); count != 0 || !hasEvent(c, "important", vmrecord.EventMigrated) {
+					c.t.Errorf("important has %d aborted migrations, expected none and a complete one", count)
+				}
+			})
+		})
+	}
 }
