@@ -66,7 +66,10 @@ The budget's part beside the weights is within the noise, apart from the request
 | A cgroup per host, with one for its agent and each guest inside | 265, 1,024 | 157, 396 | 265, 1,170 |
 | Nice -10 for the threads of a migrating guest | 215, 196 | 160, 151 | 138, 136 |
 
-This explains the failure of kernel priorities above: the groups must be siblings of whatever they compete with. In a drill that is the other hosts' processes, so drills use the
+With the data on the machine's disk, which the other work saturated, **all four runs failed**: 579 and 544 ms before, and 310 and 425 ms with the weights, at load averages
+of 66 to 275. The commit p99 was 316 and 1,019 ms before, and 471 and 130 ms after. No run had an idle disk.
+
+The table explains the failure of kernel priorities above: the groups must be siblings of whatever they compete with. In a drill that is the other hosts' processes, so drills use the
 kernel's automatic groups, which all have one parent. On a real host the competitors are the host's own guests, which are siblings in the unit's cgroup, and the unit has ten times the weight of other services.
 **The gain on a host with cores of its own was not measured.** Nesting was worse than nothing in the drill, probably because a busy guest draws its host's weight to one core and leaves the agent almost none on the others.
 

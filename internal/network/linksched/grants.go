@@ -34,8 +34,9 @@ func (f *Flow) SetVM(vm ids.VMID) {
 	f.vm = vm
 }
 
+// getGrantRankLocked exempts a flow with a negative rank, with which its sender marks the pages of a paused guest.
 func (f *Flow) getGrantRankLocked(now time.Time) int {
-	if s := f.scheduler; f.priority.class == ClassMigration && now.Before(s.grantExpiry) {
+	if s := f.scheduler; f.priority.class == ClassMigration && f.priority.rank >= 0 && now.Before(s.grantExpiry) {
 		return s.grantRanks[f.vm]
 	}
 	return 0

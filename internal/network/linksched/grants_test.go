@@ -20,19 +20,24 @@ func TestReceiverOrdersSendersByGrantRankUntilThatExpires(t *testing.T) {
 		defer flows.Wait()
 		defer cancel()
 		var receivedBytes [2]atomic.Int64
+		var lastFlow *Flow
 		for index := range receivedBytes {
 			flow := scheduler.NewFlow(Ingress, ids.HostID(index+1), ClassMigration)
 			flow.SetVM(ids.VMID(index + 1))
+			lastFlow = flow
 			flows.Go(func() { saturateFlow(ctx, flow, func(wireBytes int) { receivedBytes[index].Add(int64(wireBytes)) }) })
 		}
 		for index, step := range []struct {
 			ranks         map[ids.VMID]int
 			delay         time.Duration
+			senderRank    int
 			expectedShare float64
 		}{
-			{nil, 0, 0.5}, {map[ids.VMID]int{2: 1}, 0, 1}, {map[ids.VMID]int{1: 2, 2: 1}, 0, 0}, {map[ids.VMID]int{2: 1}, 2 * LeaseLifetime, 0.5},
+			{nil, 0, 0, 0.5}, {map[ids.VMID]int{2: 1}, 0, 0, 1}, {map[ids.VMID]int{1: 2, 2: 1}, 0, 0, 0},
+			{map[ids.VMID]int{2: 1}, 2 * LeaseLifetime, 0, 0.5}, {map[ids.VMID]int{2: 1}, 0, -1, 0.5},
 		} {
 			scheduler.SetGrantRanks(step.ranks)
+			lastFlow.SetPriority(ClassMigration, step.senderRank)
 			time.Sleep(step.delay)
 			receivedBytes[0].Store(0)
 			receivedBytes[1].Store(0)
