@@ -57,8 +57,10 @@ type Decision struct {
 	Plan Plan
 	// ReservedRate is the part of the uplink that the guests must leave.
 	ReservedRate float64
-	Actions      []Action
-	Assignments  map[migration.Key]Assignment
+	// IsBehindSchedule is set if the transfers would miss the goal at UnderusedRate. They then stop yielding CPU time to the guests.
+	IsBehindSchedule bool
+	Actions          []Action
+	Assignments      map[migration.Key]Assignment
 }
 
 // decider is one call of Decide.
@@ -77,6 +79,7 @@ func Decide(snapshot *Snapshot) Decision {
 	d := decider{Snapshot: snapshot, Decision: Decision{Plan: snapshot.buildPlan()}, setupTime: snapshot.getSetupTime()}
 	d.ReservedRate = d.computeReservedRate()
 	d.rate = max(d.getFreeRate(), min(d.ReservedRate, d.Capacity-d.MinGuestRate))
+	d.IsBehindSchedule = d.UnderusedRate > 0 && EstimateDuration(d.Plan.Bytes, d.UnderusedRate) > d.TimeToGoal
 	d.orderTransfers()
 	for index, transfer := range d.order {
 		d.reviewTransfer(transfer, index >= len(d.Plan.Saved))

@@ -277,3 +277,16 @@ func TestDecisionNamesBusyTargetsAndRemoteHolders(t *testing.T) {
 		t.Errorf("the decision is %+v, expected the busy target 1 and a lease for holder 9", decision)
 	}
 }
+
+func TestTransfersStopYieldingCPUTimeIfTheirRateMissesTheGoal(t *testing.T) {
+	for _, test := range []struct {
+		notice       time.Duration
+		linkFraction float64
+		expected     bool
+	}{{time.Minute, 0, false}, {time.Minute, 0.5, false}, {time.Minute, 0.2, true}, {noDeadline, 0.001, false}} {
+		snapshot := newSnapshot(test.notice, newVM(1, 5, setStarted), newVM(2, 5))
+		if snapshot.UnderusedRate = test.linkFraction * testRate; Decide(snapshot).IsBehindSchedule != test.expected {
+			t.Errorf("%+v: IsBehindSchedule is %t", test, !test.expected)
+		}
+	}
+}

@@ -36,6 +36,7 @@ func (e *Evacuator) executeDecision(snapshot *Snapshot, decision Decision, deadl
 	e.mu.Unlock()
 	for _, vm := range snapshot.VMs {
 		if assigned := decision.Assignments[vm.Key]; vm.Outgoing != nil {
+			e.Supervisor.SetBehindSchedule(vm.Key, decision.IsBehindSchedule)
 			if e.Supervisor.SetStrategy(vm.Key, assigned.Strategy); vm.IsManaged && vm.isTransferring() && assigned.Rank != vm.Outgoing.Rank {
 				e.Supervisor.SetRank(vm.Key, assigned.Rank)
 			}
@@ -253,6 +254,7 @@ func (e *Evacuator) cancelQueued() bool {
 			_ = e.Supervisor.CancelMigration(instance.Key, errNoticeEnded) // It fails if the migration has ended.
 		}
 		e.Supervisor.SetStrategy(instance.Key, migration.StrategyThrottle)
+		e.Supervisor.SetBehindSchedule(instance.Key, false)
 	}
 	return true
 }

@@ -33,10 +33,14 @@ type linkMeter struct {
 	// localRate, unless it is zero, is what migrations achieved in total although several targets were asked
 	// for more. Such a limit is local, and another target would not help.
 	localRate float64
+	// underusedRate is what migrations achieved in the last sample if that left a part of the link idle, and otherwise zero.
+	underusedRate float64
 }
 
 // restartSample forgets the use of the link before a new transfer.
-func (m *linkMeter) restartSample() { *m = linkMeter{localRate: m.localRate} }
+func (m *linkMeter) restartSample() {
+	*m = linkMeter{localRate: m.localRate, underusedRate: m.underusedRate}
+}
 
 // addReading ends a sample after minDuration, or later if the link could not carry minSampleBytes. Progress
 // is counted in frames, so a shorter sample would attribute a busy uplink to the target.
@@ -57,10 +61,10 @@ func (m *linkMeter) addReading(current meterReading, minDuration time.Duration) 
 	migrationBytes := float64(current.migrationBytes - start.migrationBytes)
 	idleFraction := (availableBytes - migrationBytes) / capacityBytes
 	m.idleFraction, m.latestIdleFraction = min(idleFraction, m.latestIdleFraction), idleFraction
-	if rate := max(migrationBytes/elapsed.Seconds(), 1); idleFraction < 1-sufficientFraction {
-		m.localRate = 0
-	} else if start.hasSeveralTargets && current.hasSeveralTargets || m.localRate > 0 && rate > m.localRate {
-		m.localRate = rate
+	if m.underusedRate = max(migrationBytes/elapsed.Seconds(), 1); idleFraction < 1-sufficientFraction {
+		m.localRate, m.underusedRate = 0, 0
+	} else if start.hasSeveralTargets && current.hasSeveralTargets || m.localRate > 0 && m.underusedRate > m.localRate {
+		m.localRate = m.underusedRate
 	}
 	if lead, leadBytes := start.lead, float64(current.leadBytes-start.leadBytes); lead != nil {
 		previous, rate := *lead, max(leadBytes/elapsed.Seconds(), 1)

@@ -128,7 +128,7 @@ func (e *Evacuator) measureLink(snapshot *Snapshot) {
 		e.meter.restartSample()
 	}
 	e.meter.addReading(current, setupTime)
-	snapshot.IdleFraction, snapshot.TimeSinceLoad = e.meter.idleFraction, time.Since(e.lastLoadTime)
+	snapshot.IdleFraction, snapshot.UnderusedRate, snapshot.TimeSinceLoad = e.meter.idleFraction, e.meter.underusedRate, time.Since(e.lastLoadTime)
 	for _, vm := range snapshot.VMs {
 		if m := e.migrations[vm.Key]; m != nil {
 			m.measureLoad(vm, snapshot)

@@ -21,6 +21,8 @@ type Snapshot struct {
 	linksched.Budget
 	// IdleFraction is the part of Capacity that the running transfers have left unused.
 	IdleFraction float64
+	// UnderusedRate is what the transfers have last achieved if they left a part of the link idle, and otherwise zero.
+	UnderusedRate float64
 	// TimeSinceLoad counts from the last ActionLoad.
 	TimeSinceLoad time.Duration
 	// HasRefusedLoad is set once any target has refused a load.

@@ -176,6 +176,11 @@ func (s *Supervisor) SetAwaitingGrant(key migration.Key, isAwaiting bool) {
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.IsAwaitingGrant = isAwaiting })
 }
 
+// SetBehindSchedule tells the instance's migration, if it has one, whether to take all the CPU time that it can get.
+func (s *Supervisor) SetBehindSchedule(key migration.Key, isBehind bool) {
+	s.updateOptions(key, func(options *migration.SenderOptions) { options.IsBehindSchedule = isBehind })
+}
+
 // SetStrategy tells the instance's pre-copy, if it has one, what to do if it does not converge.
 func (s *Supervisor) SetStrategy(key migration.Key, strategy migration.Strategy) {
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.Strategy = strategy })

@@ -84,6 +84,7 @@ func (o *outgoingMigration) applyOptionsLocked() {
 	o.sender.SetAwaitingGrant(o.options.IsAwaitingGrant)
 	if sender, ok := o.sender.(*migration.Sender); ok {
 		sender.SetStrategy(o.options.Strategy)
+		sender.SetBehindSchedule(o.options.IsBehindSchedule)
 	}
 }
 

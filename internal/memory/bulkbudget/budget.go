@@ -2,7 +2,7 @@
 //
 // The Go scheduler has no priorities. If bulk work occupies all of its processors, a goroutine that carries a guest's
 // packet waits behind that work for hundreds of milliseconds. All migrations and standby loads of a host therefore
-// share one Budget. Work inside a pause, and the answer to a page fault, bypasses it.
+// share one Budget. Work inside a pause, the answer to a page fault, and a source that is behind its deadline bypass it.
 package bulkbudget
 
 import (

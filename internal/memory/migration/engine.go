@@ -44,7 +44,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/format/wire"
-	"evac/internal/memory"
 	"evac/internal/memory/bulkbudget"
 	"evac/internal/network/transport"
 )
@@ -144,15 +143,6 @@ func NewEngine(config Config) *Engine {
 	e.transport.HandleStream(relayStreamName, e.handleRelay)
 	e.transport.HandleStream(probeStreamName, handleProbe)
 	return e
-}
-
-// SelectReadBudget returns the budget for reading region. A read of a region with missing pages can wait for
-// another host, and would keep its slot from all other migrations meanwhile.
-func SelectReadBudget(budget *bulkbudget.Budget, region *memory.Region) *bulkbudget.Budget {
-	if region.GetMissingCount() > 0 {
-		return nil
-	}
-	return budget
 }
 
 // getLinkRate returns the link rate in bytes per second.

@@ -14,6 +14,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
+	"evac/internal/memory/bulkbudget"
 )
 
 // errComplete is the cause with which the context of a successful Sender ends.
@@ -31,6 +32,8 @@ type SenderOptions struct {
 	Rank int
 	// IsAwaitingGrant is set while the target gives its link to other sources first.
 	IsAwaitingGrant bool
+	// IsBehindSchedule makes the sender take all the CPU time that it can get.
+	IsBehindSchedule bool
 	// DelegatedPages, if not nil, are supplied by another component; see delegation.go. The
 	// engine itself verifies those that the target has stored before the migration.
 	DelegatedPages *memory.Bitmap
@@ -87,6 +90,8 @@ type Sender struct {
 	grantTime time.Time
 	// isNearDeadline is set for good once the remaining pages need over half of the time left.
 	isNearDeadline atomic.Bool
+	// isBehindSchedule holds SenderOptions.IsBehindSchedule.
+	isBehindSchedule atomic.Bool
 	// releaseMapping belongs to runSessions. It is nil unless the target had a copy of most pages.
 	releaseMapping func()
 
@@ -303,6 +308,21 @@ func (s *Sender) SetStrategy(strategy Strategy) {
 	if s.options.Throttle != nil {
 		s.options.Strategy = strategy
 	}
+}
+
+// SetBehindSchedule replaces SenderOptions.IsBehindSchedule.
+func (s *Sender) SetBehindSchedule(isBehind bool) { s.isBehindSchedule.Store(isBehind) }
+
+// isUrgent reports whether the deadline matters more than the latency of the host's guests.
+func (s *Sender) isUrgent() bool { return s.isNearDeadline.Load() || s.isBehindSchedule.Load() }
+
+// GetReadBudget returns the budget for reading the region's pages, which is nil for an urgent sender. It is also nil
+// while the region has missing pages: a read can then wait for another host, and would keep its slot meanwhile.
+func (s *Sender) GetReadBudget() *bulkbudget.Budget {
+	if s.isUrgent() || s.region.GetMissingCount() > 0 {
+		return nil
+	}
+	return s.engine.bulkBudget
 }
 
 // SetAwaitingGrant replaces SenderOptions.IsAwaitingGrant.

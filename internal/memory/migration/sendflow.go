@@ -81,7 +81,7 @@ func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *send
 
 // writeBatches returns nil when a yielding flow must stop yielding.
 func (s *Sender) writeBatches(ctx context.Context, session *sendSession, flow *sendFlow, batch *flowBatch) (err error) {
-	for err == nil && (!flow.isYielding || !s.isNearDeadline.Load()) {
+	for err == nil && (!flow.isYielding || !s.isUrgent()) {
 		switch hasWork := s.advanceBatch(session, flow, batch); {
 		case hasWork:
 			err = s.writeBatch(ctx, session, flow, batch)
@@ -111,7 +111,7 @@ func (s *Sender) writeBatch(ctx context.Context, session *sendSession, flow *sen
 	for _, frame := range batch.frames {
 		var budget *bulkbudget.Budget
 		if flow.isBulk || frame.kind == frameVerified {
-			budget = SelectReadBudget(s.engine.bulkBudget, s.region)
+			budget = s.GetReadBudget()
 		}
 		var message []byte
 		err := budget.RunInSlot(ctx, func() (err error) {

@@ -146,7 +146,7 @@ func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender, unrepo
 	defer stream.close()
 	requests := make(chan verification, maxWorkerCount)
 	for range m.getWorkerCount() / minWorkerCount {
-		group.Go(func() error { return d.hashBlocks(ctx, requested, header.Seed, requests) })
+		group.Go(func() error { return d.hashBlocks(ctx, sender, requested, header.Seed, requests) })
 	}
 	group.Go(func() error { return writeVerifications(ctx, stream, requests) })
 	group.Go(func() (err error) {
@@ -184,7 +184,7 @@ func writeVerifications(ctx context.Context, stream *blockStream, messages <-cha
 }
 
 // hashBlocks shares the blocks of requested, in ascending order, with concurrent calls.
-func (d *Delegation) hashBlocks(ctx context.Context, requested *memory.Bitmap, seed uint64, requests chan<- verification) error {
+func (d *Delegation) hashBlocks(ctx context.Context, sender *migration.Sender, requested *memory.Bitmap, seed uint64, requests chan<- verification) error {
 	contents, pages := make([]byte, blockBytes), make([]uint32, 0, blockPages)
 	for {
 		block := d.nextBlock.Add(1) - 1
@@ -195,7 +195,7 @@ func (d *Delegation) hashBlocks(ctx context.Context, requested *memory.Bitmap, s
 		if request.mask == 0 {
 			continue
 		}
-		err := migration.SelectReadBudget(d.copy.manager.config.BulkBudget, d.copy.guest.Region).RunInSlot(ctx, func() error {
+		err := sender.GetReadBudget().RunInSlot(ctx, func() error {
 			err := d.copy.guest.Region.ReadPages(ctx, request.appendPages(pages), contents, readerThread)
 			request.hashes = make([]byte, 0, request.countPages()*hashBytes)
 			for content := range slices.Chunk(contents[:request.getSizeBytes()], memory.PageSize) {
