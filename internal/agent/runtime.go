@@ -35,7 +35,8 @@ func countBulkSlots() int {
 	return bulkbudget.ComputeSlotCount(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 }
 
-// measureCPURate returns the CPU seconds per second that the bulk budget would obtain now.
+// measureCPURate returns the CPU seconds per second that an urgent evacuation would obtain now. That bypasses the bulk
+// budget, so the probe takes half of the processors even if those exceed the CPUs.
 func measureCPURate() float64 {
-	return runtimetune.MeasureCPURate(countBulkSlots(), cpuProbeDuration)
+	return runtimetune.MeasureCPURate(max(runtime.GOMAXPROCS(0)/2, 1), cpuProbeDuration)
 }

@@ -56,10 +56,21 @@ The model is too low for the last case, where the source copies each page before
 |---|---|
 | Idle time in `/proc/stat` | Misses quotas, and is zero on a busy host although the agent's weight would get it cores |
 | The rate of past migrations | A host that has never sent a VM has none |
-| **Keep the bulk budget's threads busy for 0.3 s, and read their CPU clocks** | Chosen. It covers weights, affinity and quotas |
+| **Keep half of the Go processors busy for 0.3 s, and read their CPU clocks** | Chosen. It covers weights, affinity and quotas |
 
 Only `evac host plan` measures, in a call of its own, because a status must arrive within 0.7 s. A result is reused for 5 s. The rebalancing does not read it, so that a plan moves no VM.
 
+One run each of a real agent on one core beside 40 busy loops, without weights, with a VM of 750 MiB and a link of 25 Gbit/s:
+
+| | `evac host plan --notice 5s` | A notice of 12 s |
+|---|---|---|
+| Before | 0.4 s, exit status 0 | The VM restarted |
+| After | 9.9 s, exit status 8 | Live after 9.4 s |
+
+Two first versions were wrong. Beside 8 busy loops, a move without a deadline took 55 s against a plan of 14 s: its flows kept a guest's nice value and shared one slot of the bulk budget. Under a deadline they
+stopped yielding only by an estimate that assumes at least a quarter of the link. The source now compares its whole plan with the rate that it achieves, and lifts both limits while that misses the goal.
+The probe then had too few threads, one per slot, and predicted 13.6 s for a move that took about 6 s.
+
 ## What remains
 
-The targets' CPUs and the holders' links are not measured. A running evacuation does not count CPU time, so a guest on a starved host may be warned late.
+The targets' CPUs and the holders' links are not measured. The warnings of a running evacuation do not count CPU time, so a guest on a starved host may be warned late.

@@ -18,7 +18,7 @@ wasted what it had sent, so it needed a margin of three times the restart. With 
 and serves them by deadline. A wrong verdict costs little, because the next lease renewal, 200 ms later, revises it and no page is lost.
 
 Four rules took a waiting transfer for a broken one, and now read the wait from the lease's reply: the stall timeout of a pre-copy, that of a standby load, the
-change of a starved target, and the choice of a throttle or a post-copy. The abort went, and with it the reservation that kept the aborted VM's memory.
+change of a starved target, and the choice of a throttle or a post-copy. A transfer counts as waiting only behind one that runs, because a merely planned one takes no link time. The abort went, and with it the reservation that kept the aborted VM's memory.
 
 ## Onward capacity
 
