@@ -66,8 +66,8 @@ The budget's part beside the weights is within the noise, apart from the request
 | A cgroup per host, with one for its agent and each guest inside | 265, 1,024 | 157, 396 | 265, 1,170 |
 | Nice -10 for the threads of a migrating guest | 215, 196 | 160, 151 | 138, 136 |
 
-With the data on the machine's disk, which the other work saturated, **all four runs failed**: 579 and 544 ms before, and 310 and 425 ms with the weights, at load averages
-of 66 to 275. The commit p99 was 316 and 1,019 ms before, and 471 and 130 ms after. No run had an idle disk.
+With the data on the machine's disk, which the other work saturated, **all five runs failed**: 579 and 544 ms before, and 310, 425 and 305 ms with the weights, at load averages
+of 66 to 275. The commit p99 was 316 and 1,019 ms before, and 471 and 130 ms in the first two after. No run had an idle disk.
 
 The table explains the failure of kernel priorities above: the groups must be siblings of whatever they compete with. In a drill that is the other hosts' processes, so drills use the
 kernel's automatic groups, which all have one parent. On a real host the competitors are the host's own guests, which are siblings in the unit's cgroup, and the unit has ten times the weight of other services.
