@@ -274,6 +274,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Failover time: the route lease runs out during failure detection](hosts/failover-time.md)
 - [Gossip: full exchanges while the cluster grows](hosts/gossip-convergence.md)
 - [Hosts that half fail](hosts/host-health.md)
+- [Host pools: a controller that can be wrong without harm](hosts/host-pools.md)
 - [Liveness: echoed timestamps on aligned ticks](hosts/liveness.md)
 - [A lost first request hid Azure's notices](hosts/lost-first-azure-request.md)
 - [A removal that left a host of that name valid](hosts/name-of-two-dead-hosts.md)

@@ -1,0 +1,44 @@
+# Host pools: a controller that can be wrong without harm
+
+**Problem.** evac launched no host. After a wave an operator had to supply replacements, and an empty spot pool ended in stopped VMs. A controller that launches and
+terminates machines can also do the two worst things to a fleet: destroy the last copy of a disk, and spend without limit. So the design puts both decisions into the catalog's
+state machine, and treats the planner as untrusted.
+
+## Options
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| How does the controller learn of a notice? | Gossip; the events in the catalog; every agent pushes to all controllers; the leader asks every agent, which holds its answer back until something changes | The last. Gossip has no deadline and takes seconds. A push needs a flag in gossip and three times the messages. With the pull, a cluster without pools sends nothing. |
+| What is the demand? | The sum of the hosts' used memory; the VMs of the catalog | The catalog, read every 5 s. The sum counts a VM twice while it moves, which is exactly during a wave, and misses one that waits for a host. |
+| How much of a host is usable? | Free memory only where the largest VM fits; a multiple of the largest VM; the capacity less half a mean VM | The last, and the exact remainder if all VMs are equal. The first changes with every move, so a drain would cancel itself. The second halves a fleet of 230 GiB hosts because of one VM of 120 GiB. |
+| What proves that an instance holds nothing? | Its silence; the signing node asks the catalog before it issues an identity; the new agent commits its join before its first gossip | The last. Gateways sign too, and have no catalog. The token names its launch, so an image cannot forget the step. The price: the token alone still admits a node until it expires. |
+| How does a lease expire? | By a time in the command; by a successor that sees no renewal for 5 s on its own clock | The second, which compares no clocks. Its epoch is random, because a rebuilt catalog would repeat a counter. |
+| Where does the AWS SDK go? | Into `evac`; into a program of its own behind a build tag | Its own program. Compiling the EC2 client took 101 CPU-seconds and 1.5 GB, which every test build would pay, and pool hosts would carry a cloud client that they must not use. |
+
+**A rebuilt catalog forgets joins.** A surviving replica can show `launched` for an instance whose join only the lost majority had. The join timeout would then terminate a host with data.
+So a new generation turns such instances into `unknown`, drops all launches, and launches nothing before the next listing. The property test of the state machine returns it to arbitrary earlier states.
+
+**A throttled retry is no failure.** If the first attempt launched and its answer was lost, "no instances" would free the limits for machines that exist. Only a final answer ends a launch.
+
+## Wrong guesses
+
+- *Bytes are enough.* The first simulation of a pool's deletion drained down to one host, because one had room for three replicas' bytes. Two disks were left with one copy each outside draining hosts. The balance now also counts hosts that can hold a replica.
+- *Launching in the emptiest zone keeps the zones even.* The replacement of a recommended host must avoid its offering, so with one instance type it emptied a zone for good, and disks stayed in two. A zone without a host now gets one.
+
+## Measurements
+
+In the simulation, the request followed one notice after 124 ms, and 40 simultaneous notices after 183 ms, in six calls. Up to 200 ms of that are the check for a notice and the wait for the rest of a wave.
+An agent's poll of its cloud comes before this.
+
+One run of the drill `host-pools-short`, on 32 cores at a load above 140: 13 notices, 40 s without spot capacity, and a controller that crashed during a launch. All 43 moves off revoked hosts
+were live, and the checker found no violation. **The run failed its limit for the pause,** with 212 ms at p99 instead of 200, which the report calls inconclusive because the machine was saturated.
+Three hosts were revoked within 6 s while spot was empty, one more than the headroom. On-demand hosts were requested 0.1 s after the third notice, and that host's VMs had left after 6.2 s.
+
+Three seeds of the simulated half hour passed, and took 8 to 9 minutes each on that machine. When they ran, the test did not yet check that a reclaimed host ends without guests.
+
+`evac cost estimate` gives the design's fleet a saving of 19% against on-demand instances, and 28% with standby copies only in the zone. **The target of 30% is missed.** The arithmetic that reached 36%
+assumed two things that evac lacks: compression of replicated writes, and thin provisioning, without which the disks need 313 hosts where the memory needs 293.
+
+## Not built
+
+A pool does not learn its hosts' CPU platform. Limits count instances, whatever their size. The votes of shard 0 prefer on-demand hosts, but nothing forces three of them onto the controllers.
