@@ -51,4 +51,16 @@ The probe is suspended during a drain: a server that closes its listener would o
 
 The simulation crashes the leaders and owners of VMs in a rollout, and interrupts the pacing twice. It gives the oracle each overwrite and rollback, so a guest that boots afterwards checks every block.
 `EVAC_ROLLOUT_SEED_COUNT` sets the number of seeds of `TestRolloutAndItsUndoOutlastCrashesAndInterruptions` and `TestGuestThatNeverBecomesReadyIsRolledBackWithItsDataDespiteCrashes`.
-`test/qemu/rollout_test.go` runs the real programs.
+Seeds 1 to 50 of each passed. With the copy left out, or replaced by zeros, the oracle failed them at once. `test/qemu/rollout_test.go` runs the real programs.
+
+These ran once each on `evac dev up` with six hosts, on a shared machine with 32 cores and a load of 100 to 150:
+
+| Run | Result |
+|---|---|
+| 500 process guests with disks of 1 MiB, `max_unavailable` 25, `drain_timeout` 2 s, the command killed twice | 105 s. By the events at most 25 were unavailable, each stopped for 2.0 s in the median and 2.6 s at most. All kept their IDs and addresses, and read the new image. |
+| Three QEMU guests without a probe, `max_unavailable` 3, an image of zeros | Exit status 1 after 68 s, including the boot of the former guest under TCG. One VM was touched. All three had their data and their public ports. |
+| The same with `max_unavailable` 0 and `max_surge` 1 | Exit status 1 after 35 s. Only the surge VM had the image. |
+
+Counting clients costs 20 to 27 ns for one packet in each direction (`BenchmarkClientTablePerPacketPair`, three runs at that load). The time of a rollout with a disk of real size was not measured.
+
+A review found that a second `evac apply` after `on_failure: keep` saw no difference, and exited with 0. It now requires such a VM to be ready.

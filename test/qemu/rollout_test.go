@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/operator/rollout"
 	"evac/internal/testing/drill/scenario"
 	"evac/internal/testing/drill/testbed"
 	"evac/test/sandboxtest"
@@ -106,8 +107,9 @@ func TestKilledApplyContinuesItsRolloutWhichAnUndoReverts(t *testing.T) {
 			connectClient(t, vm.Address, redisPort).requireReply("+OK", "DISK.WRITE 1 %s", vm.Spec.Name)
 		}
 		path := f.writeGroupManifest(5, "v2", policy)
-		f.killEvacAt("web-1: draining", "apply", "-f", path)
-		f.killEvacAt("web-2: draining", "apply", "-f", path)
+		for range 2 {
+			f.killEvacAt(": draining", "apply", "-f", path)
+		}
 		f.runEvac(0, "apply", "-f", path)
 		f.runEvac(0, "rollout", "status", "-l", "app=web")
 		for index, vm := range f.listVMs() {
@@ -171,6 +173,10 @@ func TestUnbootableImageLeavesEveryVMOnItsFormerImageWithItsData(t *testing.T) {
 		f.waitForConsole("game-1", "(saved-0)")
 		defer connectClient(t, f.listVMs()[1].Address, dirtierPort).connection.Close() // This client holds the drain below.
 		before := f.listVMs()
+		waitUntil(t, "both guests are ready, so that the first one is chosen", func() error {
+			instances := rollout.FetchInstances(t.Context(), f.api, before)
+			return expect(instances["game-1"].GetReady() && instances["game-2"].GetReady(), "the instances are %v", instances)
+		})
 
 		f.runEvac(exitConflict, "apply", "-f", writeManifest("bad"))
 		if output := f.runEvac(1, "apply", "--allow-replace", "-f", writeManifest("bad")); !strings.Contains(output, "no boot sector") {
