@@ -34,6 +34,11 @@ One run of the drill `host-pools-short`, on 32 cores at a load above 140: 13 not
 were live, and the checker found no violation. **The run failed its limit for the pause,** with 212 ms at p99 instead of 200, which the report calls inconclusive because the machine was saturated.
 Three hosts were revoked within 6 s while spot was empty, one more than the headroom. On-demand hosts were requested 0.1 s after the third notice, and that host's VMs had left after 6.2 s.
 
+One run of the half-hour drill `host-pools`, on the same busy machine: 33 notices for a fleet of five hosts, five minutes without spot capacity, and a crashed controller. All 105 moves off revoked hosts were live, with
+a pause of 83 ms at p99. A launch request followed each notice within 1 s. At most 9 of the permitted 14 instances ran, the five terminated hosts held nothing, and the pool ended on five spot hosts.
+**The verdict was still a failure:** no probe covered the cutovers of two of 170 migrations. Each was the first move of a drain that the controller had started. The drill starts probes ahead of its own
+notices, but learns of such a drain only by polling. It needs to probe the VMs of every host that may be drained.
+
 Three seeds of the simulated half hour passed, and took 8 to 9 minutes each on that machine. When they ran, the test did not yet check that a reclaimed host ends without guests.
 
 `evac cost estimate` gives the design's fleet a saving of 19% against on-demand instances, and 28% with standby copies only in the zone. **The target of 30% is missed.** The arithmetic that reached 36%
