@@ -24,9 +24,10 @@ Each row is one run.
 | The upgrade of a running cluster of release 5e8de8cd, in its three timings | No guest restarted, and every acknowledged write survived. Writes stalled for 2.7 to 6.8 s on six reserved cores; a VM whose host started 20 s late stalled for 22 s. A first run without reserved cores failed, with agents silent for up to a minute. |
 | A write after an outage of 2 s | It took 1.8 s. |
 | A replica that stays slow | It was reported and replaced. |
-| A writer whose link loses 30% of its packets | The script passed, but it counts a log message of the first protocol, so it proves nothing. `TestSlowWriterRemovesNoReplica` has that case. |
+| A writer whose link loses 30% of its packets | It changed the members of none of its 12 disks. The original script counts a log message of the first protocol, and passed without proving that. |
 | Two disks on three hosts with a notice of 5 s, of which the copies need most | Passed on reserved cores. On the shared ones both protocols lost a disk. |
-| A host whose volume returns only I/O errors | It was not released within 90 s. |
+| A host whose volume returns only I/O errors | It was released after 1 s. |
+| A replica returns after its disk has grown beyond its host's capacity | **Failed:** the host then counts 200 MiB of 100 MiB. |
 
 Three scripts depend on the first protocol: they wait for a removal, expect a full volume to refuse a write, or look for an acknowledged value in a data file, which lacks pending
 entries. They passed once those lines were changed. Three more fail in their setup under both protocols.
