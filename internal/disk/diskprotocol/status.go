@@ -36,7 +36,7 @@ type EntryRequest struct {
 // Status describes one replica.
 type Status struct {
 	// Incarnation is random and not zero. It changes whenever the replica may have lost its fence or an entry that it has
-	// acknowledged: with each start of the agent, each replay of the journal and each creation of the files.
+	// acknowledged: with each start of the agent, each lossy replay of the journal and each creation of the files.
 	Incarnation ids.Incarnation `cbor:"1,keyasint"`
 	// Applied is the highest stamp that the replica knows to be committed.
 	Applied diskrecord.Stamp `cbor:"2,keyasint,omitzero"`

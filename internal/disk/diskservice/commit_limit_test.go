@@ -72,3 +72,19 @@ func TestCommitLimitEndsIfNoThirdMemberJoins(t *testing.T) {
 		c.writeBlock(device, 0, 8)
 	})
 }
+
+func TestMemberIsTrustedAloneAfterAReplayOfItsJournal(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3}, func(c *testCluster) {
+		device := c.attachWithTwoMembers()
+		c.waitUntilRecord("the commit limit has ended", func(record diskrecord.Record) bool { return !record.Log.HasCommitLimit })
+		c.partitionHost(c.hosts[0], c.controlHosts...) // The writer cannot record another incarnation.
+		c.hosts[1].isFull.Store(true)
+		ctx, cancel := context.WithTimeout(c.Context(), time.Second)
+		defer cancel()
+		c.requireErrorClass(device.WriteAt(ctx, makeBlock(8), blockSize), context.DeadlineExceeded)
+		c.crashHost(c.hosts[0])
+		c.hosts[1].repairStorage()
+		c.network.Heal()
+		c.requireBlock(c.attachDisk(c.hosts[1], 2), 0, 7)
+	})
+}

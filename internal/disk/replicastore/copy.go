@@ -3,6 +3,7 @@ package replicastore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"evac/internal/base/ids"
@@ -108,6 +109,22 @@ func (r *Replica) enableCopy(isConverting bool) *Copy {
 		r.copy.Store(c)
 	}
 	return r.copy.Load()
+}
+
+// inheritIncarnation keeps the incarnation and the fence of previous, which has failed, if the replay that made c has lost
+// none of its entries. A takeover then still trusts the copy. No other goroutine has c.
+func (c *Copy) inheritIncarnation(previous *Copy) {
+	status, _ := previous.GetStatus() // The error is the one that caused the replay.
+	isLost := func(entry coverage.Interval) bool {
+		_, isPending := c.findPendingLocked(entry.Through)
+		return !isPending && c.coverage.Applied.IsBefore(entry.Through)
+	}
+	if c.coverage.Applied.IsBefore(status.Coverage.Applied) || slices.ContainsFunc(status.Pending, isLost) {
+		return
+	}
+	previous.replica.submitMu.Lock()
+	defer previous.replica.submitMu.Unlock()
+	c.incarnation, c.fence = previous.incarnation, previous.fence
 }
 
 // GetDisk returns the ID of the disk.
