@@ -28,3 +28,25 @@ A disk that stays unavailable fails the seed after at most one destructive fault
 - `vfs.MemFS` copies a whole file for each sync and each clone. Sharing immutable pages took a seed from 1.9 to 1.2 core-seconds (ten seeds, one run each, load
   average above 100), although it has more extents since. A fifth of the rest is TLS handshakes after restarts.
 - One of the first 800 seeds failed in the final check, which read a replica that a better placement had just replaced.
+
+## Results
+
+Seeds 100,001 to 110,000 each ran once, in 38 minutes on ten processes at a load average of 100 to 230. The code was still changing: four successive builds ran about
+2,600, 3,400, 2,300 and 1,700 of them. The last build lacked only the [inherited incarnation](last-member-after-a-restart.md#related-rules).
+
+| Outcome | Seeds |
+|---|---|
+| A wrong value, or an unavailable disk after at most one destructive fault | 0 |
+| Available and at full strength | 9,975 |
+| Some block is on no host, after two or three destructive faults | 9 |
+| Every block exists, but at most one restarted member is left, after two or three destructive faults | 15 |
+| Failed: the third replica never joined the log | 1 |
+
+The failed seed did not fail again in 12 runs. A lost record message gives the same state, because a writer with two replicas that are both members has no reason to read the
+record. The leader's query of the writer now carries it (`TestWriterThatMissesTheRecordMessageAddsANewReplica`).
+
+The rate of unavailable disks varies more than chance suggests: seeds from 200,001 on, with the inherited incarnation, gave 9 in 1,000, 7 of them in the first 340, and no failure. Five of those 7 had no replay
+before their second destructive fault, so that change is an unlikely cause. No other was found.
+
+These seeds do not replace the simulation of whole agents. One of six of its seeds found what they had missed: a full volume, beside a log of two members without a
+commit limit. Faults here are too short for a log to stay in that state.
