@@ -22,6 +22,7 @@ Each row is one run.
 |---|---|
 | `test/cluster`, `test/operations`, the fixtures of `test/upgrade`, and eight disk tests of `test/qemu` | Passed. |
 | The upgrade of a running cluster of release 5e8de8cd, in its three timings | No guest restarted, and every acknowledged write survived. Writes stalled for 2.7 to 6.8 s on six reserved cores; a VM whose host started 20 s late stalled for 22 s. A first run without reserved cores failed, with agents silent for up to a minute. |
+| The drill `last-copy`, without an object store | Every check passed. The hosts were released 53 s into a notice of 120 s, and all disks had three copies 216 s after the last crash. |
 | A write after an outage of 2 s | It took 1.8 s. |
 | A replica that stays slow | It was reported and replaced. |
 | A writer whose link loses 30% of its packets | It changed the members of none of its 12 disks. The original script counts a log message of the first protocol, and passed without proving that. |
