@@ -7,6 +7,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/control/recovery"
 	"evac/internal/operator/apiserver"
 )
 
@@ -66,6 +67,14 @@ func (e *episode) recoverCluster(ignored ...string) {
 	response, err := CallAPI(caller, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true, Ignored: ignored})
 	e.Logf("the recovery returned %v and error %v", response, err)
 	e.RequireNoError(err)
+	// A lost manifest never returns, so the operator gives it up as the failure advises.
+	if !slices.Contains(ignored, recovery.ObjectStoreName) && slices.ContainsFunc(response.Failures, isBlockedByLostObject) {
+		e.recoverCluster(append(ignored, recovery.ObjectStoreName)...)
+	}
+}
+
+func isBlockedByLostObject(failure string) bool {
+	return strings.Contains(failure, "the object store did not return")
 }
 
 // allowLossOfDisksWithoutHolder covers each VM whose complete replicas are all on stopped hosts, even if its groups have
