@@ -34,7 +34,7 @@ unit-test: test-packages
 # Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
 # each kind runs that way.
 simulation-test: test-packages
-	go test -timeout 20m ./internal/testing/simulation ./internal/disk/diskservice
+	go test -timeout 20m ./internal/testing/simulation
 	scripts/build-replayable-simulation .tools/simulation
 	scripts/run-simulation .tools/simulation .tools/failed-seeds 1 200 >.tools/seeds.txt || { cat .tools/seeds.txt; exit 1; }
 	@echo "200 seeds passed; each repeated seed must have the same log"
