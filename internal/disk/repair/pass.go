@@ -182,7 +182,9 @@ func (r *runningJob) monitorPlan(ctx context.Context) error {
 		current := r.refreshSituation()
 		r.describeFill(current)
 		isReplanned := current.mayPlanDifferently(previous) && !slices.EqualFunc(jobs, current.planJobs(), job.hasSamePriority)
-		if isReplanned || r.haveReplicasChanged(current) {
+		// The latest writes go first, and a fetch from the store can take long.
+		hasNewHole := r.usesOnlyStore && len(r.target.GetCoverage(diskrecord.Stamp{}).Holes.Subtract(r.situation.holes)) > 0
+		if isReplanned || hasNewHole || r.haveReplicasChanged(current) {
 			return errPlanChanged
 		}
 		previous = current
