@@ -358,13 +358,16 @@ func (s *applier) applyChange(ctx context.Context, change manifest.Change) (err 
 
 // deleteVM takes a result of beginDrain.
 func (s *applier) deleteVM(ctx context.Context, change manifest.Change) (err error) {
-	vm := change.Existing
+	vm, revision := change.Existing, change.Existing.Revision
 	if change.Group.HasPolicy() {
-		if vm, err = s.waitUntilDrained(ctx, vm); err != nil {
+		if vm.DrainEndTime != nil {
+			revision++ // The end of a drain is one change. Any other was not compared with the manifest.
+		}
+		if _, err = s.waitUntilDrained(ctx, vm); err != nil {
 			return err
 		}
 	}
-	response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, AcceptDataLoss: s.options.acceptsDataLoss})
+	response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: revision, AcceptDataLoss: s.options.acceptsDataLoss})
 	s.printDeletion(vm, response.GetDeletion())
 	return err
 }

@@ -131,15 +131,15 @@ func (s *applier) deleteSurgeVMs(ctx context.Context, changes []manifest.Change)
 }
 
 // beginDrain returns change with the state of its VM after that.
-func (s *applier) beginDrain(ctx context.Context, change manifest.Change) (_ manifest.Change, err error) {
+func (s *applier) beginDrain(ctx context.Context, change manifest.Change) (manifest.Change, error) {
 	if change.Action != manifest.ActionDelete || !change.Group.HasPolicy() {
 		return change, nil
 	}
-	// A VM in a rollout may still have clients, and would start again after its drain.
-	change.Existing, err = s.waitWhile(ctx, change.Existing, func(vm *evacv1.VM) bool { return rollout.IsActive(vm.Rollout) })
 	vm := change.Existing
-	if err != nil || !isRunning(vm) || vm.DrainEndTime != nil {
-		return change, err
+	if rollout.IsActive(vm.Rollout) { // It may still have clients, and its rollout changes what the manifest was compared with.
+		return change, newExitError(exitConflict, "it is in a rollout; repeat the command after evac rollout status --wait %s", vm.Spec.Name)
+	} else if !isRunning(vm) || vm.DrainEndTime != nil {
+		return change, nil
 	}
 	response, err := s.DrainVM(ctx, &evacv1.DrainVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, Timeout: durationpb.New(change.Group.Policy.DrainTimeout)})
 	if err == nil {

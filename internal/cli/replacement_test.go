@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	evacv1 "evac/api/evac/v1"
 )
 
@@ -76,4 +78,29 @@ func TestApplyKeepsFailingWhileTheGuestOfAFailedRolloutDoesNotBoot(t *testing.T)
 		t.Errorf("the error lacks the cause: %s", message)
 	}
 	service.requireChanges(t)
+}
+
+// changedDrainService stops each VM that drains, after another request has changed it.
+type changedDrainService struct {
+	*fleetService
+	deletedRevision atomic.Uint64
+}
+
+func (f *changedDrainService) GetVM(context.Context, *evacv1.GetVMRequest) (*evacv1.GetVMResponse, error) {
+	return &evacv1.GetVMResponse{Vm: &evacv1.VM{Id: f.vm.Id, Spec: f.vm.Spec, Revision: f.vm.Revision + 2, State: evacv1.VMState_VM_STATE_STOPPED}}, nil
+}
+
+func (f *changedDrainService) DeleteVM(_ context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
+	f.deletedRevision.Store(request.Revision)
+	return &evacv1.DeleteVMResponse{}, nil
+}
+
+func TestPruneAllowsForNoChangeButTheEndOfTheDrain(t *testing.T) {
+	service := &changedDrainService{fleetService: startFleetService(t, evacv1.VMState_VM_STATE_RUNNING)}
+	service.vm.Spec.Name, service.vm.DrainEndTime = "db-1", timestamppb.Now()
+	startService(t, service)
+	runCommand(t, 0, "apply", "--prune", "app=db", "-f", writeManifest(t, "count: 0, update: {}"))
+	if actual, expected := service.deletedRevision.Load(), service.vm.Revision+1; actual != expected {
+		t.Errorf("the deletion requires revision %d, expected %d", actual, expected)
+	}
 }

@@ -64,3 +64,6 @@ These ran once each on `evac dev up` with six hosts, on a shared machine with 32
 Counting clients costs 20 to 27 ns for one packet in each direction (`BenchmarkClientTablePerPacketPair`, three runs at that load). The time of a rollout with a disk of real size was not measured.
 
 A review found that a second `evac apply` after `on_failure: keep` saw no difference, and exited with 0. It now requires such a VM to be ready.
+
+An independent tester (a model) found two more. `--prune` took the revision from after the drain, and so deleted a VM that had been relabelled to keep it; it now allows for exactly the one change that ends a drain.
+And a VM beyond `count` was a member only by the manifest's labels, so a changed label left it on the old image with exit status 0. Such a VM now has a label that names its group.

@@ -20,6 +20,10 @@ import (
 // SurgeLabel marks a temporary VM. Its value is the name of its group.
 const SurgeLabel = "evac-surge-of"
 
+// MemberLabel marks a member whose number exceeds the count of its group, whose name is the value. It keeps that VM a
+// member when the group's labels change.
+const MemberLabel = "evac-member-of"
+
 // Group is one entry of a manifest.
 type Group struct {
 	// Spec has the entry's name.
@@ -48,7 +52,14 @@ func (g *Group) newVM(suffix string) VM {
 	return vm
 }
 
-func (g *Group) newMember(number int) VM { return g.newVM(fmt.Sprint("-", number)) }
+func (g *Group) newMember(number int) VM {
+	vm := g.newVM(fmt.Sprint("-", number))
+	if number > g.Count {
+		vm.Spec.Labels = map[string]string{MemberLabel: g.Spec.Name}
+		maps.Copy(vm.Spec.Labels, g.Spec.Labels)
+	}
+	return vm
+}
 
 func (g *Group) listVMs() []VM {
 	if g.Count < 0 {
@@ -135,7 +146,8 @@ func (m Manifest) ResolveMembers(existing []*evacv1.VM, pruneLabels map[string]s
 			continue
 		}
 		members := slices.DeleteFunc(slices.Clone(existing), func(vm *evacv1.VM) bool {
-			isBeyondCount := owners[vm.Spec.Name] == nil && (isSelected(vm, group.Spec.Labels) || isSelected(vm, pruneLabels))
+			hasGroupLabels := vm.Spec.Labels[MemberLabel] == group.Spec.Name || isSelected(vm, group.Spec.Labels) || isSelected(vm, pruneLabels)
+			isBeyondCount := owners[vm.Spec.Name] == nil && hasGroupLabels
 			return group.parseNumber(vm.Spec.Name) == 0 || vm.State == evacv1.VMState_VM_STATE_DELETING || owners[vm.Spec.Name] != group && !isBeyondCount
 		})
 		var clientCounts map[string]int

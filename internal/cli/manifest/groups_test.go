@@ -51,13 +51,15 @@ func TestChangesOfAGroup(t *testing.T) {
 		// a-1, a-2 and a-5 exist, with 3, 0 and 1 clients.
 		{keys: unchanged + "count: 3, update: {}", isPruning: true},
 		{keys: unchanged + "count: 3", isPruning: true, expected: "create a-3, delete a-5"},
-		{keys: unchanged + "count: 5, update: {}", expected: "create a-3, create a-4"},
+		{keys: unchanged + "count: 5, update: {}", expected: "create a-3, create a-4, update a-5"},
 		{keys: unchanged + "count: 2, update: {}", isPruning: true, expected: "drain a-2"},
 		{keys: unchanged + "count: 1, update: {}", isPruning: true, expected: "drain a-2, drain a-5"},
 		{keys: unchanged + "count: 0, update: {}", isPruning: true, expected: "drain a-1, drain a-2, drain a-5"},
 		{unchanged + "count: 2, update: {}", true, func(vms []*evacv1.VM) { vms[0].DrainEndTime = timestamppb.Now() }, "drain a-1"},
 		{unchanged + "count: 3, update: {}", true, func(vms []*evacv1.VM) { vms[0].DrainEndTime = timestamppb.Now() }, "start a-1"},
 		{unchanged + "count: 3, update: {}", true, func(vms []*evacv1.VM) { vms[2].Spec.Labels = nil }, "create a-3"},
+		{newImage + "count: 3, update: {}", false, func(vms []*evacv1.VM) { vms[2].Spec.Labels["app"] = "former" }, "roll a-1, roll a-2, roll a-5"},
+		{unchanged + "count: 2, update: {}", true, func(vms []*evacv1.VM) { delete(vms[2].Spec.Labels, MemberLabel) }, "update a-5, drain a-2"},
 		{keys: newImage + "count: 2, update: {}", expected: "roll a-1, roll a-2"},
 		{keys: newImage + "count: 1, update: {max_surge: 1}", expected: "create a-surge-1, roll a-1"},
 		{keys: newImage + "count: 1", expected: "replace in place a-1"},
@@ -79,6 +81,7 @@ func TestChangesOfAGroup(t *testing.T) {
 		for _, index := range []int{0, 1, 4} {
 			existing = append(existing, &evacv1.VM{Spec: former.VMs[index].Spec, State: evacv1.VMState_VM_STATE_RUNNING})
 		}
+		existing[2].Spec.Labels[MemberLabel] = "a"
 		if test.edit != nil {
 			test.edit(existing)
 		}
