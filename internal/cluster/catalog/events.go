@@ -119,10 +119,9 @@ func (c *Client) ListEvents(ctx context.Context, vm string, cursor Cursor) (Hist
 		return []eventPage{page}, nil
 	})
 	for _, page := range pages {
-		history.Events = append(history.Events, page.Events...)
 		history.ExpiredCount += page.ExpiredCount
 	}
-	sortEvents(history.Events)
+	history.Events = mergeEvents(pages)
 	return history, errs
 }
 
@@ -134,17 +133,23 @@ func NewRefusalEvent(spec vmrecord.Spec, createErr error) Event {
 	}
 }
 
-// sortEvents sorts each event by the latest time of its subject up to that event.
-func sortEvents(events []Event) {
-	latestTimes, sortTimes := map[string]time.Time{}, make(map[EventID]time.Time, len(events))
-	for _, event := range events {
-		subject := event.getSubject()
-		if event.Time.After(latestTimes[subject]) || subject == "" {
-			latestTimes[subject] = event.Time
+// mergeEvents sorts each event by the latest time of its subject up to that event in its shard. Only a shard orders
+// events, and the pool events of a host are in another shard than its own.
+func mergeEvents(pages []eventPage) (events []Event) {
+	sortTimes := map[EventID]time.Time{}
+	for _, page := range pages {
+		latestTimes := map[string]time.Time{}
+		for _, event := range page.Events {
+			subject := event.getSubject()
+			if event.Time.After(latestTimes[subject]) || subject == "" {
+				latestTimes[subject] = event.Time
+			}
+			sortTimes[event.ID] = latestTimes[subject]
 		}
-		sortTimes[event.ID] = latestTimes[subject]
+		events = append(events, page.Events...)
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return sortTimes[a.ID].Compare(sortTimes[b.ID]) })
+	return events
 }
 
 func formatEventKey(index uint64) string { return fmt.Sprintf("%s%016x", eventPrefix, index) }

@@ -94,7 +94,7 @@ func TestEventsOfOneVMKeepTheirOrderUnderClockSkew(t *testing.T) {
 		return Event{ID: id, VM: vm, Event: vmrecord.Event{Time: time.Unix(second, 0)}}
 	}
 	events := []Event{newEvent("evicted", "db", 10), newEvent("restarted", "db", 2), newEvent("created", "lobby", 5), newEvent("deleted", "lobby", 11)}
-	sortEvents(events)
+	events = mergeEvents([]eventPage{{Events: events}})
 	if expected := []EventID{"created", "evicted", "restarted", "deleted"}; !slices.EqualFunc(events, expected, func(event Event, id EventID) bool { return event.ID == id }) {
 		t.Errorf("events are %v, expected the order %v", events, expected)
 	}
@@ -117,5 +117,15 @@ func TestRemovalOfAbandonedCreationEndsItsPublishedEvents(t *testing.T) {
 		if !slices.Equal(actual, expected) {
 			t.Errorf("events are %v with error %v, expected %v", actual, err, expected)
 		}
+	}
+}
+
+func TestEventsOfOneHostFromTwoShardsAreMergedByTime(t *testing.T) {
+	newEvent := func(id EventID, second int64) Event {
+		return Event{ID: id, Event: vmrecord.Event{Host: "spot-1", Time: time.Unix(second, 0)}}
+	}
+	events := mergeEvents([]eventPage{{Events: []Event{newEvent("launched", 1), newEvent("terminated", 9)}}, {Events: []Event{newEvent("revoked", 3), newEvent("released", 5)}}})
+	if expected := []EventID{"launched", "revoked", "released", "terminated"}; !slices.EqualFunc(events, expected, func(event Event, id EventID) bool { return event.ID == id }) {
+		t.Errorf("events are %v, expected the order %v", events, expected)
 	}
 }

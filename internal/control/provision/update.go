@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/supervisor"
@@ -100,10 +102,25 @@ func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Reco
 	}, nil
 }
 
+// rolloutSnapshotCount covers the former content of a disk and, before a rollback, what the new guest has written.
+const rolloutSnapshotCount = 2
+
+func (p *Provisioner) validateFreePins(ctx context.Context, vm ids.VMID) error {
+	disk, err := diskrecord.Type.Read(ctx, p.Groups, vm)
+	if err == nil && disk.Checkpoints.CountFreePins() < rolloutSnapshotCount {
+		return fmt.Errorf("a rollout takes up to %d snapshots, and the limit is %d; delete some with evac vm snapshot delete: %w", rolloutSnapshotCount, diskrecord.MaxPinCount, diskrecord.ErrTooManyPins)
+	}
+	return err
+}
+
 // BeginRollout gives rollout to a VM whose record precondition accepts, which must require the revision of entry. A larger
 // disk is allocated first, and stays after a rollback.
 func (p *Provisioner) BeginRollout(ctx context.Context, entry catalog.Entry, rollout vmrecord.Rollout, drainTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
-	if err := p.Disks.ValidateNotLost(ctx, entry.Record.ID); err != nil {
+	err := p.Disks.ValidateNotLost(ctx, entry.Record.ID)
+	if err == nil && rollout.Source != "" {
+		err = p.validateFreePins(ctx, entry.Record.ID)
+	}
+	if err != nil {
 		return entry.Record, fmt.Errorf("VM %s is unchanged: %w", entry.Record.Spec.Name, err)
 	}
 	if grown := entry.Record.GetDesiredSpec(); rollout.Spec.DiskBytes > grown.DiskBytes {

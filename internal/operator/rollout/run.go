@@ -89,6 +89,9 @@ func (r *run) runUntilFinished(ctx context.Context) error {
 	progressTime, lastReason := time.Now(), ""
 	for {
 		observation, err := r.observeGroup(ctx)
+		if err == nil {
+			err = r.cancelLateRollouts(ctx)
+		}
 		plan := Plan{IsStalled: true}
 		if err == nil {
 			plan = ComputePlan(r.Policy, observation)

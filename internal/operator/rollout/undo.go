@@ -14,18 +14,39 @@ func needsUndo(vm *evacv1.VM, id string) bool {
 	return vm.Rollout.GetId() == id && !vm.Rollout.Undo && !isReverted
 }
 
+// cancelActiveRollout does nothing unless vm is about to get the change that u undoes. A rollout that has ended since
+// the listing is refused, and is then reverted like the others.
+func (u Update) cancelActiveRollout(ctx context.Context, vm *evacv1.VM) error {
+	if !IsActive(vm.Rollout) || !needsUndo(vm, u.ID) {
+		return nil
+	}
+	_, err := u.API.UndoRollout(ctx, &evacv1.UndoRolloutRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision})
+	if client.GetRefusal(err) == client.RefusalOutdated {
+		return nil
+	}
+	return err
+}
+
+// cancelLateRollouts covers the members that the update has begun after the start of its undo.
+func (r *run) cancelLateRollouts(ctx context.Context) error {
+	for _, m := range r.members {
+		if isUndoRun := m.Spec == nil; isUndoRun && m.err == nil {
+			if err := r.cancelActiveRollout(ctx, m.current); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // PrepareUndo cancels the active rollouts of the latest rolling update of vms, of which there must be one. It returns the
 // update that reverts the others.
 func PrepareUndo(ctx context.Context, api *client.Client, vms []*evacv1.VM) (Update, error) {
 	id := FindLatest(vms).Id
 	update := Update{API: api, ID: id, IsOutdated: func(_ Target, vm *evacv1.VM) bool { return needsUndo(vm, id) }}
 	for _, vm := range vms {
-		// One that has ended since the listing is refused, and then takes its turn like the others.
-		if IsActive(vm.Rollout) && needsUndo(vm, id) {
-			_, err := api.UndoRollout(ctx, &evacv1.UndoRolloutRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision})
-			if err != nil && client.GetRefusal(err) != client.RefusalOutdated {
-				return update, err
-			}
+		if err := update.cancelActiveRollout(ctx, vm); err != nil {
+			return update, err
 		}
 		update.Targets = append(update.Targets, Target{VM: vm, IsStopped: vm.State == evacv1.VMState_VM_STATE_STOPPED && !IsActive(vm.Rollout)})
 	}

@@ -86,6 +86,7 @@ func TestSummaryOfDestroyedGroupRestoresNoEntry(t *testing.T) {
 // The creator is cut off from the voters after it has created the groups, which may have booted a guest.
 func TestAbandonedCreationKeepsItsNameUntilItsGroupsAreDestroyed(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		c.DisableRelays()
 		hosts, vm, spec := c.ListHosts(), ids.New[ids.VMID](), vmrecord.Spec{Name: subjectVM, DiskBytes: DefaultDiskBytes}
 		node, voters := hosts[0].GetNode(), listHostIDs(hosts[3:])
 		entry, err := node.API.Catalog.Register(t.Context(), catalog.Summary{Record: vmrecord.Record{ID: vm, Spec: spec}, Voters: voters}, 0)

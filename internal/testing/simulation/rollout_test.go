@@ -17,6 +17,7 @@ import (
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/operator/apiserver"
@@ -306,6 +307,40 @@ func TestUndoCancelsARolloutInEachPhase(t *testing.T) {
 			}
 		}
 		r.bucket.SetFaults(objectstoretest.Faults{})
+	})
+}
+
+func TestUndoCancelsARolloutThatBeginsAfterIt(t *testing.T) {
+	runRolloutCluster(t, getFirstSeed(t), 2, func(r *rolloutCluster) {
+		update := r.newUpdate(rollout.Policy{MaxUnavailable: 1}, nil)
+		late := update.Targets[1]
+		update.Targets = update.Targets[:1]
+		r.RequireNoError(joinResults(update.Run(r.t.Context())))
+		undo, err := rollout.PrepareUndo(r.t.Context(), r.api, r.listVMs())
+		r.RequireNoError(err)
+		r.RequireNoError(getError(r.api.BeginRollout(r.t.Context(), &evacv1.BeginRolloutRequest{Spec: late.Spec, RolloutId: update.ID, DrainTimeout: durationpb.New(time.Hour)})))
+		undo.Policy, undo.Report = update.Policy, update.Report
+		r.RequireNoError(joinResults(undo.Run(r.t.Context())))
+		r.requireImages("v1", "v1")
+		requireBootCount(r.Cluster, late.Spec.Name, 1)
+	})
+}
+
+func TestRolloutIsRefusedUnlessItsRollbackCanTakeASnapshot(t *testing.T) {
+	runRolloutCluster(t, getFirstSeed(t), 1, func(r *rolloutCluster) {
+		r.RequireNoError(getError(r.api.CreateSnapshot(r.t.Context(), &evacv1.CreateSnapshotRequest{Name: subjectVM, Snapshot: "first"})))
+		disk := parseVMID(readSubjectVM(r.Cluster, r.api))
+		for index := range diskrecord.MaxPinCount - 2 {
+			r.RequireNoError(getError(diskrecord.Type.Propose(r.t.Context(), r.apiHost.GetNode().Groups, disk, diskrecord.AddPin(fmt.Sprint("test-", index), 0))))
+		}
+		spec := r.newUpdate(rollout.Policy{}, nil).Targets[0].Spec
+		requireErrorCode(r.Cluster, connect.CodeResourceExhausted, getError(r.api.BeginRollout(r.t.Context(), &evacv1.BeginRolloutRequest{Spec: spec, RolloutId: "a"})))
+		requireBootCount(r.Cluster, subjectVM, 1)
+		r.RequireNoError(getError(r.api.DeleteSnapshot(r.t.Context(), &evacv1.DeleteSnapshotRequest{Name: subjectVM, Snapshot: "first"})))
+		if err := joinResults(r.newUpdate(rollout.Policy{MaxUnavailable: 1}, addFailingProbe).Run(r.t.Context())); err == nil || !strings.Contains(err.Error(), "rolled back") {
+			r.t.Fatalf("the update returned %v, expected a rollback", err)
+		}
+		r.requireImages("v1")
 	})
 }
 

@@ -194,3 +194,18 @@ func TestValidateNamesInvalidField(t *testing.T) {
 		}
 	}
 }
+
+func TestPoolKeepsItsProviderAndRegion(t *testing.T) {
+	newSpec := func(provider, region, template string) Spec {
+		return Spec{Name: "main", Provider: provider, Options: map[string]string{"region": region, "template": template}}
+	}
+	pools := Set{newSpec("cloud", "east", "1")}
+	for _, changed := range []Spec{newSpec("other", "east", "1"), newSpec("cloud", "west", "1")} {
+		if _, err := pools.PutSpec(changed); !errors.Is(err, ErrConflict) {
+			t.Errorf("the change to %+v returned %v, expected ErrConflict", changed, err)
+		}
+	}
+	if updated, err := pools.PutSpec(newSpec("cloud", "east", "2")); err != nil || updated[0].Options["template"] != "2" {
+		t.Errorf("the change of another option returned %+v and %v", updated, err)
+	}
+}

@@ -209,10 +209,17 @@ func (s Set) RemoveSpec(name string) Set {
 	return slices.DeleteFunc(slices.Clone(s), func(spec Spec) bool { return spec.Name == name })
 }
 
+// regionOption says where a provider finds the pool's instances. After a change it would take the existing ones for terminated.
+const regionOption = "region"
+
 // PutSpec returns a copy in which spec replaces the pool with its name.
 func (s Set) PutSpec(spec Spec) (Set, error) {
-	if current, err := s.FindSpec(spec.Name); err == nil && current.Provider != spec.Provider {
+	switch current, err := s.FindSpec(spec.Name); {
+	case err != nil:
+	case current.Provider != spec.Provider:
 		return s, fmt.Errorf("%w: host pool %s has the provider %s, which cannot change; create another pool", ErrConflict, spec.Name, current.Provider)
+	case current.Options[regionOption] != spec.Options[regionOption]:
+		return s, fmt.Errorf("%w: host pool %s has the option %s=%s, which cannot change; create another pool", ErrConflict, spec.Name, regionOption, current.Options[regionOption])
 	}
 	updated := append(s.RemoveSpec(spec.Name), spec)
 	if len(updated) > MaxPoolCount {

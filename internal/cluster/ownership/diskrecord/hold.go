@@ -51,6 +51,9 @@ func (c *Checkpoints) movePinToLatest(id string, version uint64) error {
 	return nil
 }
 
+// CountFreePins returns how many more pins AddPin accepts.
+func (c *Checkpoints) CountFreePins() int { return MaxPinCount - len(c.Pins) + c.countHolds() }
+
 func (c *Checkpoints) countHolds() (holdCount int) {
 	for _, pin := range c.Pins {
 		if pin.IsHold() {
