@@ -213,7 +213,7 @@ func (r *scenarioRun) startHost(host *scenarioHost) {
 
 // rankHosts prefers the zones that request.Keep does not cover, and then lower numbers.
 func rankHosts(ctx context.Context, placer *placement.Placer, request placement.DiskRequest) (hosts []ids.HostID) {
-	zoneCounts, members := map[string]int{}, placer.Members.ListMembers()
+	zoneCounts, members := map[string]int{}, slices.Clone(placer.Members.ListMembers())
 	for _, host := range request.Keep {
 		member, _ := placer.Members.GetMember(host)
 		zoneCounts[member.Zone]++

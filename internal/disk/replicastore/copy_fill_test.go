@@ -2,6 +2,7 @@ package replicastore
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -102,7 +103,10 @@ func TestFillGrowsACopyThatHasMissedAGrowth(t *testing.T) {
 	requireBlocksAt(t, reopenCopy(t, target), 1, map[int64]string{1: "1", copyBlockCount - 1: "1"})
 }
 
-func TestDiscardOfAHugeDiskIsOneEntryAndOneRange(t *testing.T) {
+// The bubble's clock keeps the CPU time of the discard from counting as a stall of the storage.
+func TestDiscardOfAHugeDiskIsOneEntryAndOneRange(t *testing.T) { synctest.Test(t, discardHugeDisk) }
+
+func discardHugeDisk(t *testing.T) {
 	const blockCount = (64 << 30) / BlockSize
 	open := func() *Copy {
 		config := newCopyConfig(vfs.NewMem())
