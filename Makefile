@@ -8,7 +8,7 @@ export RAPID_SEED ?= 1
 SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
 SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
 
-.PHONY: build demo check test lint unit-test simulation-test cluster-test known-bugs-test aws-test pause-benchmark test-packages generate release clean
+.PHONY: build demo check test lint unit-test simulation-test scripted-simulation-test random-simulation-test cluster-test known-bugs-test aws-test pause-benchmark test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -20,7 +20,10 @@ demo: build
 check: lint
 	go test $(filter-out %/simulation,$(shell go list ./...))
 
-test: lint unit-test simulation-test cluster-test
+# Lint and simulations do not depend on real time, so they share the machine.
+test:
+	$(MAKE) --jobs 3 --output-sync lint simulation-test
+	$(MAKE) unit-test cluster-test
 
 lint: $(GOLANGCI_LINT)
 	@unformatted=$$(gofmt -l api cmd internal test); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
@@ -31,16 +34,20 @@ unit-test: test-packages
 	$(SUDO) go test -race -timeout 15m $(filter-out $(SINGLE_THREAD_PACKAGES),$(shell go list ./...))
 	$(SUDO) go test -race -timeout 15m $(SEPARATE_PROCESSES) $(filter-out %/simulation,$(SINGLE_THREAD_PACKAGES))
 
+simulation-test: scripted-simulation-test random-simulation-test
+
 # Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
 # each kind runs that way.
-simulation-test: test-packages
+scripted-simulation-test: test-packages
 	go test -timeout 20m ./internal/testing/simulation
+	go test -race -timeout 20m $(SEPARATE_PROCESSES) ./internal/testing/simulation -run \
+		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
+
+random-simulation-test: test-packages
 	scripts/build-replayable-simulation .tools/simulation
 	scripts/run-simulation .tools/simulation .tools/failed-seeds 1 200 >.tools/seeds.txt || { cat .tools/seeds.txt; exit 1; }
 	@echo "200 seeds passed; each repeated seed must have the same log"
 	! scripts/run-simulation .tools/simulation .tools/failed-seeds 1 16 | grep -vxFf .tools/seeds.txt
-	go test -race -timeout 20m $(SEPARATE_PROCESSES) ./internal/testing/simulation -run \
-		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
 
 # test/cluster starts real clusters in network namespaces, and test/models runs the model checker.
 # One package runs at a time, because each of them uses all the cores of a small machine.
