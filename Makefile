@@ -8,7 +8,7 @@ export RAPID_SEED ?= 1
 SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
 SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
 
-.PHONY: build demo check test lint unit-test simulation-test scripted-simulation-test random-simulation-test cluster-test known-bugs-test aws-test pause-benchmark test-packages generate release clean
+.PHONY: build demo check test lint unit-test simulation-test scripted-simulation-test random-simulation-test model-test cluster-test known-bugs-test aws-test pause-benchmark test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -20,9 +20,9 @@ demo: build
 check: lint
 	go test $(filter-out %/simulation,$(shell go list ./...))
 
-# Lint and simulations do not depend on real time, so they share the machine.
+# Lint, simulations and models do not depend on real time, so they share the machine.
 test:
-	$(MAKE) --jobs 3 --output-sync lint simulation-test
+	$(MAKE) --jobs 3 --output-sync lint simulation-test model-test
 	$(MAKE) unit-test cluster-test
 
 lint: $(GOLANGCI_LINT)
@@ -49,11 +49,14 @@ random-simulation-test: test-packages
 	@echo "200 seeds passed; each repeated seed must have the same log"
 	! scripts/run-simulation .tools/simulation .tools/failed-seeds 1 16 | grep -vxFf .tools/seeds.txt
 
-# test/cluster starts real clusters in network namespaces, and test/models runs the model checker.
+model-test: test-packages
+	go test -tags cluster -count 1 -p 1 -timeout 30m ./test/models/...
+
+# These tests start real clusters in network namespaces.
 # One package runs at a time, because each of them uses all the cores of a small machine.
 cluster-test: test-packages
 	scripts/install-seaweedfs .tools/seaweedfs
-	$(SUDO) go test -tags cluster -count 1 -p 1 -timeout 30m ./test/...
+	$(SUDO) go test -tags cluster -count 1 -p 1 -timeout 30m $(shell go list -tags cluster ./test/... | grep -v /test/models)
 
 # Each script shows an open bug on a real cluster, and waits for minutes to do so. They also need python3 and loop devices.
 known-bugs-test: build test-packages
