@@ -12,6 +12,14 @@
 //
 // An old copy of a part has a valid identity. Consensus and disk replication detect that with the
 // help of other hosts and of DiskProgressFile.
+//
+// Besides the authority, the root holds the member cache, the cluster version, the host's notices and cordons, and its recent
+// start times; on a gateway, also gateway-id and the recovery fences. raft also holds DiskProgressFile and a copy of the
+// cluster's settings for recoveries, with sealed secrets.
+//
+// A disks part that does not exist is created empty, so that the host's votes still count. If the original returns, it is used
+// again, but none of its replicas replaces one that the host has received since. A start removes AcceptFile after it has
+// accepted the part. After a mount over a validated part, the agent drains for at most its expected notice.
 package datadir
 
 import (

@@ -1,4 +1,6 @@
 // Package logqueue decouples a process from the reader of its log, which may be slow, stopped or gone.
+//
+// Lines beyond maxQueuedBytes are dropped and counted. A node also ignores SIGHUP, so a closed terminal does not end it.
 package logqueue
 
 import (

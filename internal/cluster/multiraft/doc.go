@@ -70,6 +70,15 @@
 // request only after the caller has merged all of its fences, so a leader of the old generation is
 // retired by its first request to such a host. Fence archives order recoveries that have no host in common.
 //
+// Fences spread by gossip too, and never expire. A group can be recovered 2,047 times. A host whose leader was refused for its
+// generation changes neither the VM nor the catalog for 10 s. A gateway that has stored the fence, or hears a member of the new
+// generation, renews no route of the old one, also after its own restart.
+//
+// # Latency under faults
+//
+// A host that cannot reach a leader sends its requests through another member, which adds about 0.5 s to the first and 20 ms to
+// each later one. Hosts that restart together need 1 to 2 s longer for their verification.
+//
 // # Formats
 //
 // The keys of the store are listed in store.go and the messages in message.go.

@@ -8,6 +8,22 @@
 // No network check has a timeout, because a saturated link or a starved process would exceed it. A
 // round of probes counts against a path only if control probes that were sent behind it have returned.
 // An idle host sends one probe to a gateway and one to an agent per second, whatever the size of the fleet.
+//
+// The storage check syncs one block every 4 s. A symptom is confirmed if most of the answers of up to comparedHostCount hosts
+// lack it. Some kinds have further rules:
+//   - KindGatewayUnreachable evacuates at most 1% of the hosts, or two, at once, because an overloaded gateway loses a few
+//     hosts at a time. The others follow after a minute of confirmation. A host that has lost less than half of the gateways
+//     waits longer: 15 s more for one of twelve. It also waits while that gateway has lost and regained more than that number
+//     of hosts within a minute.
+//   - KindLargePacketsLost reduces TCP segments to 536 bytes, so that disks and migrations work again.
+//   - KindPeersUnreachable suspends the heartbeats if the other hosts have TCP connections, which causes a failover.
+//   - KindHostSlow follows three late timers in a row, 5 s or more of heartbeat loss with most peers, or 30 s in which the
+//     host's replicas confirm at least a quarter of a writer's writes after 200 ms or more and 8 times later than the others.
+//   - KindDriverUnusable is not reported for a driver that was never installed, although placement avoids the host for it.
+//
+// A host that lacks CPU time or loses packets distrusts its own timeouts. It hands over its Raft leaderships, and waits up to
+// liveness.MaxTimeoutFactor times as long, at most a minute, before it removes a disk replica or gives up a migration target.
+// It sends API clients to another agent for changes, and names itself as the cause of a failed call.
 package health
 
 import (

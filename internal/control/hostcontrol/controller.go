@@ -3,6 +3,21 @@
 //
 // A cordon, a requested drain, a deadline and the host events that the catalog has not stored yet survive
 // a restart of the agent, in host-state.json.
+//
+// The operator and the cloud each withdraw only their own deadline. A step of the wall clock moves no deadline, except across a
+// reboot. The drain of a shutdown is not stored.
+//
+// # Shutdown
+//
+// DrainForShutdown first waits signalSpreadTime for the signals to other agents. If so many agents exit that the groups would
+// shrink below five voters, it waits up to clusterStopTimeout for a second signal. If all agents exit, they then drain in
+// sequence, so that five of them, or all but one, are not draining at any time. The handover of the Raft memberships takes up
+// to about 18 s. A revoked host also waits up to releaseTimeout for its release.
+//
+// # Release
+//
+// A host is released when it has no guest, no replica file and no vote, and no disk record names it. A drained host in a
+// cluster of three is released with its votes, until one of the other two fails.
 package hostcontrol
 
 import (

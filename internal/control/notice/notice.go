@@ -3,6 +3,23 @@
 // A poll returns the whole current state, so a repeated notice changes nothing and a withdrawn one
 // is the zero Notice. A failed poll keeps the previous state: an outage of the service never
 // withdraws a notice. Requests ignore proxy settings and follow no redirects.
+//
+// The signals of each cloud map to a Notice as follows:
+//   - AWS spot/instance-action (terminate, stop or hibernate) sets the deadline to its time.
+//   - AWS events/maintenance/scheduled drains the host for instance-stop and instance-retirement, because the hardware is
+//     failing. It cordons the host for instance-reboot, system-reboot and unknown codes. From one hour before NotBefore, that
+//     time is the deadline. system-maintenance cordons the host, and drains it from one hour before until the event is
+//     completed or canceled.
+//   - AWS events/recommendations/rebalance causes the configured action.
+//   - GCP instance/preempted has no time. The deadline is the configured notice, less one poll interval, after its first
+//     observation.
+//   - Azure scheduled events set the deadline to the earliest NotBefore. Events of other VMs are ignored. No event is approved,
+//     because that would give up the remaining time.
+//
+// A new notice with less than 1 s left, or with an unreadable time, is a drain without a deadline, whose release also erases
+// the identity. A known notice that starts or loses its time keeps its deadline, and adds a drain. If the local clock differs
+// from the Date header of the response by more than 2 s, the deadline is corrected by that difference. Failed polls are logged
+// once a minute.
 package notice
 
 import (

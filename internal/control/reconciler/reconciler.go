@@ -8,6 +8,21 @@
 // idempotent, so two hosts that both believe that they lead do no harm.
 //
 // Work is triggered by changes to records, liveness and gossip, and every supervisor.SyncInterval.
+//
+// # Voters
+//
+//   - A VM's groups have voters on the hosts of its disk replicas, and on further hosts that are spread over zones. No zone
+//     gets the majority if another can take the vote, unless it has all three replicas.
+//   - A cordoned host gets a vote, and an unfit host gets or keeps one, only if the group would otherwise have fewer than
+//     three. So does a leaving host in a new group. A create fails after 8 s if fewer than three of three or more hosts answer.
+//   - A new member that has not caught up after 3 s, plus 1 s per MiB of the group's state, is replaced by another host.
+//   - Without spare hosts, a group that has lost two of five voters shrinks to three.
+//   - While fewer than three voters stay, a group keeps enough leaving ones to have three, latest deadline first, until
+//     voteReleaseMargin before their deadlines. It also keeps one revoked voter beside exactly four that stay. Other leaving
+//     voters are removed without a successor.
+//   - While fewer than three voters stay, a draining host, or one whose deadline is at least 10 s later, takes the vote of a
+//     revoked host. It first promises to delay its release, so a released host gets no vote.
+//   - A voter that the leader has lost but another voter hears keeps its vote. The leader then only fills vacancies.
 package reconciler
 
 import (

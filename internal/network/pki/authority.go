@@ -16,6 +16,23 @@
 // Stored identities expire by the signing clock, which advances only while a signing node runs. No outage
 // therefore expires them. Tokens expire by the wall clock of the node that verifies them.
 //
+// # Lifetimes
+//
+//   - The identity of a running agent or of a signing node never expires.
+//   - A spot host erases its stored identity at its release, or 2 s before its deadline. It stores the spare one when the
+//     notice or drain ends, or if it is not released a minute after the deadline. An agent that started without a signing node
+//     has no spare.
+//   - Spot agents store the cluster key only until the first signing node has joined.
+//   - The agent of a removed host exits as soon as it reaches another node. A removed gateway is refused by its name and
+//     gateway-id.
+//   - The revocation of a token also ends its disk imports and exports. A token of cluster version 1 is listed from its first
+//     use.
+//   - The retirement of a key fails unless each running node confirms it within 5 s. It ends that key's tokens and credentials
+//     at once, and its identities and datagrams 10 s later.
+//   - A node that has missed a rotation and the retirement reads its token file every 10 s. It learns of the retirement from
+//     the first current node that it reaches, and then refuses the old credentials. A signing node that has missed a rotation
+//     still admits hosts with an older token.
+//
 // The Authority is stored as a wire-encoded authorityRecord, mode 0600.
 package pki
 

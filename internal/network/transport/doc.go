@@ -21,6 +21,10 @@
 // relays have answered, and back after four in which the direct path has. A path has at most one relay, which passes on
 // bytes that are encrypted between the two ends. Callers see only that a connection fails when the path changes.
 //
+// The probes use three relays, of different zones if possible. Connections move about 2 s after the direct path fails, and
+// return about 1 s after it works again. A relay spends its own link, and its path may cross a further zone. Guest packets and
+// route leases are not relayed.
+//
 // # Guarantees
 //
 // A call runs at most once and is never retried. Messages to one peer are handled in the order of

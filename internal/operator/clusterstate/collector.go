@@ -3,6 +3,12 @@
 // No part of the view needs a quorum. Hosts describe themselves, a catalog shard without a leader is read
 // from any surviving replica, and a group counts as available only if one of its replicas says so. The
 // groups of VMs are not woken. A snapshot costs O(hosts + VMs), and an agent that is not asked does no work.
+//
+// A shard without a surviving replica is a problem, and its VMs are not listed. Before a VM's group counts as leaderless, two
+// agents of each zone ask the hosts that are silent towards the local one, which takes up to 1.5 s. If such an agent answers,
+// and none reaches a replica host, the problem is disk_unreachable, or disk_lost once those hosts are all down. An agent that
+// reaches no other reports vm_unavailable. Agents that are partitioned together cannot distinguish that from the loss of all
+// other hosts.
 package clusterstate
 
 import (

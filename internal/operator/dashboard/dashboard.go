@@ -4,6 +4,13 @@
 // parameter reaches the API, and the Cluster interface has no call that changes anything. The documents
 // are cached, so the load on the cluster does not grow with the number of viewers, and is zero without
 // one. They are independent, so deadlines stay visible while the catalog is unavailable.
+//
+// A visible page polls every second, and each document is cached for 0.5 to 5 s. The page loads nothing from other servers, and
+// keeps its selections in the URL. It shows a banner after a failed call or for data older than 10 s, and marks a list that
+// lacks a catalog shard as incomplete. Tables show the 200 most urgent rows; a filter searches all VMs and retained events. An
+// evacuation that has lost VMs keeps its row for an hour.
+//
+// The server refuses a Host header other than localhost, an IP address or an allowed name, which prevents DNS rebinding.
 package dashboard
 
 import (

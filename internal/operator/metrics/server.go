@@ -3,6 +3,12 @@
 // Values are read from the components during a scrape, so an unscraped process does no work for
 // them. The scrape of an agent calls one other agent, for the counts of problems. No label holds the
 // name of a VM. The endpoint has no authentication.
+//
+// The counts of problems come from the coordinator of package problems, which collects them at most every 1 to 3 s, depending
+// on the number of hosts. A scrape takes up to 4.1 s while hosts fail. The leader of each group counts its VM, disk or shard,
+// and the coordinator counts those without a leader. Only the leading controller exports the metrics of host pools.
+//
+// If the default port is in use, the node logs a warning and runs without the endpoint.
 package metrics
 
 import (

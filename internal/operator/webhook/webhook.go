@@ -4,6 +4,10 @@
 // the shard's replicated state and advances only after a 2xx response, so delivery is at least once
 // across crashes and leader changes. Events are read from the history, not from a queue: nothing
 // that produces an event waits for the receiver, and a slow receiver costs no memory.
+//
+// Any other status, a redirect or a timeout is retried with a backoff of up to 30 s. A recovery of the catalog can repeat old
+// events. A changed deadline has no capacity_needed. Each agent records a burst of 20 create_refused events, then one per
+// second.
 package webhook
 
 import (

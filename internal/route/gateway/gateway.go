@@ -10,7 +10,8 @@
 //
 // A packet to or from the public address of a pool passes unchanged. Its port selects the VM (package nat).
 //
-// There is a shard for each processor. Under overload it serves its VMs in round robin.
+// There is a shard for each processor, up to 16, and the packets from one VM use one shard. Under overload a shard serves
+// its VMs in round robin. Agents avoid a gateway that answers 25 ms later than twice the fastest.
 //
 // A live migration does not wait for the route leases. A guest's packet therefore also needs a permit of its
 // sender (package overlay), which ends before a successor runs. A packet without one is held, and its sender is asked.
@@ -21,6 +22,12 @@
 // The lease, the fences and the permit are checked for each packet immediately before its write to the device. The
 // process can be stopped between the two, so the kernel checks the expiry of the lease and the permit again. Packets
 // between VMs instead get a tunnel.SenderTag, by which the receiving port drops those that a successor has overtaken.
+//
+// # Kernel checks
+//
+// Every pathCheckInterval the gateway restores the state and MTU of its device, the route, the DNS address, and the global and
+// per-device forwarding settings. It is not ready if /proc/sys is read-only and forwarding is off, or after 2.5 s without a
+// client's packet or a test packet (see kernelPath).
 package gateway
 
 import (

@@ -7,6 +7,13 @@
 // It serves one agent at a time, on a SOCK_SEQPACKET socket in the abstract namespace. Both ends require
 // the peer to have their own user ID. On each connection it first sends all entries and then operationEnd.
 // It exits when it has neither an agent nor entries, or when no agent has claimed them for the orphan timeout.
+//
+// The agent replaces a keeper that has ended within 0.2 s. The next agent resumes a guest once the VM's group has confirmed its
+// epoch, and the guest then repeats its unacknowledged disk requests. A migration that was not committed is aborted. The VM
+// restarts with the cause agent_restart if five agents in a row have ended before, or within 5 s after, they had connected its
+// guest. Of the placement rules, only the agent's name and memory apply to a reattached guest.
+//
+// The next agent also frees the host's standby files, which delays its start. That is not measured for more than 16 GiB.
 package keeper
 
 import (
