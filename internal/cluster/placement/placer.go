@@ -3,6 +3,11 @@
 // There is no central scheduler. Whoever needs a host samples a few, asks them for their load and
 // requests a reservation from the best; each host's Ledger decides. The first samples come from
 // the VM's neighborhood. A request is refused only after every usable host has been asked.
+//
+// The constants of type concessions order the hosts that a search for memory avoids. concedeAvoidedHost applies only to
+// restarts, concedeColocation and concedePreemption only to evacuations and restarts, and concedeLinkDeadline only to
+// evacuations with a deadline, for urgent disk copies that take over half of the source's slack. A new member of an
+// anti-affinity group goes to a zone with the fewest members. A process guest counts as no virtual CPU.
 package placement
 
 import (

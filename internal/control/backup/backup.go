@@ -11,6 +11,36 @@
 //
 //	images/index   CBOR of an imageIndex
 //	heartbeat      random bytes; see heartbeat.go
+//
+// # Snapshots
+//
+//   - A snapshot that overlaps an import is refused. A scheduled snapshot also counts as verified by reads in the preceding
+//     24 hours. The objects of all snapshots and images are listed every hour, and each is read once a day.
+//   - After damage is found, a full replica uploads the disk again. That repairs the snapshot if the disk has not been
+//     written since.
+//   - A restore first reads every object of the snapshot and uploads the current disk. If the store loses an object during
+//     the copy, the restore puts the former content back, unless that had an unreadable block or an unfinished import. The
+//     snapshot cannot be deleted while its restore is unfinished. A snapshot that is smaller than the disk leaves the
+//     remainder zero.
+//   - An export, or a copy to an image, continues even if its snapshot is deleted meanwhile.
+//   - A schedule also fails, and is reported, for a VM that was restored into a cluster without a store.
+//   - While the store does not answer, a replacement that has already begun waits, and inherited snapshots cannot be listed.
+//   - The objects of a deleted VM or an unused deleted image are removed within a minute.
+//
+// # Restore of a cluster
+//
+// The restore copies --parallel disks at a time: first those of VMs that request an address, and higher priorities first. A
+// repetition overwrites no disk that it has not created. It replaces the disk of a VM that has not been started if a later
+// checkpoint has become readable. The copies run during the observation of the heartbeat, which compares no clocks;
+// --stopped skips that observation. A VM that does not run a minute after the last copy fails the command.
+//
+//   - A store that ends each response for an object early, as SeaweedFS does for damage and in an outage, makes that
+//     checkpoint unreadable.
+//   - A VM that the lost cluster had already restored from its own bucket is skipped without a failure, unless its ID is
+//     given.
+//   - If an import was unfinished and the checkpoints are of cluster version 2, nothing proves which are complete. The VM
+//     gets its last snapshot, or else a checkpoint from before the bucket knew of the import, or else is skipped. Such a
+//     checkpoint may also have no time, and is then reported with that of its upload, as "before TIME".
 package backup
 
 import (

@@ -10,4 +10,69 @@
 //
 // A host that is not leaving moves VMs only to make room (relocation.go), to restore anti-affinity
 // (antiaffinity.go), to be ready for its own notice (rebalance.go) or to return them to their home zones (home_zone.go).
+//
+// # Scheduling rules
+//
+// Under a deadline, Decide also ranks and retargets the moves that an operator or the rebalancing has begun. A staying host
+// aborts a move whose target begins to leave.
+//
+//   - The next VM starts if the earlier transfers will not fill the link for the setup time, or have left it underused. If
+//     its target's link is in use or too slow, the source first asks other hosts for 100 ms.
+//   - A VM that a slow target would make outlast all others goes first in its priority, unless that endangers a smaller VM.
+//     If it is late and every VM fits, it also precedes higher priorities and post-copies.
+//   - If the VMs that fit the deadline leave the link underused, one that does not fit starts at the lowest rank.
+//   - A prefetch (ActionLoad) starts when it needs a third of the time for which the link has work. If it crosses the
+//     target's link, it waits while the prefetches there, from any source, would exceed four or together outlast
+//     goalFraction of the notice. Waiting prefetches start by priority, smallest first.
+//   - A VM that no longer fits is aborted if one that fits is waiting. So is a VM that fits the local link but that of no
+//     target, and shares its target with one that fits; if both have started, it gets the lowest rank instead.
+//
+// A transfer changes its target, at most maxRetargetCount times, if:
+//
+//   - the target has granted its link to other sources, so that the VM would be late, and a new start fits;
+//   - the target is starved, is degraded or receives an urgent disk copy, and a new start is worth its cost; or
+//   - the prefetch would outlast goalFraction of the notice, and a full copy is faster and fits.
+//
+// A starved target is kept if it is starved for no longer than its other prefetches take. It is also kept if the VM will
+// leave within goalFraction of the notice while the source patches, lacks CPU time, or had a similar rate with the previous
+// target.
+//
+// If the target gets a notice, the VM either changes its target or finishes and moves again, whichever has more slack. If
+// both fit, it changes the target until a quarter is sent. If a new start would lose a VM, it finishes, provided that the
+// target has time to move it on. A drain always aborts. A source that outlasts the target reserves memory on a third host,
+// or aborts.
+//
+// # Pre-copies that do not converge
+//
+// A drain throttles the guest. A source under notice throttles it if the plan needs less than 85% of the remaining time, and
+// either the target is leaving or page faults, at one per packet, would take over a third of the guest's time. Otherwise it
+// uses post-copy, also for a throttled guest that has been too slow for its deadline for 8% of the remaining time.
+// Throttling increases until the guest dirties less than a quarter of the link rate.
+//
+// # Several sources on one target
+//
+// Each source tells its targets the deadline, priorities and sizes of its VMs. Sources share a target's link evenly while
+// every VM then arrives within 85% of its remaining time. Otherwise the target grants the link in this order, if that saves
+// more VMs or gives more of them that margin:
+//
+//   - VMs past their cutover.
+//   - The admitted VMs, by deadline, and last those without one. The target admits VMs by priority, smallest first, while
+//     all admitted ones fit. A lower priority never takes the margin of a higher one.
+//   - All other VMs. Their sources look for other targets, and otherwise warn the guests.
+//
+// A waiting transfer keeps its pages and its memory on the target, and its guest is neither throttled nor post-copied. A
+// relocation for a displaced VM never waits.
+//
+// # Other rules
+//
+//   - Preemption cancels only evacuations that have not reached their pause, lowest priority first, from any source.
+//   - A rebalancing move for a VM at risk needs a target that would take a quarter less time to evacuate its memory.
+//   - A host with two VMs of one anti-affinity group moves the one of lower priority, to a host with free capacity beside
+//     its evacuation reserve. Each zoneCheckInterval one member of every uneven group moves, unless an evacuation runs or
+//     rebalancing is paused. Moves that restore anti-affinity are announced like those of the rebalancing.
+//   - A member of an anti-affinity group leaves its zone for a standby host only if full copies of the source's VMs would
+//     take over half of the remaining time.
+//   - A guest whose shutdown for a missed deadline has begun moves only if it fits after all other VMs.
+//   - The forecast for evac host plan keeps half of the agent's Go processors busy for 0.3 s, and applies
+//     cpuSecondsPerPageByte and cpuSecondsPerWireByte to the CPU time that the agent got. It does not measure the targets.
 package evacuation

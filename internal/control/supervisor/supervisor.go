@@ -9,6 +9,38 @@
 //
 // Stopping an instance that has lost ownership only frees resources. Disk replicas and gateways
 // fence it whether or not it learns of the loss.
+//
+// # Timeouts of a migration
+//
+// A transfer without progress for 0.5 s may only be waiting for the link, so the source then sends an unpaced probe of 9 KiB
+// in each direction. A migration that has not committed aborts after:
+//
+//   - 1.5 s without the target's heartbeats;
+//   - 3 s without an answer to a probe, before the pause;
+//   - 10 s in which the target does not start the guest or reach the VM's group, or that guest does not answer;
+//   - 10 s without progress of a pre-copy, although the link is idle and the target has granted its own; or
+//   - 2 s, plus the link time of the device state, without progress while the guest is parked.
+//
+// A post-copy whose probe has no answer for 0.5 s uses a relay, or changes it. Each retry of a target and each change of the
+// path doubles the progress timeouts and the relay timeout, up to four times their values.
+//
+// Just before the pause, the source times a request through the target to the VM's group. From 20 ms, both hosts suspend
+// their other bulk traffic, and the pre-copy continues up to twice. From 40 ms, the pause is postponed by up to 1.5 s or a
+// twentieth of the time to the deadline, whichever is less. A member of an anti-affinity group waits for the cutovers of
+// other members for at most 5 s and 5% of the time to its deadline. A migrating guest keeps its raised CPU weight for 1 s
+// afterwards.
+//
+// # Stops and restarts
+//
+//   - A stop presses the power button every 2 s. A migration restarts the shutdown timeout. A guest that is killed at the
+//     timeout has a message in its stopped event. The stop and restart commands also warn if a crash or a deadline has ended
+//     the guest.
+//   - During a restart, a start changes nothing and waits for the next guest, and a stop cancels the restart.
+//   - A restart reserves memory for the next guest for as long as its caller waits; cordoned and draining hosts do not
+//     count. If the pending resources then fit nowhere, the VM boots with its former ones, and the change stays pending. A
+//     failover uses the pending resources only after the former ones have failed to start three times.
+//   - A power-off until a minute after the restart time of a warning causes a restart, even if the warning was withdrawn,
+//     the guest has moved or the agent has restarted.
 package supervisor
 
 import (

@@ -14,6 +14,14 @@
 //
 // Buckets of cluster versions 1 to 3 have a document and four kinds of marker instead; see version3.go. They are read
 // as a head, and replaced by one at the first change.
+//
+// A head has a changed spec within seconds, and outlives its VM by 30 days, without the spec. A recovery that yields no disk
+// leaves it unchanged. Package backup reads the heads back and repairs them every 30 s. The conditions are If-Match and
+// If-None-Match, and are omitted for a store that answers with status 501.
+//
+// While neither object can be read, a replacement and the deletion of a lost disk are refused, and the leader of an existing
+// VM writes the head again. If that VM is deleted within the next 7 days, its objects are retained until those end, because
+// the former head may have required that.
 package vmhead
 
 import (

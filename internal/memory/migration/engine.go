@@ -35,6 +35,9 @@
 //     neither continues with a replacement that lacks the other's state. resume.go has the exception.
 //
 // The package does not decide ownership: the caller commits or aborts the migration.
+//
+// A zero page takes 4 bytes or none, and a resident standby page that is probably current takes its 8-byte hash. The source
+// samples the savings of patches, and sends none for a guest that rewrites whole pages.
 package migration
 
 import (

@@ -30,6 +30,35 @@
 //     never passes from one VM to another.
 //
 // The owner's state is four bits per page and replica: 2 MiB for 16 GiB. block.go has the message formats.
+//
+// # Policy
+//
+// The constants of deadline.go, holder.go, store.go and writeback.go have the thresholds. On-demand hosts refresh only
+// within the fixed budget. Placement prefers hosts with spare refresh rate, and a migration passes all copies to the new
+// owner.
+//
+//   - A VM gets two copies in its own zone if it changes faster than its share of the cross-zone budget and the host's
+//     projection is heading past half of its notice. That needs three hosts in the zone. The copy in the other zone then
+//     gets only leftover budget, also for the fill of its replacement, and serves a VM whose other standby hosts are revoked
+//     too.
+//   - A VM gets one copy in its own zone if a full copy of the host fits half of the notice but the first copy is more than
+//     half stale, or if it runs in its home zone and the notice is long enough to keep it there.
+//   - A resident copy counts at its VM's full size. VMs with a larger share of their own host's memory become resident
+//     first. After an eviction the owner uploads the pages that had not reached the file, and the copy returns to memory
+//     when some is free. A guest that would fill the host before the kernel has freed the evicted copies is slowed to the
+//     rate of that.
+//   - The owner and the standby host of a resident copy each keep 2 MiB of page tables per GiB for hashing.
+//   - A copy that is not resident is read and rewritten in blocks of 256 KiB, once per sweep of the refresh.
+//   - The first or second replica of a disk that does not fit beside the copies counts as used space at once; a third does
+//     not.
+//   - A standby host under notice accepts no new copies, and serves the existing ones with the link time that its own VMs
+//     leave. Projections do not count on that. Owners that are not leaving choose another host within renewInterval.
+//   - Uploads slow down while either host lacks CPU time. A first fill slows down once less than a quarter of the owner's
+//     CPU time is idle, to an eighth of the link at none.
+//   - If the survivors of a wave lack memory for all VMs of their zone, those with a nearly current copy in another zone go
+//     there. A prefetch by a host without a copy uses all copies that are about equally current, and starts first.
+//   - The objects that carry pages between zones are encrypted under keys that are never stored. The standby host deletes
+//     them.
 package standby
 
 import (

@@ -25,4 +25,7 @@
 // paced classes counts as a new path latency.
 //
 // An idle Scheduler has no running timer.
+//
+// Guests may exceed the configured rate while that causes no queue, and a guest that needs less than its share never waits.
+// No guest's share falls below 145 kB/s, or 1% of the link if that is less.
 package linksched

@@ -3,6 +3,9 @@
 // TCP needs no state: only a segment that opens a connection must match a rule. So no move or restart can break a
 // connection, and a changed rule affects only new ones. A UDP datagram must match a rule or answer one of
 // the guest's; see FlowTable. ICMP passes, except for redirects. Other protocols are dropped.
+//
+// Flows survive moves and restarts of the agent. A UDP exchange that needed no flow under earlier rules gets one with the
+// guest's next datagram. While the catalog is unavailable, rules use the last known labels, also after a migration.
 package firewall
 
 import (

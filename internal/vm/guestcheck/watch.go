@@ -2,6 +2,20 @@
 //
 // A wrong decision loses the guest's memory. A check must therefore fail for its whole timeout while the
 // guest could have passed it: any suspension, starvation or stall in between starts the timeout again.
+//
+// A disk request or a send of 250 ms is a stall, and so is an agent that runs 250 ms late. A guest is starved while one of
+// its threads waits for a CPU for half of the time, or waits for the host's kernel or a page. A probe is also suspended:
+//
+//   - from a warning of a restart until a minute after its withdrawal or the guest's move; and
+//   - after a start has canceled a stop, for the rest of the shutdown timeout and at least a minute. After a move or a
+//     restart of the agent, only the minute applies.
+//
+// Until a probe has passed, the longer of its two timeouts applies. A migration or a restart of the agent restarts that
+// timeout, and those for a guest that has not booted. The HTTP path of a probe has at most 256 characters.
+//
+// Of the states that a WarningServer reports, only StateRestartExpected replaces that of a draining VM. After a restart of
+// the agent, a waiting request continues with the guest's next retransmission, which can take as long as it has already
+// waited.
 package guestcheck
 
 import (

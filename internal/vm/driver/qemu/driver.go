@@ -15,6 +15,35 @@
 // QEMU maps the agent's memfd and by default leaves it out of its migration stream, which is then
 // the device state. It reaches the agent only through Unix sockets: QMP, NBD, Ethernet frames and the serial
 // console. The guest is untrusted, and every queue that it can fill is bounded.
+//
+// # Devices
+//
+//   - Memory is rounded up to a multiple of 1 MiB. A guest keeps its devices through migrations and upgrades of evac.
+//   - A write that is not aligned to 4 KiB costs a read. Discards and write-zeroes requests free blocks, which then read as
+//     zeros; a discard leaves a partly covered block unchanged.
+//   - A guest that boots from its disk has a ramfb device, which boot loaders such as Debian's GRUB need. Nothing displays
+//     it.
+//   - The SMBIOS UUID and the cloud-init instance ID derive from the VM's ID. A VM that first booted under cluster version 3
+//     or earlier has the cloud-init drive only if it has an image, SSH keys or user data.
+//   - Without pvpanic, a panic is a console that ends with Linux's last line of a panic, and no reply to an ARP request. A
+//     guest has not booted while it has sent no IPv4 packet and answers no ARP request.
+//
+// # Migrations
+//
+//   - The device state has about 0.3 MB. UEFI firmware adds about 2 MB to the pause; see journal/guests/uefi.md. A target
+//     finds out only in the pause that it cannot load the state, for example because its kernel file has another size. The
+//     migration then aborts.
+//   - A pause saves pending disk requests, and the target issues them again. It loses no packet, but can repeat one that a
+//     guest with a full receive ring takes at the moment of the stop.
+//   - The target advances the guest's clock by the time that all pauses have cost, at most 2 s per move, according to the
+//     hosts' clocks. It does not do so under KVM or with migration=qemu.
+//   - With migration=qemu, post-copy runs without postcopy-preempt, and a connection that breaks during it is reopened.
+//   - The agent creates the userfaultfd inside QEMU with ptrace. Dirty tracking protects only the written pages again, so
+//     that KVM keeps its entries for the others.
+//
+// A spec is valid if any agent has QEMU and the files that the spec names. The driver is tested with QEMU 10.0, and its
+// migrations also with 11.1. While a guest is behind with its input, TCP segments that only end a connection wait for all
+// other packets.
 package qemu
 
 import (
