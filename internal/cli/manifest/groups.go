@@ -216,7 +216,8 @@ func (m Manifest) ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels m
 	for _, vm := range surge {
 		change := Change{VM: vm, Action: ActionCreate, Detail: "until the rollout ends"}
 		if index := slices.IndexFunc(surgeVMs, func(other *evacv1.VM) bool { return other.Spec.Name == vm.Spec.Name }); index >= 0 {
-			change.Action, change.Existing, surgeVMs = ActionStart, surgeVMs[index], slices.Delete(surgeVMs, index, index+1)
+			change.Action, change.Existing = ActionStart, surgeVMs[index]
+			surgeVMs = slices.Delete(surgeVMs, index, index+1)
 		}
 		surgeChanges = append(surgeChanges, change)
 	}
