@@ -518,6 +518,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [The fault scenarios, run by run](testing/fault-matrix.md)
 - [Fault tests with real processes](testing/fault-tests.md)
 - [An agent kept asking a frozen gateway for labels](testing/frozen-gateway-labels.md)
+- [The independent check of rollouts, host pools and relays](testing/independent-check-of-rollouts-and-pools.md)
 - [The independent check of version 4](testing/independent-check-of-version-4.md)
 - [The independent check on twelve small machines](testing/independent-check-on-small-machines.md)
 - [The independent check](testing/independent-check.md)
