@@ -67,6 +67,8 @@ type scenarioRun struct {
 	pins     map[string]pinnedState
 	// disk is the subject of the commands.
 	disk *scenarioDisk
+	// reporter receives the failure of a command.
+	reporter testing.TB
 }
 
 type scenarioHost struct {
@@ -91,7 +93,7 @@ func newScenarioRun(t *testing.T, sequences map[string]string) *scenarioRun {
 	r := &scenarioRun{
 		T: t, sequences: sequences, logger: slog.New(slog.DiscardHandler), network: simnet.New(1), members: membership.NewStatic(),
 		random: rand.New(rand.NewPCG(1, 1)), hosts: map[string]*scenarioHost{}, settings: map[string]string{}, disks: map[string]*scenarioDisk{},
-		pins: map[string]pinnedState{},
+		pins: map[string]pinnedState{}, reporter: t,
 	}
 	if os.Getenv("EVAC_TEST_LOG") != "" {
 		r.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -115,7 +117,7 @@ func (r *scenarioRun) failf(format string, arguments ...any) {
 	for name, host := range r.hosts {
 		description = strings.ReplaceAll(description, host.id.String(), "host-"+name)
 	}
-	r.Fatalf("%s\ncommands: %s", description, strings.Join(r.executed, "; "))
+	r.reporter.Fatalf("%s\ncommands: %s", description, strings.Join(r.executed, "; "))
 }
 
 func (r *scenarioRun) requireSuccess(err error) {
