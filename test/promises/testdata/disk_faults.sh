@@ -8,7 +8,7 @@
 #     Returns the only volume with the last write under a new host ID, and expects that a recovery keeps that write.
 #
 # EVAC_DISK_LOG selects the protocol, and HAS_OBJECT_STORE=1 adds a local S3 server. Needs root, evac and promises on PATH,
-# ip, tc, unshare, nsenter, mkfs.ext4, jq and redis-cli. Exit status: 0 correct, 1 violation, 2 harness error.
+# ip, unshare, nsenter, mkfs.ext4, jq and redis-cli. Exit status: 0 correct, 1 violation, 2 harness error.
 set -u
 if [ -z "${WORK_DIRECTORY:-}" ]; then
 	OUTPUT_DIRECTORY=$(realpath "$2") && WORK_DIRECTORY=$(mktemp -d) || exit 2
@@ -21,7 +21,8 @@ fi
 
 host_indexes=(1 2 3 4 5 6)
 declare -A namespace_pids host_names
-export EVAC_SERVER=10.99.0.1,10.99.0.2,10.99.0.3,10.99.0.4,10.99.0.5,10.99.0.6 EVAC_CREDENTIALS=$WORK_DIRECTORY/admin-credentials.json
+EVAC_SERVER=$(printf "10.99.0.%s:7403," "${host_indexes[@]}")
+export EVAC_SERVER=${EVAC_SERVER%,} EVAC_CREDENTIALS=$WORK_DIRECTORY/admin-credentials.json
 export GOMAXPROCS=2 AWS_ACCESS_KEY_ID=key AWS_SECRET_ACCESS_KEY=secret
 
 print_step() { echo "$(date -u +%T.%3N) $*"; }
@@ -88,7 +89,7 @@ start_cluster() {
 	wait_until 60 has_ready_agents && wait_until 60 evac status --check || abort_setup "expected a healthy cluster"
 }
 
-# begin_phase returns at a random time within 200 ms after the log line that starts the phase.
+# begin_phase returns at a random time within 20 ms after the log line that starts the phase.
 begin_phase() { # PHASE OWNER HOLDER
 	local pattern log_descriptor tail_pid
 	exec {log_descriptor}< <(exec tail --quiet --follow --lines 0 "$OUTPUT_DIRECTORY"/host-?.log)
@@ -102,7 +103,7 @@ begin_phase() { # PHASE OWNER HOLDER
 	timeout 40 grep --quiet --extended-regexp "$pattern" <&"$log_descriptor" || print_step "no log line matches $pattern"
 	kill "$tail_pid"
 	exec {log_descriptor}<&-
-	sleep "0.$(printf %03d $((RANDOM % 200)))"
+	sleep "0.$(printf %03d $((RANDOM % 20)))"
 }
 inject_fault() { # FAULT HOLDER
 	case $1 in
@@ -126,8 +127,6 @@ run_campaign() { # PHASE:FAULT...
 	recorder_pid=$!
 	wait_until 90 grep ready "$OUTPUT_DIRECTORY/record.log" || abort_setup "start the recorder"
 	vm_id=$(evac vm show load-0 -o json | jq -r .vm.id)
-	# The delay makes a takeover or a change of members last longer than the injection of a fault.
-	for index in "${host_indexes[@]}"; do tc qdisc add dev "port-$index" root netem delay 15ms limit 100000 || print_step "host $index has no delay"; done
 	for step; do
 		owner=$(get_owner load-0)
 		holders=($(list_holders load-0 | grep -vx "$owner" | shuf))
@@ -155,10 +154,11 @@ has_last_value() { [ "$(query_guest DISK.READ 0)" = last ]; }
 run_moved_volume() {
 	local owner holders
 	evac vm create db --memory 16MiB --disk 16MiB >/dev/null && wait_until 20 query_guest DISK.WRITE 0 first || abort_setup "create the VM"
+	owner=$(list_holders db | head -n 1)
+	[ "$(get_owner db)" = "$owner" ] || evac vm migrate db --to "host-$owner" >/dev/null || abort_setup "move the VM to the holder $owner"
 	sleep 5
-	owner=$(get_owner db)
 	holders=($(list_holders db | grep -vx "$owner"))
-	((${#holders[@]} == 2)) || abort_setup "expected a replica on the owner $owner"
+	((${#holders[@]} == 2)) || abort_setup "expected three replicas: $(evac vm show db)"
 	print_step "host ${holders[0]} misses the last write, host $owner crashes, and host ${holders[1]} keeps only its disks directory"
 	signal_host STOP "${holders[0]}"
 	[ "$(query_guest DISK.WRITE 1 other)$(query_guest DISK.WRITE 0 last)" = OKOK ] || abort_setup "write beside the paused holder"
