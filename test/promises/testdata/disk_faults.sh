@@ -118,7 +118,7 @@ is_cluster_restored() {
 	for index in "${host_indexes[@]}"; do evac host revoke "host-$index" --cancel --timeout 2s & done
 	sleep 1
 	has_ready_agents && [ "$(evac vm list --timeout 3s | grep -c running)" -eq 3 ] && [ "$(list_holders load-0 | wc -l)" -eq 3 ] &&
-		! evac status --timeout 5s | grep -i 'disk'
+		evac status --timeout 5s | grep 'Disks short of copies: *0'
 }
 run_campaign() { # PHASE:FAULT...
 	local step index owner holders recorder_pid
@@ -139,7 +139,7 @@ run_campaign() { # PHASE:FAULT...
 		for index in "${!namespace_pids[@]}"; do signal_host CONT "$index"; done
 		start_stopped_hosts
 		sleep 3
-		wait_until 60 is_cluster_restored || { print_step "the cluster is not restored after 60 s"; evac status --timeout 5s; }
+		wait_until 40 is_cluster_restored || { print_step "the cluster is not restored after 40 s"; evac status --timeout 5s; }
 		sleep 2
 	done
 	promises mark --history "$OUTPUT_DIRECTORY/marks.jsonl" none
