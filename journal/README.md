@@ -158,6 +158,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A failed restore that locked an intact disk](disks/import-into-a-lost-disk.md)
 - [An import that always failed on a slow link](disks/import-over-a-slow-link.md)
 - [An import that wrote past its image](disks/import-padding.md)
+- [An independent check of the new disk protocol](disks/independent-check-of-the-gate.md)
 - [A last copy waited behind those of a drain](disks/last-copies-by-deadline.md)
 - [Saving a last copy beside an evacuation](disks/last-copy-scheduling.md)
 - [A last copy that no host takes](disks/last-copy-without-a-host.md)

@@ -7,12 +7,12 @@ All real programs below ran on a machine with 32 cores and a load average of 60 
 
 | Condition | State |
 |---|---|
-| Every regression test of a lost disk has a successor that an independent tester finds as strict | [The successors](successors-of-the-old-tests.md) exist. Those in `internal/disk/diskservice/testdata/open-scenarios.txt` do not pass in every run. Nobody else has compared them with the originals. |
+| Every regression test of a lost disk has a successor that an independent tester finds as strict | [The successors](successors-of-the-old-tests.md) exist. Those in `internal/disk/diskservice/testdata/open-scenarios.txt` do not pass in every run. [An independent comparison](independent-check-of-the-gate.md#successors-that-are-weaker-than-their-originals) has found weaker ones. |
 | The tests and scripts of the real programs pass | See below. |
 | 10,000 new seeds with aimed crashes, many extents and stalled copies lose nothing | See [the seeds](fault-seeds.md). |
 | The tests catch the model's 17 mutations in the real code | [Done once](apply-after-commit.md#the-same-mutations-in-the-code). CI does not repeat it. |
 | 200 states of the previous release convert with every acknowledged block | [Done](conversion.md#results) for 355 states of whole agents, and for all recorded clusters. |
-| An independent tester aims faults at the real programs | Not begun. |
+| An independent tester aims faults at the real programs | [Begun](independent-check-of-the-gate.md). It has found losses, so the gate has not passed. |
 
 ## The real programs with `EVAC_DISK_LOG=1`
 

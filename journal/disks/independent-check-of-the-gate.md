@@ -6,11 +6,11 @@
 `diskservice`'s scenario harness, and ran it under both protocols. For the first protocol it changed the last argument of `diskservice.Open` in `scenario_cluster_test.go`.
 The conditions `stored` and `copies` do not work there, so the scripts end with a read.
 
-**The gate has not passed.** Seven defects lose an acknowledged write, serve old data or leave a write on one copy. None needs a race, and the random seeds had passed beside them.
+**The gate has not passed.** Nine defects lose an acknowledged write, serve old data or leave a write on one copy. None needs a race, and the random seeds had passed beside them.
 
 ## Confirmed defects
 
-Each has a test in `internal/disk/diskservice/known_bugs_test.go`, or a scenario once it is fixed. The first protocol passes the scripts of all seven.
+Each has a test in `internal/disk/diskservice/known_bugs_test.go`, or a scenario once it is fixed. The first protocol passes the same faults, apart from a suspension, which it lacks.
 
 | Name | Faults | Cause |
 |---|---|---|
@@ -20,15 +20,30 @@ Each has a test in `internal/disk/diskservice/known_bugs_test.go`, or a scenario
 | `log-recovers-from-recreated-member` | One of two members is lost, and the other loses its files. The leader creates it again, and it fills from a bypassed replica. A recovery without a source takes it. | `isStale` in `diskrecovery/reports.go` ignores `MayLackEntries`. A high-water mark covers all but the last two seconds. |
 | `log-commits-on-one-member` | A recovery leaves one replica, and the writer cannot reach the two that the leader adds. | `canCommit` in `diskclient/pipeline.go` does not compare the members with `GetMinMemberCount`. |
 | `log-trusts-rollback-beside-erased-member` | One member loses its files, and another is rolled back by one write. The third has that write, and is down. | `CanDenyEntry` in `diskpeers/statuses.go` takes the erased member for the one permitted rollback. The guarantees count a lost replica as an old directory, so this is at their edge. |
-| `log-salvage-lacks-pending-entry` | An agent restarts with a pending entry, and later loses its manifest while it has the last copy. | The entry is then only in the manifest. `restorePendingEntries` in `replicastore/copy_pending.go` finds no record. |
+| `log-salvage-lacks-pending-entry` | An agent restarts with a pending entry, and later loses its manifest while it has the last copy. | The entry is then only in the manifest. `restorePendingEntries` in `replicastore/copy_pending.go` finds no record. This cause comes from reading. |
+| `log-stays-on-read-only-members` | The writer crashes, and all members have full volumes and a notice. One other host has room. | `storeEntries` in `takeover` needs two writable replicas before the log closes, and the spare fills only up to `Log.Start`. |
+| `log-refuses-salvage-beside-recreated-member` | One of two members is lost, and the other loses its manifest. A bypassed replica answers. | `restoreMissingReplicas` creates a copy beside the orphan. Once that has filled, `deleteEmptyCopy` in `replicaserver/survey.go` refuses the salvage. This cause comes from reading. |
 
-The first two have one root. **`Log.Start` is no measure of the disk's progress.** It moves only with an attachment or a change of members, so it is zero for the whole first
+The first two and `log-stays-on-read-only-members` have one root. **`Log.Start` is no measure of the disk's progress.** It moves only with an attachment or a change of members, so it is zero for the whole first
 life of a VM, and an empty replica then "has the history". Review every reader of `HasFullHistory`, `HasBackedHistory` and `hasHistory` with an open log in mind.
 
 The existing scenarios missed the first defect because those with a lost disk have at most one spare host, and two are needed. They missed the second because no scenario combines
 a notice with a partition of the writer.
 
-@@MORE@@
+An object store prevents neither: it has only the writes up to the last checkpoint.
+
+## Failures of both protocols
+
+These scripts have no test yet. Each failed under both protocols.
+
+| Failure | Script |
+|---|---|
+| A leader that cannot reach any spare host keeps its role, and the disk is lost without a crash. It failed in 2 of 8 runs, and the one examined log had the cut voter as leader. A test must choose the leader, as `cut-leader` does. | `cluster 6; attach w; write all; cut w 4 5 6; notice 2m 1 2 3; expire 1 2 3; heal; attach 4; read all` |
+| A restarted holder that nothing confirms is not copied during its notice, so an operator has nothing left to recover. | `cluster 2; attach w; write all; sleep 20s; crash 1 2 w; start 2 4 5; notice 2m 2; expire 2; recover; attach 4; read all` |
+| A recovery trusts a rolled-back member, as documented. With a log, `Log.CommitLimit` proves that it lacks an entry. | `cluster 3 witness; attach w; write all; sleep 5s; crash 3; write 0; sleep 3s; save 2; write 1; crash 1 2 w; roll-back 2; start 2 4; sleep 1m; recover; attach 2; read 1` |
+| A disk whose only copy has displaced another is reported lost after a restart of that host. It was not examined whether a recovery succeeds. | `cluster 5 capacity-extents=3; attach 1; write all; create 1 3 4 5; attach o; write all; sleep 20s; notice 30s 1 2 3; sleep 30s; crash 1 2 3; restart 4 5; start 6 7; sleep 1m; use 0; attach 6; read all` |
+
+A wrong guess: the first script for `log-stays-on-revoked-members` had a voter as its writer. It then failed now and then beside a fix, for the reason in the first row.
 
 ## The real programs
 
@@ -67,7 +82,14 @@ with the original's requirement.
 
 ## Suspicions that were not confirmed
 
-@@SUS@@
+| Suspicion from reading | Next step |
+|---|---|
+| `listCopyReports` in `diskleader/plan.go` counts read-only replicas as evidence, although their last records may not be durable. `ReadOnlyReplicasAreNoEvidenceForRemoval` passes only because no writable host outlasts the leaving one. | Add two writable spares with paused fills, and a power loss after the deletion. |
+| A former host that stays keeps its copy without offering it (`mayReturn`), and `readmitFormerHost` skips it if it is cordoned or has only later writes. | Make such a copy the only source of a block. |
+| `isFailedCopyUnneeded` and `handleDeleteFork` use the evidence of `log-deletes-last-copy`. | Repeat that script with a failed volume, and with a fork. |
+| A displacement can delete one of two members of an open log. After a restart of the other, the end of the log is unknown. | Displace a second copy, crash the writer, and restart the remaining holder. |
+
+The commit rule, the change of members, the live handoff, the commit limit, the proof of a read and the merge by stamp were read for an order of faults that breaks them, without a result.
 
 ## What was not checked
 

@@ -41,18 +41,18 @@ func TestReplicasOutsideAnOpenLogJustifyNoDeletion(t *testing.T) {
 	}
 }
 
-// The leader and hosts 1 to 6 reach each other throughout the notice.
+// The writer's host 7 does not vote, so the leader reaches hosts 1 to 6 throughout the notice.
 func TestDiskLeavesRevokedMembersThatItsWriterCannotReplace(t *testing.T) {
 	expectFailure := func(t *testing.T, assertCorrect func(testing.TB)) {
 		knownbug.ExpectFailure(t, "log-stays-on-revoked-members", assertCorrect)
 	}
 	for name, blockWriter := range map[string]string{
-		"writer cut from the new replicas": "cut w 4 5 6",
-		"takeover cut from the members":    "cut v 1 2 3; begin-attach v",
+		"writer cut from the new replicas": "cut 7 4 5 6",
+		"takeover cut from the members":    "cut 7 1 2 3; begin-attach 7",
 		"suspended writer":                 "suspend",
 	} {
 		t.Run(name, func(t *testing.T) {
-			setup := "cluster 6; attach w; write all; sleep 2s;" + blockWriter + "; notice 2m 1 2 3; expire 1 2 3; heal"
+			setup := "cluster 7; cordon 7; attach 7; write all; sleep 2s;" + blockWriter + "; notice 2m 1 2 3; expire 1 2 3; heal"
 			runKnownBug(t, setup, "sleep 1m; attach 4; read all", expectFailure)
 		})
 	}
