@@ -47,7 +47,23 @@ A wrong guess: the first script for `log-stays-on-revoked-members` had a voter a
 
 ## The real programs
 
-@@REAL@@
+`test/promises/testdata/disk_faults.sh` runs six agents on ext4 loop devices. A power loss continues from a copy of the device's image.
+
+**`moved_volume` confirms `log-deletes-last-copy`.** One holder is paused during a write, the second crashes, and the third keeps only `disks` and joins under a new ID.
+With the log, its data file was gone 30 s later, and the recovery found only bypassed copies. With the first protocol the recovery kept the write. Each ran once.
+
+`campaign` injects a pause, a notice, a crash and a power loss of all hosts into a takeover, a change of members and a fill: twelve faults beside three loaded VMs.
+Each row is one run, at a load average of 110 to 240 on 32 cores.
+
+| Code | Object store | Checks of durability | Violations of any promise |
+|---|---|---|---|
+| As found | No | 46,549 | 0 |
+| As found | Yes | 57,745 | 0 |
+| With the first fixes | No | 47,027 | 0 |
+| With the first fixes | Yes | 53,769 | 0 |
+
+That is weak evidence. A fault follows the phase's log line by 20 ms plus the script's own delay, and nothing verifies that the phase still lasts. The kernel had no `netem` to
+stretch it. One awaited line did not appear. Availability was not judged, and hosts that the script had restarted four times were avoided as degraded, so some faults began before all six were ready.
 
 ## Successors that are weaker than their originals
 
