@@ -202,6 +202,8 @@ func (r *scenarioRun) runDiskCommand(name string, arguments []string) bool {
 	case "attach": // HOST
 		r.beginAttachment(r.hosts[arguments[0]])
 		r.requireSuccess(d.device.WaitUntilReady(r.newContext(requestTimeout)))
+	case "suspend": // as the source of a migration whose outcome is not decided
+		d.device.Device.(interface{ Suspend() diskrecord.Handoff }).Suspend()
 	case "close":
 		d.device.Close()
 	case "write", "discard": // BLOCKS [TIMEOUT]
