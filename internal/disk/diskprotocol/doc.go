@@ -17,7 +17,7 @@
 //     both sides lack it.
 //  5. A block is served only with a proof: no hole lies between its stamp and the reader's commit point.
 //  6. An entry is committed when all members have synced it, each in the incarnation that the record names. There are
-//     at least two members, unless the disk has never had two replicas.
+//     at least two members, unless the disk has had only one replica since its creation or its last forced recovery.
 //  7. A replica is deleted only outside the log, and after two others have applied every write up to Log.Start, or
 //     every write that it has itself. The latter releases a host although every copy has lost a block. The writes that
 //     a readable checkpoint covers count as applied.
