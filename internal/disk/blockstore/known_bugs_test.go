@@ -9,7 +9,6 @@ import (
 
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
-	"evac/internal/testing/knownbug"
 )
 
 // checkBlock reports to t unless the block has one of values.
@@ -47,13 +46,6 @@ func TestFormerCopiesRepairBlocksAfterTakeoverFromDamagedReplica(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestFormerCopiesReplaceDestroyedWriteAfterTakeoverFromDamagedReplica(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-		device := attachBesideDamagedReplica(c, c.zeroTable, c.zeroJournalKey, c.zeroSlots)
-		knownbug.ExpectFailure(t, "takeover-from-damaged-replica", func(t testing.TB) { c.checkBlock(t, device, 0, 1) })
-	})
 }
 
 // discardWriteOfFullReplicas returns a device on a backed replica, whose takeover has discarded value 3 of blocks 7 to 9.

@@ -9,7 +9,6 @@ import (
 
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/testing/knownbug"
 )
 
 // A disk of largeExtentCount extents exceeds every limit of what a rebuilding replica can undo.
@@ -108,26 +107,6 @@ func TestRebuildCopiesValuesThatLargeDiscardInFlightHasReplaced(t *testing.T) {
 		if !acknowledged.IsBefore(status.Progress) || !bytes.Equal(blocks[0].Data, makeBlock(1)) {
 			t.Fatalf("replica at %s has block 0 as of %s with Corrupt=%t, expected a later progress and value 1", status.Progress, acknowledged, blocks[0].Corrupt)
 		}
-	})
-}
-
-// Host 4 gets the whole discard, as from a device that has built the batch before it knew of the rebuild.
-func TestRebuildThatJoinsDuringLargeDiscardCopiesReplacedValues(t *testing.T) {
-	runLargeCluster(t, 3, func(t *testing.T, c *testCluster, device *Device) {
-		acknowledged, release := c.startBlockedRebuild(device)
-		record, _ := device.getState()
-		batch := buildBatch([]pendingWrite{{count: largeSizeBytes / blockSize}}, acknowledged)
-		requireNoError(t, c.getTestReplica(4).WriteBatch(t.Context(), record.GetVersion(), batch, false))
-		c.crashHost(3)
-		release()
-		c.waitUntilReplicasAre(1, 4)
-		blocks, _, err := c.getTestReplica(4).ReadEarlierBlocks([]int64{0}, acknowledged)
-		requireNoError(t, err)
-		knownbug.ExpectFailure(t, "rebuild-during-large-discard", func(t testing.TB) {
-			if !bytes.Equal(blocks[0].Data, makeBlock(1)) {
-				t.Errorf("the replica has block 0 as of %s with Corrupt=%t, expected value 1", acknowledged, blocks[0].Corrupt)
-			}
-		})
 	})
 }
 

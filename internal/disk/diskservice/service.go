@@ -1,5 +1,5 @@
-// Package diskservice is the interface between an agent and its disk protocol. There are two implementations: that of
-// package blockstore, which agents use, and the log of package diskprotocol, which is to replace it.
+// Package diskservice is the interface between an agent and its disk protocol. There are two implementations: the log of
+// package diskprotocol, which agents use, and its predecessor in package blockstore.
 package diskservice
 
 import (

@@ -10,10 +10,9 @@ import (
 // Child processes inherit it, so it also reaches the agents of a development cluster, a drill or a test.
 const logVariable = "EVAC_DISK_LOG"
 
-// isLogDefault applies if logVariable is empty. The log needs no undo log, and removes a silent replica after 200 ms
-// instead of 1.5 s. It converts existing disks irreversibly, so it is off until the gate in
-// journal/disks/before-the-gate.md has passed.
-const isLogDefault = false
+// isLogDefault applies if logVariable is empty. The protocol of package blockstore cannot open a disk that the log has
+// converted, and remains only for comparisons; see journal/disks/protocol-switch.md.
+const isLogDefault = true
 
 // IsLogSelected returns the parameter usesLog of Open that the environment selects.
 func IsLogSelected() (bool, error) {

@@ -10,7 +10,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/testing/knownbug"
 )
 
 // The batches of a stalledChain after stalledAcknowledgedCount are in flight.
@@ -184,22 +183,6 @@ func TestUndoLogRestoresWritesInFlightAfterLossOfTable(t *testing.T) {
 				t.Fatalf("block %d has stamp %s (intact: %t), expected the value of %s", block.Index, block.Stamp, block.IsIntact(), expected[block.Index].stamp)
 			}
 		}
-	})
-}
-
-// The holder has fetched batches 3 and 4 as one, and the takeover keeps only the first of them.
-func TestTailSurvivesTakeoverInsideMergedBatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		holder := createTestReplica(t, State{Rebuilding: true})
-		fetched, kept := makeBatch(4, 0), makeBatch(3, 0)
-		fetched.Previous, fetched.IsMerged, kept.IsMerged = kept.Previous, true, true
-		writeBatches(t, holder, makeBatch(2, 1), fetched, kept, Batch{Stamp: diskrecord.Stamp{Epoch: 2}, Previous: kept.Stamp})
-		base := getStatus(t, holder).Base
-		knownbug.ExpectFailure(t, "discarded-write-beyond-undo-log", func(t testing.TB) {
-			if base != makeStamp(1) {
-				t.Errorf("the gap ends at %s, expected batch 1", base)
-			}
-		})
 	})
 }
 
