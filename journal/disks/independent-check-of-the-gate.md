@@ -10,7 +10,7 @@ The conditions `stored` and `copies` do not work there, so the scripts end with 
 
 ## Confirmed defects
 
-Each has a test in `internal/disk/diskservice/known_bugs_test.go`, or a scenario once it is fixed. The first protocol passes the same faults, apart from a suspension, which it lacks.
+Each has a test in `internal/disk/diskservice/known_bugs_test.go`, except `log-salvage-lacks-pending-entry`, whose test was removed because it had another outcome in 1 of 65 runs. Its script is `OperatorSalvagesQuarantinedLastCopy` without the first sleep. The first protocol passes the same faults, apart from a suspension, which it lacks.
 
 | Name | Faults | Cause |
 |---|---|---|

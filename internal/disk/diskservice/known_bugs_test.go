@@ -90,15 +90,6 @@ func TestErasedMemberConfirmsNoRolledBackOne(t *testing.T) {
 	})
 }
 
-// This is OperatorSalvagesQuarantinedLastCopy without its first sleep, so the last entry is pending when host 1 restarts.
-func TestSalvageKeepsEntryThatWasPendingAtRestart(t *testing.T) {
-	setup := `cluster 3; attach 2; write all; restart 1; write 0; await member 1; sleep 2s; require stored all 1; write 1; write 2; crash 1 2 3
-		damage 1 manifest renamed; start 1 5; await lost`
-	runKnownBug(t, setup, "recover; attach 5; read all", func(t *testing.T, assertCorrect func(testing.TB)) {
-		knownbug.ExpectFailure(t, "log-salvage-lacks-pending-entry", assertCorrect)
-	})
-}
-
 // Only host 4 can store entries, and the writer has crashed.
 func TestDiskLeavesReadOnlyMembersForOneHost(t *testing.T) {
 	setup := "cluster 4; attach w; write all; sleep 2s; fail-writes 1 2 3; try-write 0 100ms; crash w; notice 2m 1 2 3; expire 1 2 3; start 5"
