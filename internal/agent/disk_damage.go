@@ -14,7 +14,7 @@ import (
 // damageEventTimeout spans the time in which a host that has just started cannot reach the catalog.
 const damageEventTimeout = time.Minute
 
-// newDamageReporter returns a blockstore.Config.ReportDamage that records an event of the host hostName.
+// newDamageReporter returns a diskservice.Config.ReportDamage that records an event of the host hostName.
 func newDamageReporter(client *catalog.Client, hostName string, logger *slog.Logger) func(context.Context, ids.VMID, int64) {
 	return func(ctx context.Context, disk ids.VMID, extentCount int64) {
 		ctx, cancel := context.WithTimeout(ctx, damageEventTimeout)

@@ -42,7 +42,6 @@ import (
 	"evac/internal/control/recovery"
 	"evac/internal/control/rolloutstep"
 	"evac/internal/control/supervisor"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
@@ -102,7 +101,7 @@ type NodeConfig struct {
 	ExpectedNotice time.Duration
 	// DowngradeWindow overrides the default of clusterversion.Coordinator if it is not zero.
 	DowngradeWindow time.Duration
-	// JournalSegmentBytes and the intervals override the defaults of blockstore.Config if they are not zero.
+	// JournalSegmentBytes and the intervals override the defaults of diskservice.Config if they are not zero.
 	JournalSegmentBytes               int64
 	ScrubInterval, CheckpointInterval time.Duration
 	MigrationOptions                  migration.Options
@@ -250,7 +249,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 
 	n.Objects = objectstore.NewFollower(objectstore.FollowerConfig{Catalog: catalogClient, Scheduler: t.GetScheduler(), Authority: config.Authority, OpenBucket: config.OpenBucket})
 	placer := &placement.Placer{Transport: t, Members: config.Members, GetAddressPools: catalogClient.GetAddressPools}
-	n.Disks, err = diskservice.Open(blockstore.Config{
+	n.Disks, err = diskservice.Open(diskservice.Config{
 		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,
 		WitnessPath: config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.DiskProgressFile),
 		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,

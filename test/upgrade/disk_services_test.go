@@ -17,7 +17,6 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -71,7 +70,7 @@ func (c *diskCluster) startHost(name, zone string, files vfs.FS, dataDirectory s
 		Locate:     func(context.Context, ids.GroupID) []ids.HostID { return membership.ListAgents(directory) },
 	})
 	requireNoError(c.T, err)
-	config := blockstore.Config{
+	config := diskservice.Config{
 		FS: files, Directory: datadir.Disks.GetPath(files, dataDirectory), WitnessPath: files.PathJoin(raftDirectory, datadir.DiskProgressFile),
 		CapacityBytes: 100 << 30, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
 		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {

@@ -14,8 +14,8 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 )
@@ -65,7 +65,7 @@ func hasEqualContent(ctx context.Context, first, second *checkpoint.Reader) (boo
 		return false, err
 	}
 	ranges := slices.Concat(firstRanges, secondRanges)
-	slices.SortFunc(ranges, func(a, b blockstore.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	slices.SortFunc(ranges, func(a, b diskclient.Range) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, selected := range slices.Compact(ranges) {
 		firstData, secondData := make([]byte, selected.Length), make([]byte, selected.Length)
 		err := cmp.Or(first.ReadAt(ctx, firstData, selected.Offset), second.ReadAt(ctx, secondData, selected.Offset))

@@ -17,8 +17,8 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
@@ -233,7 +233,7 @@ func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequ
 		}
 	}()
 	var reader *checkpoint.Reader
-	var ranges []blockstore.Range
+	var ranges []diskclient.Range
 	if request.Manifest != "" {
 		if reader, err = s.openCheckpoint(ctx, request.Source, request.Manifest); err == nil {
 			ranges, err = ListDataRanges(ctx, reader)
@@ -305,7 +305,7 @@ func copyChanges(ctx context.Context, changes *checkpoint.Reader, shared checkpo
 }
 
 // ListDataRanges returns, in ascending order, the ranges outside which every byte of the checkpoint is zero.
-func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []blockstore.Range, err error) {
+func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []diskclient.Range, err error) {
 	extents, err := reader.ListExtents(ctx)
 	for _, extent := range extents {
 		offset := extent * replicastore.ExtentBytes
@@ -313,20 +313,20 @@ func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []bl
 		if last := len(ranges) - 1; last >= 0 && extent%copyExtentCount != 0 && ranges[last].Offset+ranges[last].Length == offset {
 			ranges[last].Length += length
 		} else {
-			ranges = append(ranges, blockstore.Range{Offset: offset, Length: length})
+			ranges = append(ranges, diskclient.Range{Offset: offset, Length: length})
 		}
 	}
 	return ranges, err
 }
 
 // copyRanges writes zeros outside ranges. A failed read starts no further range, but interrupts no write.
-func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []blockstore.Range, device diskservice.Device, sizeBytes int64) error {
+func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []diskclient.Range, device diskservice.Device, sizeBytes int64) error {
 	readCtx, cancelReads := context.WithCancelCause(ctx)
 	defer cancelReads(nil)
 	var copies errgroup.Group
 	copies.SetLimit(copyConcurrency)
 	var previousEnd int64
-	for _, selected := range append(slices.Clip(ranges), blockstore.Range{Offset: sizeBytes}) {
+	for _, selected := range append(slices.Clip(ranges), diskclient.Range{Offset: sizeBytes}) {
 		if readCtx.Err() != nil {
 			break
 		}

@@ -11,7 +11,8 @@ import (
 	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/checkpointer"
+	"evac/internal/disk/diskclient"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -63,10 +64,10 @@ type Status struct {
 	ReplicaWriteFailure string `cbor:"90,keyasint,omitempty"`
 	// VMsAtExpectedRisk holds the VMs that would not leave within the expected notice, unless the host is leaving.
 	// It disregards the VMs whose first standby copy is being filled.
-	VMsAtExpectedRisk []string                   `cbor:"95,keyasint,omitempty"`
-	AnnouncedMoves    []string                   `cbor:"96,keyasint,omitempty"`
-	Checkpoints       blockstore.CheckpointUsage `cbor:"185,keyasint,omitzero"`
-	UnreadyGuests     []UnreadyGuest             `cbor:"450,keyasint,omitempty"`
+	VMsAtExpectedRisk []string           `cbor:"95,keyasint,omitempty"`
+	AnnouncedMoves    []string           `cbor:"96,keyasint,omitempty"`
+	Checkpoints       checkpointer.Usage `cbor:"185,keyasint,omitzero"`
+	UnreadyGuests     []UnreadyGuest     `cbor:"450,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
@@ -80,7 +81,7 @@ type Migration struct {
 
 // StalledDisk is the stalled disk of a local instance.
 type StalledDisk struct {
-	blockstore.Stall
+	diskclient.Stall
 	VM       string `cbor:"10,keyasint"`
 	IsBooted bool   `cbor:"11,keyasint,omitempty"`
 }

@@ -14,8 +14,8 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/image"
+	"evac/internal/disk/replicastore"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 
 // refusalClasses are the errors of a creation that need an operator.
 var refusalClasses = []error{
-	placement.ErrNoCapacity, blockstore.ErrNoCapacity, catalog.ErrNoAddresses, catalog.ErrAddressTaken, image.ErrNotFound, vmrecord.ErrInvalidSpec,
+	placement.ErrNoCapacity, replicastore.ErrNoCapacity, catalog.ErrNoAddresses, catalog.ErrAddressTaken, image.ErrNotFound, vmrecord.ErrInvalidSpec,
 }
 
 // ReplaceVM deletes replaced, if precondition accepts it, and creates a VM under its name. The new

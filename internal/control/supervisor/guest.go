@@ -12,7 +12,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskprotocol"
 	"evac/internal/memory/standby"
 	"evac/internal/route/directory"
 	"evac/internal/route/firewall"
@@ -167,9 +167,9 @@ func (i *instance) attachDisk(handoff diskrecord.Handoff) Disk {
 	device := i.AttachDisk(i.key.VM, i.getRecord().Spec.DiskBytes, i.key.Epoch, handoff)
 	i.disk.setDevice(device)
 	i.watchSignal(device.Failed(), func() {
-		if err := device.Err(); errors.Is(err, blockstore.ErrDiskLost) {
+		if err := device.Err(); errors.Is(err, diskprotocol.ErrDiskLost) {
 			i.requestStop(&stopReason{cause: vmrecord.CauseDiskFailure, message: err.Error()})
-		} else if errors.Is(err, blockstore.ErrPartialImport) {
+		} else if errors.Is(err, diskprotocol.ErrPartialImport) {
 			i.requestStop(&stopReason{cause: vmrecord.CauseStartFailure, message: err.Error()})
 		} else {
 			i.markSuperseded()
@@ -206,7 +206,7 @@ func (i *instance) bootGuest() error {
 		return err
 	}
 	if err := device.WaitUntilReady(i.ctx); err != nil {
-		if errors.Is(err, blockstore.ErrDiskLost) {
+		if errors.Is(err, diskprotocol.ErrDiskLost) {
 			i.stop(&stopReason{cause: vmrecord.CauseDiskFailure, message: err.Error()})
 		}
 		return fmt.Errorf("attach the disk: %w", err)

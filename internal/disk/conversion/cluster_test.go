@@ -24,7 +24,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -67,7 +66,7 @@ type testHost struct {
 	name      string
 	isStalled atomic.Bool
 	service   diskservice.Service
-	config    blockstore.Config
+	config    diskservice.Config
 	// stop is nil while the host is down.
 	stop func()
 }
@@ -144,7 +143,7 @@ func (c *testCluster) startHost(host *testHost) {
 		Locate:   func(context.Context, ids.GroupID) []ids.HostID { return membership.ListAgents(directory) },
 	})
 	c.requireSuccess(err)
-	host.config = blockstore.Config{
+	host.config = diskservice.Config{
 		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.delaySync)), Directory: diskDirectory, CapacityBytes: 4 * testSizeBytes,
 		JournalSegmentBytes: 256 * blockSize, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
 		WitnessPath: "/progress", CheckpointInterval: time.Second,

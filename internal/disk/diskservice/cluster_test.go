@@ -32,7 +32,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskclient"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
@@ -59,7 +58,7 @@ type clusterOptions struct {
 	// sizeBytes is that of testDisk. Zero selects testSizeBytes.
 	sizeBytes int64
 	// configure, if set, changes the configuration of each host before it starts.
-	configure func(*blockstore.Config)
+	configure func(*Config)
 }
 
 type testCluster struct {
@@ -91,7 +90,7 @@ type testHost struct {
 	failpoints failpoint.Set
 
 	service *logService
-	config  blockstore.Config
+	config  Config
 	// stop is nil while the host is down.
 	stop func()
 }
@@ -170,7 +169,7 @@ func (c *testCluster) startHost(host *testHost) {
 		},
 	})
 	c.requireSuccess(err)
-	host.config = blockstore.Config{
+	host.config = Config{
 		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks", CapacityBytes: 4 * c.options.sizeBytes,
 		JournalSegmentBytes: 64 * blockSize, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
 		Failpoints: &host.failpoints,

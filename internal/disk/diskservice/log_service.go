@@ -7,7 +7,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/conversion"
 	"evac/internal/disk/diskclient"
@@ -32,7 +31,7 @@ type logService struct {
 	unsubscribe func()
 }
 
-func openLogService(config blockstore.Config) (*logService, error) {
+func openLogService(config Config) (*logService, error) {
 	node := diskpeers.Node{
 		Transport: config.Transport, Groups: config.Groups, Logger: config.Logger,
 		Hosts: hoststate.View{Members: config.Members, Liveness: config.Liveness},
@@ -85,8 +84,6 @@ func (s *logService) ValidateNotLost(ctx context.Context, disk ids.VMID) error {
 	}
 	return err
 }
-
-func (s *logService) GetUsage() blockstore.Usage { return blockstore.Usage(s.Server.GetUsage()) }
 
 func (s *logService) handleGroupChange(group ids.GroupID) {
 	if record, _, exists := diskrecord.Type.GetLocal(s.node.Groups, ids.VMID(group.Key)); exists {

@@ -17,7 +17,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskclient"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -100,7 +99,7 @@ func newFaultRun(seed uint64) (*faultRun, clusterOptions) {
 		}
 	}
 	hasObjectStore := random.IntN(2) == 0
-	options.configure = func(config *blockstore.Config) {
+	options.configure = func(config *Config) {
 		if config.WitnessPath = "/progress"; hasObjectStore {
 			store := r.bucket.OpenStore(config.Transport.GetScheduler())
 			config.GetObjectStore, config.CheckpointInterval = func() *objectstore.Store { return store }, 2*time.Second

@@ -29,7 +29,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -82,7 +81,7 @@ type scenarioHost struct {
 	badSectorOffset atomic.Int64
 
 	service      diskservice.Service
-	config       blockstore.Config
+	config       diskservice.Config
 	releaseSpace func()
 	deadline     time.Time
 	// stop is nil while the host is down.
@@ -187,7 +186,7 @@ func (r *scenarioRun) startHost(host *scenarioHost) {
 	})
 	r.requireSuccess(err)
 	placer := &placement.Placer{Transport: peers, Members: directory}
-	host.config = blockstore.Config{
+	host.config = diskservice.Config{
 		FS: hostFS{errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.injectFault)), host.groupFS}, Directory: diskDirectory,
 		CapacityBytes: r.parseNumber(cmp.Or(r.settings["capacity-extents"], "1024")) * extentBytes, JournalSegmentBytes: 32 * blockSize,
 		Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger, Failpoints: &failpoint.Set{},

@@ -12,7 +12,10 @@ import (
 	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskcopy"
+	"evac/internal/disk/replicaserver"
 	"evac/internal/vm/driver"
 )
 
@@ -35,14 +38,14 @@ type Disks interface {
 	AttachAfterHandoff(disk ids.VMID, sizeBytes int64, epoch ids.Epoch, handoff diskrecord.Handoff) MovableDevice
 	AttachForImport(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device
 	ValidateNotLost(ctx context.Context, disk ids.VMID) error
-	ListStalls() []blockstore.Stall
+	ListStalls() []diskclient.Stall
 }
 
 // Device is an attached disk.
 type Device interface {
 	driver.BlockDevice
 	WaitUntilReady(ctx context.Context) error
-	ListAllocatedRanges(ctx context.Context, offset, length int64) ([]blockstore.Range, error)
+	ListAllocatedRanges(ctx context.Context, offset, length int64) ([]diskclient.Range, error)
 	FinishImport(ctx context.Context) error
 	Failed() <-chan struct{}
 	Err() error
@@ -58,7 +61,7 @@ type MovableDevice interface {
 
 // Storage describes the replicas of the local host, and shares their capacity.
 type Storage interface {
-	GetUsage() blockstore.Usage
+	GetUsage() replicaserver.Usage
 	GetSyncLatency() time.Duration
 	ReserveSpace(bytes int64) (release func(), err error)
 	GetDemandSignal() workqueue.Signal
@@ -70,7 +73,7 @@ type Storage interface {
 // Checkpoints copies disks to and from the object store.
 type Checkpoints interface {
 	HasObjectStore() bool
-	GetCheckpointUsage() blockstore.CheckpointUsage
+	GetCheckpointUsage() checkpointer.Usage
 	CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, origin checkpoint.Manifest, hosts []ids.HostID, voters ...ids.HostID) error
 	UploadCheckpoint(ctx context.Context, disk ids.VMID) (diskrecord.Checkpoint, error)
 	PinCheckpoint(ctx context.Context, disk ids.VMID, id string) (diskrecord.Checkpoint, error)
@@ -95,16 +98,18 @@ type Recovery interface {
 
 // Open starts the service of one host. All hosts of a cluster must have the same usesLog. The first start with it
 // converts the existing disks, so every host must have stopped before, and none may start without it again.
-func Open(config blockstore.Config, usesLog bool) (Service, error) {
+func Open(config Config, usesLog bool) (Service, error) {
 	if usesLog {
 		return openLogService(config)
 	}
-	store, err := blockstore.Open(config)
+	store, err := blockstore.Open(blockstore.Config(config))
 	return StoreService{store}, err
 }
 
 // StoreService adapts package blockstore.
 type StoreService struct{ *blockstore.Store }
+
+func (s StoreService) GetUsage() replicaserver.Usage { return replicaserver.Usage(s.Store.GetUsage()) }
 
 func (s StoreService) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) Device {
 	return s.Store.Attach(disk, sizeBytes, epoch)

@@ -15,7 +15,7 @@ import (
 	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/replicaserver"
 	"evac/internal/memory"
 	"evac/internal/memory/bulkbudget"
 	"evac/internal/network/linksched"
@@ -31,7 +31,9 @@ const (
 // benchmarkDisk has room for any copy.
 type benchmarkDisk struct{ testDisk }
 
-func (*benchmarkDisk) GetUsage() blockstore.Usage { return blockstore.Usage{CapacityBytes: 1 << 40} }
+func (*benchmarkDisk) GetUsage() replicaserver.Usage {
+	return replicaserver.Usage{CapacityBytes: 1 << 40}
+}
 
 // startLoopbackManagers returns hosts 1 and 2, with the kernel's sockets, memory and files.
 func startLoopbackManagers(b *testing.B, options Options) (managers [2]*Manager) {

@@ -21,8 +21,8 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicaserver"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -52,9 +52,9 @@ func (d *testDisk) GetSyncLatency() time.Duration { return time.Duration(d.syncL
 
 func (d *testDisk) GetDemandSignal() workqueue.Signal { return nil }
 
-func (d *testDisk) GetUsage() blockstore.Usage {
+func (d *testDisk) GetUsage() replicaserver.Usage {
 	d.usageCallCount.Add(1)
-	return blockstore.Usage{CapacityBytes: 20 * testSizeBytes, UsedBytes: d.usedBytes.Load(), DemandedBytes: d.demandedBytes.Load()}
+	return replicaserver.Usage{CapacityBytes: 20 * testSizeBytes, UsedBytes: d.usedBytes.Load(), DemandedBytes: d.demandedBytes.Load()}
 }
 
 func (d *testDisk) ReserveSpace(sizeBytes int64) (func(), error) {

@@ -10,7 +10,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/replicaserver"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
 	"evac/internal/network/linksched"
@@ -109,7 +109,7 @@ func (m *Manager) sumHeldBytes() (heldBytes int64) {
 }
 
 // hasDiskRoom reports whether a disk whose usage includes copies of heldBytes has room for one of sizeBytes.
-func hasDiskRoom(usage blockstore.Usage, heldBytes, sizeBytes int64) bool {
+func hasDiskRoom(usage replicaserver.Usage, heldBytes, sizeBytes int64) bool {
 	usedBytes, capacityBytes := float64(usage.UsedBytes+usage.DemandedBytes+sizeBytes), float64(usage.CapacityBytes)
 	return usedBytes <= admissionDiskFraction*capacityBytes || float64(heldBytes+sizeBytes) <= evictionDiskFraction*capacityBytes-usedBytes
 }

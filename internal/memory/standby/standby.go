@@ -79,8 +79,8 @@ import (
 	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicaserver"
 	"evac/internal/memory"
 	"evac/internal/memory/bulkbudget"
 	"evac/internal/memory/migration"
@@ -130,10 +130,10 @@ type Options struct {
 	FilesOnly bool
 }
 
-// Disk is the disk that copies share with disk replicas; see blockstore.Store.
+// Disk is the disk that copies share with disk replicas; see diskservice.Storage.
 type Disk interface {
 	GetSyncLatency() time.Duration
-	GetUsage() blockstore.Usage
+	GetUsage() replicaserver.Usage
 	GetDemandSignal() workqueue.Signal
 	ReserveSpace(sizeBytes int64) (release func(), err error)
 }

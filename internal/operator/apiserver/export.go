@@ -9,7 +9,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskservice"
 )
 
@@ -70,7 +70,7 @@ type exportSource interface {
 }
 
 // sendRanges sends zeros for everything outside ranges.
-func sendRanges(ctx context.Context, device exportSource, ranges []blockstore.Range, sizeBytes int64, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
+func sendRanges(ctx context.Context, device exportSource, ranges []diskclient.Range, sizeBytes int64, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -106,7 +106,7 @@ func sendRanges(ctx context.Context, device exportSource, ranges []blockstore.Ra
 }
 
 // startReads sends the reads of ranges to reads in order, until ctx ends, and then closes it.
-func startReads(ctx context.Context, device exportSource, ranges []blockstore.Range, readers *sync.WaitGroup, reads chan<- *chunkRead) {
+func startReads(ctx context.Context, device exportSource, ranges []diskclient.Range, readers *sync.WaitGroup, reads chan<- *chunkRead) {
 	defer close(reads)
 	for _, allocated := range ranges {
 		for offset, end := allocated.Offset, allocated.Offset+allocated.Length; offset < end; offset += exportChunkBytes {

@@ -14,7 +14,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/diskservice"
 	"evac/internal/vm/driver"
 )
@@ -104,7 +104,7 @@ func readPadding(ctx context.Context, device exportSource, imageBytes int64, isL
 		switch cancelRead(); {
 		case err == nil:
 			return block[tailBytes:], nil
-		case errors.Is(err, blockstore.ErrCorrupt), hasTimedOut && isLost(ctx, offset):
+		case errors.Is(err, diskprotocol.ErrCorrupt), hasTimedOut && isLost(ctx, offset):
 			return nil, nil
 		case !hasTimedOut:
 			return nil, fmt.Errorf("read the block in which the image of %d bytes ends: %w", imageBytes, err)
@@ -128,7 +128,7 @@ func (s *Server) probeDisk(ctx context.Context, vm ids.VMID, request *evacv1.Imp
 		return err
 	}
 	device, err := s.attachDisk(ctx, record)
-	if errors.Is(err, blockstore.ErrPartialImport) { // The VM cannot start anyway.
+	if errors.Is(err, diskprotocol.ErrPartialImport) { // The VM cannot start anyway.
 		return nil
 	} else if err != nil {
 		return err

@@ -11,8 +11,8 @@ import (
 
 	"evac/api/client"
 	"evac/api/evac/v1/evacv1connect"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/control/provision"
-	"evac/internal/disk/blockstore"
 	"evac/internal/network/pki"
 )
 
@@ -57,7 +57,7 @@ func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) con
 		observed := &subjectStream{StreamingHandlerConn: stream, server: i.server}
 		return i.server.serveCall(ctx, stream.RequestHeader(), stream.Spec(), func() any { return observed.firstRequest }, func(ctx context.Context) error {
 			err := i.server.runUntilRevoked(ctx, func(ctx context.Context) error { return next(ctx, observed) })
-			if errors.Is(err, blockstore.ErrStaleEpoch) {
+			if errors.Is(err, diskrecord.ErrStaleEpoch) {
 				return newError(connect.CodeAborted, "the VM was started, or another import or export took its disk: %w", err)
 			}
 			return err

@@ -9,7 +9,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/poolcontrol/planner"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/replicastore"
 )
 
 // An agent records at most refusalBurst refused creates at once and one per refusalInterval after
@@ -21,7 +21,7 @@ const (
 
 // recordRefusal adds a capacity_needed event if createErr means that the fleet is too small.
 func (s *Server) recordRefusal(ctx context.Context, spec vmrecord.Spec, createErr error) {
-	isShortage := errors.Is(createErr, placement.ErrNoCapacity) || errors.Is(createErr, blockstore.ErrNoCapacity)
+	isShortage := errors.Is(createErr, placement.ErrNoCapacity) || errors.Is(createErr, replicastore.ErrNoCapacity)
 	if !isShortage || s.isSlowerThanOthers() {
 		return
 	}

@@ -33,9 +33,11 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/control/recovery"
 	"evac/internal/control/supervisor"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/checkpointer"
+	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
 	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -137,13 +139,13 @@ var errorCodes = []struct {
 	{backup.ErrNotFound, connect.CodeNotFound},
 	{backup.ErrOutdated, connect.CodeDataLoss},
 	{backup.ErrSourceRunning, connect.CodeFailedPrecondition},
-	{blockstore.ErrOutdatedRecord, connect.CodeFailedPrecondition},
+	{checkpointer.ErrOutdatedRecord, connect.CodeFailedPrecondition},
 	{recovery.ErrDeleted, connect.CodeNotFound},
 	{recovery.ErrInvalidSource, connect.CodeInvalidArgument},
 	{recovery.ErrBlocked, connect.CodeFailedPrecondition},
 	{recovery.ErrNoSource, connect.CodeFailedPrecondition},
-	{blockstore.ErrPartialImport, connect.CodeFailedPrecondition},
-	{blockstore.ErrNoFork, connect.CodeFailedPrecondition},
+	{diskprotocol.ErrPartialImport, connect.CodeFailedPrecondition},
+	{diskprotocol.ErrNoFork, connect.CodeFailedPrecondition},
 	{diskrecord.ErrTooManyPins, connect.CodeResourceExhausted},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{multiraft.ErrGroupNotFound, connect.CodeNotFound},
@@ -161,7 +163,7 @@ var errorCodes = []struct {
 	{catalog.ErrAddressTaken, connect.CodeAlreadyExists},
 	{provision.ErrExists, connect.CodeAlreadyExists},
 	{placement.ErrNoCapacity, connect.CodeResourceExhausted},
-	{blockstore.ErrNoCapacity, connect.CodeResourceExhausted},
+	{replicastore.ErrNoCapacity, connect.CodeResourceExhausted},
 	{catalog.ErrNoAddresses, connect.CodeResourceExhausted},
 	{supervisor.ErrAborted, connect.CodeAborted},
 	{supervisor.ErrBusy, connect.CodeFailedPrecondition},

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/disk/blockstore"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/objectstore"
 	"evac/internal/operator/apiserver"
 )
@@ -72,7 +72,7 @@ func TestRecoveryResumesTheCheckpointsOfAnOldDirectory(t *testing.T) {
 		b.createFilledVM(1)
 		b.overwriteOldDisk()
 		laterNames := listObjectNames(b.Cluster, ".")
-		if _, err := CallAPI(getAPIHost(b.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM}); !errors.Is(err, blockstore.ErrOutdatedRecord) {
+		if _, err := CallAPI(getAPIHost(b.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM}); !errors.Is(err, checkpointer.ErrOutdatedRecord) {
 			b.t.Fatalf("the recovery without a source returned %v, expected ErrOutdatedRecord", err)
 		}
 		b.recoverSubjectVM()
