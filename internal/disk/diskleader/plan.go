@@ -297,6 +297,16 @@ func (o observation) listCopyReports() (copies []diskrecord.CopyReport) {
 	return copies
 }
 
+// selectEvidence omits the copies that lack a write which one of deleted has after Log.Start. The record checks only the earlier ones.
+func (o observation) selectEvidence(copies []diskrecord.CopyReport, deleted ...replicaObservation) []diskrecord.CopyReport {
+	statuses := o.getStatuses()
+	return slices.DeleteFunc(copies, func(report diskrecord.CopyReport) bool {
+		return !report.IncludesDeleted && slices.ContainsFunc(deleted, func(r replicaObservation) bool {
+			return !statuses[report.Host].HasLaterWrites(o.record, report.Host, r.status.GetLastStamp(o.record))
+		})
+	})
+}
+
 // mustAwaitFullCopy reports whether r may have the only values of a damaged object. A silent replica without a deadline may return with them.
 func (o observation) mustAwaitFullCopy(r replicaObservation) bool {
 	var successors []diskprotocol.Status
@@ -314,7 +324,7 @@ func (o observation) mustAwaitFullCopy(r replicaObservation) bool {
 func (o observation) listDeletions(hosts []ids.HostID) (commands []diskrecord.Command) {
 	replaced := o.selectReplicas(func(r replicaObservation) bool { return slices.Contains(hosts, r.Host) && !o.mustAwaitFullCopy(r) })
 	if len(replaced) > 0 {
-		commands = append(commands, diskrecord.DeleteReplicas(o.record.GetVersion(), o.listCopyReports(), listHosts(replaced)...))
+		commands = append(commands, diskrecord.DeleteReplicas(o.record.GetVersion(), o.selectEvidence(o.listCopyReports(), replaced...), listHosts(replaced)...))
 	}
 	return append(commands, o.listDeletionsByInventory(hosts)...)
 }
@@ -330,7 +340,7 @@ func (o observation) listDeletionsByInventory(hosts []ids.HostID) (commands []di
 		for index, report := range copies {
 			copies[index].IncludesDeleted, copies[index].Backing = o.inventories[report.Host].Includes(deleted, o.record), diskrecord.Stamp{}
 		}
-		commands = append(commands, diskrecord.DeleteReplicas(o.record.GetVersion(), copies, r.Host))
+		commands = append(commands, diskrecord.DeleteReplicas(o.record.GetVersion(), o.selectEvidence(copies, r), r.Host))
 	}
 	return commands
 }

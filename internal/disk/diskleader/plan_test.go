@@ -47,6 +47,10 @@ func makeObservation(t *testing.T, descriptions ...string) observation {
 					r.status.HoleCount, r.status.CompleteThrough, r.status.Applied = 1, diskrecord.Stamp{}, testStart
 					r.status.HasOnlyBlockHoles, r.status.HasOnlyShortHoles, r.status.IsFillBlocked = true, true, true
 				},
+				"later-writes": func() {
+					later := diskrecord.Stamp{Epoch: testStart.Epoch, Sequence: testStart.Sequence + 1}
+					r.status.Applied, r.status.CompleteThrough = later, later
+				},
 				"long-hole":   func() { r.status.HasOnlyShortHoles = false },
 				"abandoned":   func() { r.isAbandoned = true },
 				"recent":      func() { r.isNoticeRecent = true },
@@ -150,6 +154,17 @@ func TestPlans(t *testing.T) {
 		}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the plan for %q is %+v, expected %+v", replicas, actual, expected)
+		}
+	}
+}
+
+func TestReplicaWithLaterWritesIsDeletedOnlyBesideTwoThatHaveThem(t *testing.T) {
+	for successors, expected := range map[string]bool{
+		",": true, "outside,outside": false, ",outside": false, ",restarted": false, "outside later-writes,outside later-writes": true,
+	} {
+		o := makeObservation(t, strings.Split("notice leaving outside later-writes,failed,failed,"+successors, ",")...)
+		if err := diskrecord.Apply(&o.record, o.listDeletions([]ids.HostID{1})[0]); (err == nil) != expected {
+			t.Errorf("the deletion beside %q returns %v, expected success: %t", successors, err, expected)
 		}
 	}
 }

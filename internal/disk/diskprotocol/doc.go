@@ -18,9 +18,9 @@
 //  5. A block is served only with a proof: no hole lies between its stamp and the reader's commit point.
 //  6. An entry is committed when all members have synced it, each in the incarnation that the record names. There are
 //     at least two members, unless the disk has never had two replicas.
-//  7. A replica is deleted only outside the log, and after two others have applied every write up to Log.Start, or
-//     every write that it has itself. The latter releases a host although every copy has lost a block. The writes that
-//     a readable checkpoint covers count as applied.
+//  7. A copy is deleted only outside the log, and after two others have every write that it has. Such a replica has applied
+//     them, or has applied every write up to Log.Start and is a member in its recorded incarnation. The former releases
+//     a host although every copy has lost a block. The writes that a readable checkpoint covers count as applied.
 //
 // So no old data is served after any crashes and one rollback of a host's files, and no write is lost after any
 // completed revocations and one crash, rollback or damage. Change the model in test/models/disklog before any of

@@ -71,3 +71,24 @@ type Status struct {
 func (s Status) HasOnlyLostBlocksAsHoles(haveAllAnswered bool) bool {
 	return s.IsFillBlocked && (s.HasOnlyShortHoles || s.HasOnlyBlockHoles && haveAllAnswered)
 }
+
+// GetLastStamp returns the latest stamp of which the replica may have a write that record does not discard.
+func (s Status) GetLastStamp(record diskrecord.Record) diskrecord.Stamp {
+	last := s.Applied
+	for _, stamp := range s.Pending {
+		if last.IsBefore(stamp) && record.GetEntryOutcome(stamp) != diskrecord.EntryDiscarded {
+			last = stamp
+		}
+	}
+	return last
+}
+
+// HasLaterWrites reports whether the replica on host has every committed write after the start of the log of record, up to last.
+// The history before that start implies none of them: it is empty until the first change of members.
+func (s Status) HasLaterWrites(record diskrecord.Record, host ids.HostID, last diskrecord.Stamp) bool {
+	if record.Log.ReachesReplica(host, s.Incarnation) && s.Applied.IsBefore(last) {
+		last = s.Applied // Each committed entry after it is pending there.
+	}
+	isBacked := s.HasBackedHistory(record) && !s.Applied.IsBefore(last)
+	return !record.Log.Start.IsBefore(last) || !s.CompleteThrough.IsBefore(last) || isBacked
+}

@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/repair"
@@ -158,7 +159,7 @@ func (r *replicaSet) handleDeleteFork(ctx context.Context, _ ids.HostID, disk id
 		return struct{}{}, err
 	} else if !slices.Contains(record.ForkedHosts, r.host) || record.HasReplica(r.host) {
 		return struct{}{}, fmt.Errorf("%w: the host has no forked copy of the disk", diskprotocol.ErrNoFork)
-	} else if evidence, _ := r.confirmRedundancy(ctx, disk, record, 1); record.Lost || len(evidence.VerifiedHosts) == 0 {
+	} else if evidence, _ := r.confirmRedundancy(ctx, disk, record, coverage.MaxStamp, 1); record.Lost || len(evidence.VerifiedHosts) == 0 {
 		return struct{}{}, fmt.Errorf("%w: the disk has no current replica, so it may be the last one", diskprotocol.ErrNoFork)
 	}
 	if err = r.deleteFork(ctx, removal.DiscardedFork{Disk: disk, ForkedHosts: record.ForkedHosts}); err == nil || errors.Is(err, replicastore.ErrNotFound) {

@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
@@ -166,7 +167,7 @@ func (t *tracker) isFailedCopyUnneeded(ctx context.Context) bool {
 	if err != nil || record.HasReplica(t.host) || slices.Contains(record.ForkedHosts, t.host) {
 		return errors.Is(err, diskprotocol.ErrDiskLost)
 	}
-	evidence, _ := t.confirmRedundancy(ctx, t.disk, record, removal.MinRemainingCopyCount)
+	evidence, _ := t.confirmRedundancy(ctx, t.disk, record, coverage.MaxStamp, removal.MinRemainingCopyCount)
 	return len(evidence.VerifiedHosts) >= removal.MinRemainingCopyCount
 }
 
@@ -192,11 +193,13 @@ func (t *tracker) quarantineCopy() {
 	}
 }
 
-// confirmRedundancy takes the result of a linearizable read, and waits for requiredCount confirmations.
-func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, record diskrecord.Record, requiredCount int) (removal.Redundancy, diskpeers.Statuses) {
+// confirmRedundancy takes the result of a linearizable read, and waits for requiredCount replicas that have every
+// committed write up to last. That is the latest stamp of the copy to be deleted, or coverage.MaxStamp if it is unknown.
+func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, record diskrecord.Record, last diskrecord.Stamp, requiredCount int,
+) (removal.Redundancy, diskpeers.Statuses) {
 	listComplete := func(statuses diskpeers.Statuses) (hosts []ids.HostID) {
 		for host, status := range statuses {
-			if status.HasFullHistory(record) {
+			if status.HasFullHistory(record) && status.HasLaterWrites(record, host, last) {
 				hosts = append(hosts, host)
 			}
 		}
@@ -210,13 +213,14 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 
 // collectEvidence also counts the backed replicas, and those that lack some writes, but none that local has.
 func (t *tracker) collectEvidence(ctx context.Context, local *replicastore.Copy, record diskrecord.Record) removal.Redundancy {
-	evidence, statuses := t.confirmRedundancy(ctx, t.disk, record, removal.MinRemainingCopyCount)
+	last := findLastStamp(local, record)
+	evidence, statuses := t.confirmRedundancy(ctx, t.disk, record, last, removal.MinRemainingCopyCount)
 	if len(evidence.VerifiedHosts) >= removal.MinRemainingCopyCount {
 		return evidence
 	}
 	if !diskprotocol.MustAwaitFullCopy(record, t.getLifetime(t.host), slices.Collect(maps.Values(statuses))) {
 		for host, status := range statuses {
-			if status.HasBackedHistory(record) {
+			if status.HasBackedHistory(record) && status.HasLaterWrites(record, host, last) {
 				evidence.VerifiedHosts = append(evidence.VerifiedHosts, host)
 			}
 		}
@@ -228,6 +232,15 @@ func (t *tracker) collectEvidence(ctx context.Context, local *replicastore.Copy,
 		}
 	}
 	return evidence
+}
+
+// findLastStamp returns the latest stamp of which local may have a write that record does not discard.
+func findLastStamp(local *replicastore.Copy, record diskrecord.Record) diskrecord.Stamp {
+	status, err := local.GetStatus()
+	if err != nil {
+		return coverage.MaxStamp
+	}
+	return replicastore.GetLaterStamp(status.LastValue, describeCopy(status, false, false).GetLastStamp(record))
 }
 
 // runOrphanCollection removes the files that no manifest names once their disk is deleted or at full strength.
@@ -248,7 +261,7 @@ func (r *replicaSet) removeOrphan(ctx context.Context, orphan replicastore.Orpha
 	var evidence removal.Evidence = newDeletion(orphan.Disk)
 	if record, err := r.config.Node.ReadRecord(ctx, orphan.Disk); err == nil {
 		r.engine.SetOrphanDiskSize(orphan.Disk, record.SizeBytes)
-		evidence, _ = r.confirmRedundancy(ctx, orphan.Disk, record, removal.FullStrengthCopyCount)
+		evidence, _ = r.confirmRedundancy(ctx, orphan.Disk, record, coverage.MaxStamp, removal.FullStrengthCopyCount)
 	} else if !errors.Is(err, diskprotocol.ErrDiskLost) {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskprotocol"
@@ -162,5 +164,26 @@ func TestCopyIsDeletedBesideTwoThatHaveLostOnlyWhatItHasLost(t *testing.T) {
 		c.unlistCopyBesideDamage(unlisted)
 		c.listUnservedBlocks(unlisted)
 		c.waitUntil("the copy is deleted", func() bool { return !unlisted.hasFiles(testDisk) })
+	})
+}
+
+func TestUnlistedCopyWithWritesOfTheOpenLogOutlastsEmptyReplicas(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		c.writeBlocks(0, 10)
+		c.addReplicas(c.hosts[3:5]...)
+		moved := c.hosts[5]
+		for _, host := range append(slices.Clip(c.hosts[:3]), moved) {
+			c.crashHost(host)
+		}
+		moved.diskFS = c.hosts[0].diskFS.CrashClone(vfs.CrashCloneCfg{})
+		c.startHost(moved)
+		time.Sleep(2 * time.Minute)
+		if usage := moved.server.GetUsage(); !slices.Equal(usage.Quarantined, []ids.VMID{testDisk}) {
+			c.Fatalf("usage is %+v, expected the quarantined copy", usage)
+		}
+		c.requireCurrentDisk(moved)
+		c.startHost(c.hosts[1])
+		c.closeLog()
+		c.waitUntil("the copy is deleted", func() bool { return !moved.hasFiles(testDisk) })
 	})
 }

@@ -21,6 +21,7 @@ var shortSearches = []model{
 	{name: "checkpoints", hostCount: 3, budget: budget{writes: 2, changes: 1, copies: 1, checkpoints: 2}},
 	{name: "limit-power-loss", hostCount: 3, requiresTakeover: true, budget: budget{writes: 2, changes: 1, limits: 1, restarts: 2, losses: 1}},
 	{name: "limit-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
+	{name: "moved-copies", hostCount: 5, budget: budget{writes: 1, losses: 2, rollbacks: 1, moves: 2, copies: 1}},
 }
 
 var longSearches = []model{
@@ -58,6 +59,7 @@ var mutations = []model{
 	{mutation: removeWithoutVersionCheck, hostCount: 4, budget: budget{writes: 1, changes: 1, revocations: 2, losses: 1}},
 	{mutation: removeWithPendingEntry, hostCount: 4, budget: budget{writes: 1, changes: 1, revocations: 2, losses: 1}},
 	{mutation: removeBesideOlderCheckpoint, hostCount: 3, budget: budget{writes: 2, changes: 2, revocations: 1, losses: 1, checkpoints: 1}},
+	{mutation: countNonmemberAsEvidence, hostCount: 5, budget: budget{writes: 1, losses: 2, moves: 1}},
 	{mutation: admitRemovedMember, hostCount: 4, budget: budget{writes: 1, attachments: 1, changes: 1, revocations: 2, losses: 1}},
 	{mutation: probeOneMember, hostCount: 3, budget: budget{writes: 1, attachments: 1}},
 	{mutation: quorumWithOneAnswer, hostCount: 3, lagCount: 1, budget: budget{writes: 1, attachments: 1, rollbacks: 1}},
