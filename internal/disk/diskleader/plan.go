@@ -122,10 +122,11 @@ func (o observation) listLastingCopies() []replicaObservation {
 }
 
 // countMissingReplicas returns how many replicas to add. A suspect host gets no replacement before it has failed, unless the
-// writer needs a spare to continue without it.
+// writer needs a spare to continue without it. A lost disk gets replicas only to take over what a leaving host has of it.
 func (o observation) countMissingReplicas() int {
 	usable := o.selectReplicas(replicaObservation.isUsable)
-	if o.record.Lost {
+	hasLeavingSource := slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return r.hasAnswered() && r.state.IsLeaving() })
+	if o.record.Lost && !hasLeavingSource || o.record.Log.History.IsUndecided {
 		return 0
 	}
 	missingCount := max(diskrecord.TargetReplicaCount-len(usable), diskrecord.MinCopyCount-len(o.listKeptHosts()), 0)

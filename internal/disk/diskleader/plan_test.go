@@ -169,6 +169,17 @@ func TestReplicaWithLaterWritesIsDeletedOnlyBesideTwoThatHaveThem(t *testing.T) 
 	}
 }
 
+func TestLostDiskGetsReplicasOnlyBesideALeavingSource(t *testing.T) {
+	for replicas, expectedCount := range map[string]int{
+		"failed,failed,failed": 0, "failed,failed,filling blocked": 0, "failed,failed,notice failed": 0, "failed,failed,filling blocked notice": 3,
+	} {
+		o := makeObservation(t, strings.Split(replicas, ",")...)
+		if o.record.Lost = true; o.countMissingReplicas() != expectedCount {
+			t.Errorf("%q lacks %d replicas, expected %d", replicas, o.countMissingReplicas(), expectedCount)
+		}
+	}
+}
+
 func TestOnlyUrgentReplicasGoToLeavingHosts(t *testing.T) {
 	for replicas, admitsLeavingHost := range map[string]bool{
 		",,notice": false, ",notice,notice": true, "notice,notice,failed": true, "failed,failed,failed": false,
