@@ -30,8 +30,10 @@ const (
 	maxPassDelay = time.Second
 	// lossTimeout is how long a disk is unavailable before it is reported as lost.
 	lossTimeout = 30 * time.Second
-	// failedWriterTimeout is how long the log of a failed host stays open for its successor, who closes it anyway.
-	failedWriterTimeout = 2 * time.Second
+	// abandonedLogTimeout is how long an abandoned log stays open for its writer, or for a successor, who closes it anyway.
+	abandonedLogTimeout = 2 * time.Second
+	// exclusionTimeout is how long a replica waits for its membership or the closing of the log, after which one fill suffices.
+	exclusionTimeout = 5 * time.Second
 	// waveSpread is the time within which the hosts of one wave report their notices.
 	waveSpread = 1500 * time.Millisecond
 	// maxDelayedCopyTime is the link time of the largest disk whose repair waits for the migrations.
@@ -62,8 +64,10 @@ type controller struct {
 	// published is the last record that was sent to the owner and the replicas.
 	published diskrecord.Record
 	passDelay time.Duration
-	// unavailableTime and unreachableTime are when the disk became unavailable and its writer unreachable, or zero.
-	unavailableTime, unreachableTime time.Time
+	// unavailableTime and abandonTime are when the disk became unavailable and its log abandoned, or zero.
+	unavailableTime, abandonTime time.Time
+	// exclusionTime is since when the open log has excluded a replica, or zero.
+	exclusionTime time.Time
 	// settledSignature is that of the last pass if it found the disk settled, and otherwise nil.
 	settledSignature []hostSignature
 	settled          observation
@@ -119,6 +123,9 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	statuses, errs := c.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: c.disk}, nil)
 	o, writer := c.observeReplicas(record, voters, statuses, errs), c.queryWriter(ctx, record)
+	if hasLasted(&c.exclusionTime, len(o.listExcludedReplicas()) > 0, exclusionTimeout) {
+		c.advanceReplicas(ctx, o)
+	}
 	if len(o.listDeletableHosts()) > 0 {
 		o.inventories = c.node.PollInventories(ctx, c.disk, record, statuses)
 	}
@@ -142,6 +149,17 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 		return min(c.passDelay, c.startRelocation(ctx, o, voters))
 	}
 	return c.passDelay
+}
+
+// advanceReplicas passes the commit point to the replicas outside the open log. The writes up to it become a hole there, which
+// they fill like any other. The next pass repeats a failed call.
+func (c *controller) advanceReplicas(ctx context.Context, o observation) {
+	commitPoint, hosts := o.planAdvance()
+	diskpeers.CollectResults(ctx, hosts, func(ctx context.Context, host ids.HostID) ([]byte, error) {
+		ctx, cancel := c.node.LimitCall(ctx, host, diskpeers.CallTimeout)
+		defer cancel()
+		return diskprotocol.AppendMethod.Call(ctx, c.node.Transport, host, diskprotocol.EncodeAppend(diskprotocol.NewAppend(c.disk, o.record, commitPoint)).Bytes)
+	}, func(map[ids.HostID][]byte) bool { return true })
 }
 
 // isFailureDisputed reports whether other voters still hear one of hosts that stays, and has failed in the local view.
@@ -267,14 +285,14 @@ func (c *controller) queryWriter(ctx context.Context, record diskrecord.Record) 
 
 // mustCloseLog interrupts a writer that may still run only if the log needs other members and the writer has not chosen them.
 func (c *controller) mustCloseLog(o observation, writer writerState) bool {
-	isNeglected := hasLasted(&c.unreachableTime, writer == writerUnreachable && o.needsMemberChange(), failedWriterTimeout)
+	isNeglected := hasLasted(&c.abandonTime, o.isLogAbandoned(writer), abandonedLogTimeout)
 	return o.record.Log.IsOpen() && (writer == writerEnded || isNeglected) && o.getStatuses().CanDenyEntry(o.record.Log)
 }
 
 // closeLog reports whether it has changed the record.
 func (c *controller) closeLog(ctx context.Context, record diskrecord.Record) bool {
-	if !record.Log.IsSuspended {
-		c.unreachableTime = time.Time{}
+	if record.IsLogWritable() { // Otherwise an attachment has frozen the members, and a second one would race with its repetition.
+		c.abandonTime = time.Time{}
 		return c.proposeChange(ctx, diskrecord.SuspendWriter(record.GetVersion()))
 	}
 	result, err := takeover.RecoverLog(ctx, c.node, c.disk, record)

@@ -2,7 +2,7 @@
 //
 // A controller per disk adds replicas, reports which are complete and which are to leave, deletes those that invariant 7 of
 // package diskprotocol permits, trims the ends of earlier logs, closes the log of a dead writer and reports a lost disk.
-// It also moves a fill to a better link, and a replica to a better host.
+// It also passes the commit point to replicas outside the log, and moves a fill to a better link and a replica to a better host.
 // It never chooses the members of an open log, and moves no blocks. Its decisions are the pure functions of plan.go. Each
 // command is a compare-and-swap, so a controller with an outdated record, or a second one, does no harm.
 package diskleader

@@ -382,6 +382,23 @@ func (o observation) needsMemberChange() bool {
 	})
 }
 
+// listExcludedReplicas returns the replicas that could store the writes of the open log, and that its writer sends none.
+func (o observation) listExcludedReplicas() []replicaObservation {
+	return o.selectReplicas(func(r replicaObservation) bool {
+		return !o.receivesWrites(r) && r.hasAnswered() && !r.IsLeaving && !r.status.IsReadOnly
+	})
+}
+
+// planAdvance returns the latest commit point of the open log that a replica knows, and the excluded replicas that do not.
+func (o observation) planAdvance() (commitPoint diskrecord.Stamp, hosts []ids.HostID) {
+	for _, r := range o.replicas {
+		if applied := r.status.Applied; applied.GetWriter() == o.record.Log.Writer && commitPoint.IsBefore(applied) {
+			commitPoint = applied
+		}
+	}
+	return commitPoint, listHosts(slices.DeleteFunc(o.listExcludedReplicas(), func(r replicaObservation) bool { return !r.status.Applied.IsBefore(commitPoint) }))
+}
+
 // isSettled reports whether only a change of the record or of a host can give the controller work.
 func (o observation) isSettled() bool {
 	return o.isAtFullStrength() && len(o.replicas) == diskrecord.TargetReplicaCount && !o.record.Lost && !o.needsMemberChange()

@@ -180,6 +180,14 @@ func TestLostDiskGetsReplicasOnlyBesideALeavingSource(t *testing.T) {
 	}
 }
 
+func TestReplicasOutsideTheLogAdvanceToTheLatestCommitPoint(t *testing.T) {
+	o := makeObservation(t, "later-writes", "", "outside", "outside lagging", "outside later-writes", "outside failed", "outside leaving")
+	o.record.Log.Writer = testStart.GetWriter()
+	if commitPoint, hosts := o.planAdvance(); commitPoint != o.replicas[0].status.Applied || !reflect.DeepEqual(hosts, []ids.HostID{3, 4}) {
+		t.Errorf("hosts %v advance to %s, expected hosts 3 and 4 and the stamp of host 1", hosts, commitPoint)
+	}
+}
+
 func TestOnlyUrgentReplicasGoToLeavingHosts(t *testing.T) {
 	for replicas, admitsLeavingHost := range map[string]bool{
 		",,notice": false, ",notice,notice": true, "notice,notice,failed": true, "failed,failed,failed": false,

@@ -44,6 +44,7 @@
 //
 // The writer commits diskrecord.SetLog. Until it knows the outcome, a commit needs the old and the new members. A new
 // member needs only the entries in flight. The rest of the history is a hole, which it fills in the background.
+// A replica that the writer does not add gets the commit point from the leader, and fills the writes up to it in the same way.
 //
 // # Commit limit
 //
