@@ -20,6 +20,8 @@ const (
 	minTrimmedEndCount = 4
 	// crowdedReplicaCount is the length of the list from which a silent replica is deleted beside only two complete ones.
 	crowdedReplicaCount = diskrecord.MaxReplicaCount / 2
+	// closingLifetime is the time before a host's deadline from which saving its writes precedes the service of their writer.
+	closingLifetime = 30 * time.Second
 )
 
 // hostObservation is what the leader knows of a host without asking it.
@@ -64,6 +66,16 @@ func (r replicaObservation) isUsable() bool {
 
 func (r replicaObservation) isWritable() bool {
 	return !r.IsLagging && !r.isMissing && !r.status.IsReadOnly
+}
+
+func (r replicaObservation) isExpiring() bool {
+	return r.state.HasDeadline() && r.lifetime <= closingLifetime
+}
+
+// canSucceed reports whether r can keep the writes of leaving. Shortly before the deadline the writer need not reach it.
+func (r replicaObservation) canSucceed(leaving replicaObservation) bool {
+	canFill := r.hasAnswered() && !r.status.IsReadOnly
+	return copyrank.Outlasts(r.lifetime, leaving.lifetime) && (r.isWritable() || canFill && leaving.isExpiring())
 }
 
 func (o observation) selectReplicas(isIncluded func(replicaObservation) bool) []replicaObservation {
@@ -241,9 +253,7 @@ func (o observation) listLeavingHosts() []ids.HostID {
 		return precedingCount >= diskrecord.TargetReplicaCount && isUnfilled && (lasting == nil || !slices.Contains(kept, r.Host))
 	}
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
-		outlasting := o.selectReplicas(func(other replicaObservation) bool {
-			return other.isWritable() && copyrank.Outlasts(other.lifetime, r.lifetime)
-		})
+		outlasting := o.selectReplicas(func(other replicaObservation) bool { return other.canSucceed(r) })
 		return r.state.IsLeaving() && len(outlasting) >= diskrecord.MinCopyCount || lasting != nil && !slices.Contains(kept, r.Host) || isSuperseded(r)
 	}))
 }
@@ -380,6 +390,16 @@ func (o observation) needsMemberChange() bool {
 		}
 		return r.IsLeaving || r.state.IsFailed() || !r.isWritable() || r.hasAnswered() && r.status.Incarnation != member.Incarnation
 	})
+}
+
+// isLogAbandoned reports whether the leader may not leave a change of members to the writer: it is unreachable, its takeover has
+// frozen the members, or all of them are about to end beside successors.
+func (o observation) isLogAbandoned(writer writerState) bool {
+	hasLastingMember := slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
+		return o.record.Log.HasMember(r.Host) && !r.state.IsFailed() && (!r.IsLeaving || !r.isExpiring())
+	})
+	hasExpiringMember := slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return o.record.Log.HasMember(r.Host) && r.isExpiring() })
+	return o.needsMemberChange() && (writer == writerUnreachable || !o.record.IsLogWritable() || hasExpiringMember && !hasLastingMember)
 }
 
 // listExcludedReplicas returns the replicas that could store the writes of the open log, and that its writer sends none.

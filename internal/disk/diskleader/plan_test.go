@@ -188,6 +188,31 @@ func TestReplicasOutsideTheLogAdvanceToTheLatestCommitPoint(t *testing.T) {
 	}
 }
 
+func TestRunningWriterLosesItsLogOnlyShortlyBeforeAllMembersEnd(t *testing.T) {
+	for members, expected := range map[string]struct{ whileWritable, whileFrozen bool }{
+		",":                                 {false, true},
+		"notice leaving,notice leaving":     {false, true},
+		"deadline leaving,":                 {false, true},
+		"failed,failed":                     {false, true},
+		"deadline leaving,deadline leaving": {true, true},
+		"deadline leaving,failed":           {true, true},
+	} {
+		o := makeObservation(t, strings.Split(members+",outside lagging,outside lagging", ",")...)
+		whileFrozen := o.isLogAbandoned(writerRunning)
+		o.record.Log.Writer = o.record.GetWriter()
+		if whileWritable := o.isLogAbandoned(writerRunning); whileWritable != expected.whileWritable || whileFrozen != expected.whileFrozen {
+			t.Errorf("the log of %q is abandoned: %t while writable and %t while frozen, expected %+v", members, whileWritable, whileFrozen, expected)
+		}
+	}
+}
+
+func TestLaggingReplicasSucceedOnlyExpiringOnes(t *testing.T) {
+	o := makeObservation(t, "deadline", "notice", "outside lagging", "outside lagging")
+	if leaving := o.listLeavingHosts(); !reflect.DeepEqual(leaving, []ids.HostID{1}) {
+		t.Errorf("hosts %v leave, expected host 1", leaving)
+	}
+}
+
 func TestOnlyUrgentReplicasGoToLeavingHosts(t *testing.T) {
 	for replicas, admitsLeavingHost := range map[string]bool{
 		",,notice": false, ",notice,notice": true, "notice,notice,failed": true, "failed,failed,failed": false,

@@ -60,6 +60,7 @@
 //  4. Store the entries up to the head on all new members. Only then commit diskrecord.OpenLog.
 //
 // A leader closes the log of a dead writer by the same steps, between diskrecord.SuspendWriter and diskrecord.CloseLog.
+// It does so too if all members are about to end, and completes the steps of a takeover that is stuck under that attachment.
 // A writer that has stopped for good needs none of them: its commit point is the head.
 //
 // # Checkpoints

@@ -50,7 +50,7 @@ type attempt struct {
 // the version of record. The error is diskrecord.ErrStaleEpoch if a replica knows of a later attachment.
 func RecoverLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record diskrecord.Record) (Result, error) {
 	statuses, errs := node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk, MustSeal: true}, func(statuses diskpeers.Statuses) bool {
-		return statuses.CanDenyEntry(record.Log) && len(selectMembers(record, statuses)) >= record.GetMinMemberCount()
+		return statuses.CanDenyEntry(record.Log) && canStoreLog(record, selectMembers(record, statuses))
 	})
 	result := Result{Statuses: statuses}
 	if err := diskpeers.FindError(errs, diskrecord.ErrStaleEpoch); err != nil {
@@ -127,6 +127,14 @@ func selectMembers(record diskrecord.Record, statuses diskpeers.Statuses) (membe
 	return members
 }
 
+// canStoreLog reports whether members suffice. Leaving ones alone do not: the leader has found others that outlast them, and
+// has to close the log before their hosts end. It clears Replica.IsLeaving if it finds no such others any more.
+func canStoreLog(record diskrecord.Record, members []diskrecord.Member) bool {
+	leaving := record.ListLeavingHosts()
+	return len(members) >= record.GetMinMemberCount() &&
+		slices.ContainsFunc(members, func(member diskrecord.Member) bool { return !slices.Contains(leaving, member.Host) })
+}
+
 func (a attempt) limitTransfer(ctx context.Context, host ids.HostID) (context.Context, context.CancelFunc) {
 	return a.node.LimitCall(ctx, host, diskpeers.CallTimeout+a.node.EstimateLinkTime(int64(len(a.record.Replicas))*maxTransferBytes))
 }
@@ -146,9 +154,12 @@ func (a attempt) fetchEntry(ctx context.Context, host ids.HostID, stamp diskreco
 // storeEntries returns the members that have stored entries, each in the incarnation that answered the seal.
 func (a attempt) storeEntries(ctx context.Context, entries []diskprotocol.Entry) ([]diskrecord.Member, error) {
 	var hosts []ids.HostID
-	members, minCount := selectMembers(a.record, a.statuses), a.record.GetMinMemberCount()
-	for _, member := range members {
+	candidates := selectMembers(a.record, a.statuses)
+	for _, member := range candidates {
 		hosts = append(hosts, member.Host)
+	}
+	selectStored := func(stored map[ids.HostID]bool) []diskrecord.Member {
+		return slices.DeleteFunc(slices.Clone(candidates), func(member diskrecord.Member) bool { return !stored[member.Host] })
 	}
 	stored, _ := diskpeers.CollectResults(ctx, hosts, func(ctx context.Context, host ids.HostID) (bool, error) {
 		for _, entry := range entries {
@@ -157,10 +168,11 @@ func (a attempt) storeEntries(ctx context.Context, entries []diskprotocol.Entry)
 			}
 		}
 		return true, nil
-	}, func(stored map[ids.HostID]bool) bool { return len(stored) >= minCount })
-	members = slices.DeleteFunc(members, func(member diskrecord.Member) bool { return !stored[member.Host] })
-	if len(members) < minCount {
-		return members, fmt.Errorf("%d of the required %d replicas have the end of the log: %w", len(members), minCount, ErrTooFewReplicas)
+	}, func(stored map[ids.HostID]bool) bool { return canStoreLog(a.record, selectStored(stored)) })
+	members := selectStored(stored)
+	if !canStoreLog(a.record, members) {
+		return members, fmt.Errorf("%d replicas have the end of the log, expected %d of which one is not leaving: %w",
+			len(members), a.record.GetMinMemberCount(), ErrTooFewReplicas)
 	}
 	return members, nil
 }

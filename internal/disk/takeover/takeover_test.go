@@ -111,3 +111,13 @@ func TestLeavingAndFragmentedReplicasOnlyCompleteTheMinimum(t *testing.T) {
 		delete(statuses, 5)
 	}
 }
+
+func TestLeavingReplicasAloneStoreNoLog(t *testing.T) {
+	record := diskrecord.NewLogRecord(1<<20, []ids.HostID{1, 2, 3, 4})
+	record.Replicas[0].IsLeaving, record.Replicas[1].IsLeaving = true, true
+	for hosts, expected := range map[[2]ids.HostID]bool{{1, 2}: false, {1, 3}: true, {3, 4}: true} {
+		if actual := canStoreLog(record, []diskrecord.Member{{Host: hosts[0]}, {Host: hosts[1]}}); actual != expected {
+			t.Errorf("canStoreLog is %t for hosts %v, expected %t", actual, hosts, expected)
+		}
+	}
+}

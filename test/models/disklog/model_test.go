@@ -21,6 +21,7 @@ var shortSearches = []model{
 	{name: "checkpoints", hostCount: 3, budget: budget{writes: 2, changes: 1, copies: 1, checkpoints: 2}},
 	{name: "limit-power-loss", hostCount: 3, requiresTakeover: true, budget: budget{writes: 2, changes: 1, limits: 1, restarts: 2, losses: 1}},
 	{name: "limit-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
+	{name: "shared-attachment", hostCount: 3, sharesAttachments: true, budget: budget{writes: 2, attachments: 1, losses: 1}},
 	{name: "moved-copies", hostCount: 5, budget: budget{writes: 1, losses: 2, rollbacks: 1, moves: 2, copies: 1}},
 }
 
