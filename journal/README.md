@@ -223,6 +223,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A full volume under large writes](disks/whole-extent-enospc.md)
 - [A bad sector in an entry page blocked a disk](disks/write-beside-bad-entry-page.md)
 - [Replicas that the writer cannot reach](disks/writer-reachability.md)
+- [The writes after the start of an open log](disks/writes-after-the-log-start.md)
 
 ## Guests
 

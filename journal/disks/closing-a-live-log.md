@@ -19,4 +19,4 @@ The first plan was to repeat all writes that were in flight. That is not lineari
 after the repetition of the first returns that one. The device therefore acknowledges the writes that the end includes, and repeats only the others.
 
 The leader closes at once if the owner's host denies having the device. If that host has failed, it closes only when the log needs other members, and 2 s later,
-because the successor's takeover usually comes first.
+because the successor's takeover usually comes first. It also closes the log of a writer that answers, [if that cannot move it](writes-after-the-log-start.md#rules).
