@@ -157,7 +157,8 @@ func (p *pipeline) getOldestRound() *round {
 
 func (p *pipeline) canCommit(r *round) bool {
 	isWithinLimit := !p.members.isLimited || !p.limit.accepted.IsBefore(r.stamp)
-	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isWithinLimit && p.members.observeNotices().mayCommit())
+	isRedundant := p.members.record.HasEnoughMembers() && isWithinLimit
+	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isRedundant && p.members.observeNotices().mayCommit())
 }
 
 // findLastStoredEntry returns the stamp up to which all members have the entries in flight, or zero. A higher commit

@@ -17,7 +17,7 @@
 //     both sides lack it.
 //  5. A block is served only with a proof: no hole lies between its stamp and the reader's commit point.
 //  6. An entry is committed when all members have synced it, each in the incarnation that the record names. There are
-//     at least two members, unless the disk has never had two replicas.
+//     at least two members, unless the disk has had only one replica since its creation or its last forced recovery.
 //  7. A copy is deleted only outside the log, and after two others have every write that it has. Such a replica has applied
 //     them, or has applied every write up to Log.Start and is a member in its recorded incarnation. The former releases
 //     a host although every copy has lost a block. The writes that a readable checkpoint covers count as applied.

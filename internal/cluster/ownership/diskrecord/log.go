@@ -96,6 +96,10 @@ func (r Record) IsLogWritable() bool { return r.Log.IsOpen() && r.Log.Writer == 
 // GetMinMemberCount returns the size of the smallest valid set of members. A disk that has had two replicas never has fewer.
 func (r Record) GetMinMemberCount() int { return min(MinCopyCount, len(r.Replicas)) }
 
+// HasEnoughMembers reports whether the log may commit entries. It is false from the addition of a second replica until
+// a second member has joined.
+func (r Record) HasEnoughMembers() bool { return len(r.Log.Members) >= max(r.GetMinMemberCount(), 1) }
+
 // IsOpen reports whether Writer may have committed entries after Start.
 func (l Log) IsOpen() bool { return len(l.Members) > 0 }
 

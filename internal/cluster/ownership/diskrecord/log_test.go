@@ -246,3 +246,19 @@ func TestLogCommandsKeepOneHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestLogOfOneMemberNeedsAnotherOnceAReplicaIsAdded(t *testing.T) {
+	record := applySteps(t, NewLogRecord(1<<20, []ids.HostID{1}), attachSecondWriter)
+	for index, test := range []struct {
+		step     logStep
+		expected bool
+	}{
+		{func(v Version) Command { return OpenLog(v, Stamp{}, makeMembers(1)) }, true},
+		{func(v Version) Command { return AddReplicas(v, 2, 3) }, false},
+		{func(v Version) Command { return SetLog(v, Stamp{}, makeMembers(1, 3)) }, true},
+	} {
+		if record = applySteps(t, record, test.step); record.HasEnoughMembers() != test.expected {
+			t.Errorf("step %d: HasEnoughMembers is not %t for record %+v", index, test.expected, record)
+		}
+	}
+}
