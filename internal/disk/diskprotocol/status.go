@@ -56,7 +56,8 @@ type Status struct {
 	StoredBytes int64 `cbor:"9,keyasint,omitempty"`
 	// IsDamaged reports a block that is known to be corrupt or unreadable.
 	IsDamaged bool `cbor:"10,keyasint,omitempty"`
-	// RolledBackFrom, unless zero, is a stamp after Applied that the host is known to have applied before a rollback.
+	// RolledBackFrom, unless zero, is a stamp after Applied that the host is known to have applied before a rollback. It is zero
+	// for a replica whose files were lost or damaged, because another member may then be the rolled-back one.
 	RolledBackFrom diskrecord.Stamp `cbor:"15,keyasint,omitzero"`
 	// HasOnlyBlockHoles reports that fills have reached the end of the disk for every hole, and have left out some blocks.
 	HasOnlyBlockHoles bool `cbor:"51,keyasint,omitempty"`

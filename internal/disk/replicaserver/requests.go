@@ -111,7 +111,7 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
 	described.Backing = t.describeBacking(status)
 	described.IsReadOnly = described.IsReadOnly || h.replicas.engine.GetSyncLatency() >= stalledSyncLatency
-	if mark := h.replicas.marks.getMark(request.Disk); status.MayLackEntries && described.Applied.IsBefore(mark) {
+	if mark := h.replicas.marks.getMark(request.Disk); status.HasOlderFiles() && described.Applied.IsBefore(mark) {
 		described.RolledBackFrom = mark
 	}
 	return described, err

@@ -42,6 +42,7 @@ type Copy struct {
 	// pending is in ascending order of stamp.
 	pending        []*pendingEntry
 	mayLackEntries bool
+	isRolledBack   bool
 	// markedVersion is the version of the disk's record from which Lineage.IsImporting comes.
 	markedVersion diskrecord.Version
 	lastMember    ids.Incarnation
@@ -52,7 +53,7 @@ func (e *Engine) CreateCopy(ctx context.Context, disk ids.VMID, sizeBytes int64)
 	return e.createCopy(ctx, disk, sizeBytes, copyChange{})
 }
 
-// RecreateCopy is CreateCopy for a member of the log that has lost its files. A new copy has CopyStatus.MayLackEntries.
+// RecreateCopy is CreateCopy for a member of the log that has lost its files. A new copy has CopyStatus.IsRolledBack.
 func (e *Engine) RecreateCopy(ctx context.Context, disk ids.VMID, sizeBytes int64) (*Copy, error) {
 	return e.createCopy(ctx, disk, sizeBytes, copyChange{IsRolledBack: true})
 }
@@ -147,7 +148,7 @@ func (c *Copy) GetStatus() (CopyStatus, error) {
 	status := CopyStatus{
 		Incarnation: c.incarnation, Coverage: c.coverage, SizeBytes: r.GetSizeBytes(), StoredBytes: r.table.dataBlockCount * BlockSize,
 		DamagedExtentCount: r.GetDamagedExtentCount(), IsReadOnly: r.journal.isReadOnly, MayLackEntries: c.mayLackEntries,
-		Lineage: r.state.Lineage, LastValue: r.table.latestStamp, LastMember: c.lastMember,
+		Lineage: r.state.Lineage, LastValue: r.table.latestStamp, LastMember: c.lastMember, IsRolledBack: c.isRolledBack,
 	}
 	for _, pending := range c.pending {
 		status.Pending = append(status.Pending, pending.Interval)

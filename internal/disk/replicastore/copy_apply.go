@@ -19,9 +19,9 @@ type copyChange struct {
 	Dropped []diskrecord.Stamp `cbor:"3,keyasint,omitempty"`
 	// CommitPoints are committed stamps.
 	CommitPoints []diskrecord.Stamp `cbor:"4,keyasint,omitempty"`
-	// HasJoinedLog clears CopyStatus.MayLackEntries.
+	// HasJoinedLog clears CopyStatus.MayLackEntries and CopyStatus.IsRolledBack.
 	HasJoinedLog bool `cbor:"5,keyasint,omitempty"`
-	// IsRolledBack sets it.
+	// IsRolledBack sets them.
 	IsRolledBack bool          `cbor:"30,keyasint,omitempty"`
 	Branch       *branchChange `cbor:"31,keyasint,omitempty"`
 	Mark         *recordMark   `cbor:"32,keyasint,omitempty"`
@@ -58,6 +58,7 @@ func (c *Copy) applyRecordLocked(content *record) error {
 		notify()
 	}
 	c.mayLackEntries = c.mayLackEntries && !change.HasJoinedLog || change.IsRolledBack
+	c.isRolledBack = c.isRolledBack && !change.HasJoinedLog || change.IsRolledBack
 	if change.Branch != nil {
 		c.applyBranchLocked(*change.Branch)
 	}

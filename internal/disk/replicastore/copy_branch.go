@@ -162,7 +162,7 @@ func (c *Copy) applyBranchLocked(entered branchChange) {
 	applied := GetEarlierStamp(c.coverage.Applied, entered.Common)
 	c.coverage = coverage.Coverage{Applied: applied, Holes: c.coverage.GetMissing(applied).Subtract(coverage.NewDiskSet(entered.Abandoned))}
 	c.replica.state.Lineage, c.replica.tail, c.markedVersion = entered.Lineage, tailMeter{}, diskrecord.Version{}
-	c.mayLackEntries = false // The copy has not been a member in the new branch.
+	c.mayLackEntries, c.isRolledBack = false, false // The copy has not been a member in the new branch.
 }
 
 // SealWriter rejects the latest writer that has contacted the copy. That writer can attach again if its group has a majority.
@@ -213,12 +213,17 @@ func (c *Copy) MarkImporting(ctx context.Context, version diskrecord.Version, is
 	})
 }
 
-// ExposeRollback sets CopyStatus.MayLackEntries. That is durable before any later change of the copy.
+// ExposeRollback takes a copy that lacks a write which it has had. It sets CopyStatus.IsRolledBack, unless lost journal records
+// explain that. The change is durable before any later one of the copy.
 func (c *Copy) ExposeRollback() {
 	r := c.replica
 	r.mu.Lock()
-	c.mayLackEntries = true
+	isExplained := c.mayLackEntries
+	c.mayLackEntries, c.isRolledBack = true, c.isRolledBack || !isExplained
 	r.mu.Unlock()
+	if isExplained {
+		return
+	}
 	// A copy that cannot store the record cannot change either, so the next start exposes it again.
 	_, _, _ = r.submitChange(newChange(record{Copy: &copyChange{IsRolledBack: true}}), func(*Status) (bool, error) { return !r.journal.isReadOnly, nil })
 }

@@ -177,14 +177,37 @@ func TestLostJournalRecordLeavesAnOlderCopyThatCannotDenyEntries(t *testing.T) {
 	content[3*BlockSize]++ // It is in the data of entry 3.
 	requireNoError(t, engine.directory.replaceFile(getJournalName(0), content))
 	c = reopenCopy(t, reopenCopy(t, c))
-	if status := getCopyStatus(t, c); !status.MayLackEntries || status.Coverage.Applied != makeStamp(2) {
-		t.Fatalf("status is %+v, expected MayLackEntries at entry 2", status)
+	c.ExposeRollback()
+	if status := getCopyStatus(t, c); !status.MayLackEntries || status.IsRolledBack || status.Coverage.Applied != makeStamp(2) {
+		t.Fatalf("status is %+v, expected MayLackEntries without a rollback at entry 2", status)
 	}
 	requireBlocksAt(t, c, 4, map[int64]string{0: "unavailable", 3: "unavailable"})
 	joined := diskrecord.Record{Log: diskrecord.Log{Writer: testWriter, Members: []diskrecord.Member{{Host: 1, Incarnation: c.GetIncarnation()}}}}
 	requireNoError(t, c.ApplyRecord(t.Context(), joined))
 	if getCopyStatus(t, c).MayLackEntries {
 		t.Error("MayLackEntries is still set after the copy has joined the log")
+	}
+}
+
+func TestOnlyAFormerMemberHasOlderFilesUntilItJoinsTheLog(t *testing.T) {
+	joinLog := func(c *Copy, setVersion uint64) {
+		members := []diskrecord.Member{{Host: 1, Incarnation: c.GetIncarnation()}}
+		requireNoError(t, c.ApplyRecord(t.Context(), diskrecord.Record{SetVersion: setVersion, Log: diskrecord.Log{Writer: testWriter, Members: members}}))
+	}
+	for _, wasMember := range []bool{false, true} {
+		c := createTestCopy(t)
+		if wasMember {
+			joinLog(c, 1)
+		}
+		c.ExposeRollback()
+		commitEntries(t, c, makeEntry(1, 1))
+		c = reopenCopy(t, reopenCopy(t, c)) // The second start reads the manifest.
+		if status := getCopyStatus(t, c); !status.MayLackEntries || !status.IsRolledBack || status.HasOlderFiles() != wasMember {
+			t.Errorf("status is %+v, expected a rollback with HasOlderFiles %t", status, wasMember)
+		}
+		if joinLog(c, 2); getCopyStatus(t, c).IsRolledBack {
+			t.Error("IsRolledBack is still set after the copy has joined the log")
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ type storedCopy struct {
 	LastMember     ids.Incarnation    `cbor:"31,keyasint,omitempty"`
 	// PendingStamps replaces Pending in a description.
 	PendingStamps []diskrecord.Stamp `cbor:"32,keyasint,omitempty"`
+	IsRolledBack  bool               `cbor:"33,keyasint,omitempty"`
 }
 
 func (p *pendingEntry) getRecord() *record {
@@ -115,7 +116,10 @@ func (c *Copy) takeSnapshotLocked() *storedCopy {
 	if c == nil {
 		return nil
 	}
-	stored := &storedCopy{Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsConverting: c.isConverting.Load(), MarkedVersion: c.markedVersion, LastMember: c.lastMember}
+	stored := &storedCopy{
+		Coverage: c.coverage, MayLackEntries: c.mayLackEntries, IsRolledBack: c.isRolledBack, IsConverting: c.isConverting.Load(),
+		MarkedVersion: c.markedVersion, LastMember: c.lastMember,
+	}
 	for _, pending := range c.pending {
 		stored.Pending = append(stored.Pending, *pending)
 	}
@@ -136,7 +140,7 @@ func (s *storedCopy) abbreviateForDescription() *storedCopy {
 	if s == nil {
 		return nil
 	}
-	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true, IsConverting: s.IsConverting, LastMember: s.LastMember}
+	abbreviated := &storedCopy{Coverage: s.Coverage, MayLackEntries: true, IsRolledBack: s.IsRolledBack, IsConverting: s.IsConverting, LastMember: s.LastMember}
 	for _, pending := range s.Pending[max(len(s.Pending)-maxDescribedPendingCount, 0):] {
 		abbreviated.PendingStamps = append(abbreviated.PendingStamps, pending.Interval.Through)
 	}
@@ -167,7 +171,8 @@ func (r *Replica) loadCopy(stored *storedCopy) error {
 		return nil
 	}
 	c := r.enableCopy(stored.IsConverting)
-	c.coverage, c.mayLackEntries, c.markedVersion, c.lastMember = stored.Coverage, stored.MayLackEntries, stored.MarkedVersion, stored.LastMember
+	c.coverage, c.markedVersion, c.lastMember = stored.Coverage, stored.MarkedVersion, stored.LastMember
+	c.mayLackEntries, c.isRolledBack = stored.MayLackEntries, stored.IsRolledBack
 	c.branchID.Store(r.state.Lineage.BranchID)
 	for _, pending := range stored.Pending {
 		if err := pending.getRecord().validateRecord(r.getBlockCount()); err != nil {

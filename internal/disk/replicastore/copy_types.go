@@ -38,9 +38,14 @@ type CopyStatus struct {
 	IsReadOnly bool
 	// MayLackEntries reports lost journal records or an exposed rollback since the copy last joined the log.
 	MayLackEntries bool
-	Lineage        Lineage
+	// IsRolledBack means that MayLackEntries is due to files that were replaced by older or empty ones.
+	IsRolledBack bool
+	Lineage      Lineage
 	// LastValue is not before the stamp of any block.
 	LastValue diskrecord.Stamp
 	// LastMember is the last incarnation in which the copy has known itself to be a member of the log, or zero.
 	LastMember ids.Incarnation
 }
+
+// HasOlderFiles reports whether the copy is known to be an earlier state of a member. One that was created again has never been a member.
+func (s CopyStatus) HasOlderFiles() bool { return s.IsRolledBack && s.LastMember != 0 }
