@@ -56,6 +56,7 @@ type CopySurvey struct {
 	LastValue      diskrecord.Stamp     `cbor:"4,keyasint,omitzero"`
 	MayLackEntries bool                 `cbor:"6,keyasint,omitempty"`
 	LastMember     ids.Incarnation      `cbor:"7,keyasint,omitempty"`
+	IsRolledBack   bool                 `cbor:"8,keyasint,omitempty"`
 	// FenceEpoch is the result of replicastore.Copy.GetLatestEpoch.
 	FenceEpoch ids.Epoch `cbor:"5,keyasint,omitempty"`
 }

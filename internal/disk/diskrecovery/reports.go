@@ -107,17 +107,28 @@ func (e evidence) listWrittenHosts() []ids.HostID {
 	return hosts
 }
 
-// isStale reports whether the record's latest writer may have committed writes that neither report nor any member among reports has.
+// isBehindAcknowledgements reports evidence that the copy of a member ends before an entry that the member has acknowledged.
+// Fills from other copies cannot refute that, because those may have been bypassed.
+func (e evidence) isBehindAcknowledgements(member diskcopy.Report) bool {
+	surveyed, log := e.answers[member.Host].Copy, e.record.Log
+	return surveyed != nil && (surveyed.IsRolledBack || replicastore.GetLaterStamp(member.Last, log.Start).IsBefore(log.CommitLimit))
+}
+
+// isStale reports whether the record's latest writer may have committed writes that neither report nor any member among reports
+// has. A member that is behind its acknowledgements counts like a replica outside the log.
 func (e evidence) isStale(report diskcopy.Report, reports []diskcopy.Report) bool {
 	record, writer, memberHosts := e.record, e.record.Log.Writer, e.listWrittenHosts()
 	isEndKnown := !record.Log.IsOpen()
 	if !record.Log.IsEnabled {
 		writer, isEndKnown = record.GetWriter(), record.IsAcknowledgedFinal()
 	}
-	if !e.hasRecord() || isEndKnown || slices.Contains(memberHosts, report.Host) || report.Last.GetWriter().Compare(writer) > 0 {
+	isMember := func(other diskcopy.Report) bool {
+		return slices.Contains(memberHosts, other.Host) && !e.isBehindAcknowledgements(other)
+	}
+	if !e.hasRecord() || isEndKnown || isMember(report) || report.Last.GetWriter().Compare(writer) > 0 {
 		return false
 	}
-	members := slices.DeleteFunc(slices.Clone(reports), func(other diskcopy.Report) bool { return !slices.Contains(memberHosts, other.Host) })
+	members := slices.DeleteFunc(slices.Clone(reports), func(other diskcopy.Report) bool { return !isMember(other) })
 	return len(members) == 0 || slices.ContainsFunc(members, func(member diskcopy.Report) bool { return report.Last.IsBefore(member.Last) })
 }
 

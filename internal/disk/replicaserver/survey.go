@@ -56,7 +56,7 @@ func (r *replicaSet) surveyCopy(ctx context.Context, request diskprotocol.Survey
 	status, err := local.GetStatus()
 	return &diskprotocol.CopySurvey{
 		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue,
-		MayLackEntries: status.MayLackEntries, LastMember: status.LastMember, FenceEpoch: local.GetLatestEpoch(),
+		MayLackEntries: status.MayLackEntries, IsRolledBack: status.IsRolledBack, LastMember: status.LastMember, FenceEpoch: local.GetLatestEpoch(),
 	}, err
 }
 
