@@ -42,6 +42,7 @@ The model has the rule, and a counterexample for each of three mutations: ignori
 - A replay of the journal after an I/O error keeps the incarnation and the fence if the state in memory shows that it has lost no entry. Before, a full volume
   counted as a restart, which left the disk of simulation seed 770003 unavailable after one crash.
 - A member that its high-water mark exposes is the one rollback that the protocol allows for. It therefore confirms another restarted member, unless that one is behind the mark too.
+  An erased or damaged member [confirms none](members-that-prove-nothing.md).
 - A writer that has too few members records the new incarnation of one that has restarted read-only. That member can then end the log alone.
 
 ## What remains
