@@ -101,6 +101,9 @@ func (c *Copy) dropPendingLocked(stamp diskrecord.Stamp) {
 func (c *Copy) commitEntriesLocked(commitPoints []diskrecord.Stamp) error {
 	for _, pending := range c.listCommittedEntriesLocked(commitPoints...) {
 		c.removePendingLocked(pending.Interval.Through)
+		if !c.manifestOnlyThrough.IsBefore(pending.Interval.Through) {
+			c.replica.journal.requestCommit() // Until then a salvage would have a hole for the entry.
+		}
 		content := pending.getRecord()
 		if err := c.mergeChangesLocked(content, func(written rowChange, current row) bool { return !written.Row.Stamp.IsBefore(current.Stamp) }); err != nil {
 			return err

@@ -211,6 +211,41 @@ func TestOnlyAFormerMemberHasOlderFilesUntilItJoinsTheLog(t *testing.T) {
 	}
 }
 
+func TestSalvageKeepsAppliedEntryWhoseRecordIsOverwritten(t *testing.T) {
+	for name, overwriteRecord := range map[string]func(*testing.T, *Copy) *Copy{
+		"restart": func(t *testing.T, c *Copy) *Copy { return reopenCopy(t, c) },
+		"two table commits": func(_ *testing.T, c *Copy) *Copy {
+			for range 2 {
+				c.replica.engine.RequestTableCommit()
+				synctest.Wait()
+			}
+			return c
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := createTestCopy(t)
+				appendEntries(t, c, makeEntry(1, 1))
+				c = overwriteRecord(t, c)
+				commitEntries(t, c, makeEntry(2, 2))
+				synctest.Wait()
+				previous := c.replica.engine
+				previous.Close()
+				d := previous.directory
+				requireNoError(t, d.fs.Rename(d.getPath(manifestName), d.getPath(lostManifestName)))
+				engine, err := Open(previous.config)
+				requireNoError(t, err)
+				defer engine.Close()
+				_, err = engine.SalvageReplica(t.Context(), 1, copySizeBytes, false)
+				requireNoError(t, err)
+				c, err = engine.GetCopy(1)
+				requireNoError(t, err)
+				requireBlocksAt(t, c, 2, map[int64]string{1: "1", 2: "2"})
+			})
+		})
+	}
+}
+
 func TestInvalidEntriesAreRejected(t *testing.T) {
 	c := createTestCopy(t)
 	for name, modify := range map[string]func(*LogEntry){

@@ -123,7 +123,16 @@ func (c *Copy) takeSnapshotLocked() *storedCopy {
 	for _, pending := range c.pending {
 		stored.Pending = append(stored.Pending, *pending)
 	}
+	c.manifestOnlyThrough, c.describedThrough = c.describedThrough, c.getLastPendingStampLocked()
 	return stored
+}
+
+// getLastPendingStampLocked returns zero if no entry is pending.
+func (c *Copy) getLastPendingStampLocked() diskrecord.Stamp {
+	if len(c.pending) == 0 {
+		return diskrecord.Stamp{}
+	}
+	return c.pending[len(c.pending)-1].Interval.Through
 }
 
 // encryptPending accepts a nil receiver.
@@ -189,6 +198,7 @@ func (r *Replica) loadCopy(stored *storedCopy) error {
 
 // reportReplay follows the replay of the journal. A copy that has lost records is an older copy with truthful holes.
 func (c *Copy) reportReplay(hasLostRecords bool) {
+	c.describedThrough = c.getLastPendingStampLocked() // The next journal overwrites the replayed one after a single table commit.
 	if hasLostRecords {
 		c.replica.engine.config.Logger.Error("replica may have lost journal records", "disk", c.GetDisk(), "applied", c.coverage.Applied)
 		c.mayLackEntries = true
