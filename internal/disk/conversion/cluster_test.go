@@ -29,6 +29,8 @@ import (
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
+	"evac/internal/network/pki"
+	"evac/internal/network/transport"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -52,6 +54,7 @@ type testCluster struct {
 	// hosts has the storage hosts, of which the first three have testDisk at first.
 	hosts, controlHosts []*testHost
 	epoch               ids.Epoch
+	authority           *pki.Authority
 	// These fields apply to the hosts that start.
 	usesLog  bool
 	linkRate int64
@@ -75,7 +78,7 @@ type testHost struct {
 func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, network: simnet.New(seed), members: membership.NewStatic(), random: rand.New(rand.NewPCG(seed, 1))}
+		c := &testCluster{T: t, network: simnet.New(seed), members: membership.NewStatic(), random: rand.New(rand.NewPCG(seed, 1)), usesLog: true}
 		defer c.network.Close()
 		for index := range storageHostCount + controlHostCount {
 			c.hosts = append(c.hosts, &testHost{name: fmt.Sprint("host", index), hostFiles: hostFiles{vfs.NewCrashableMem(), vfs.NewCrashableMem()}})
@@ -132,7 +135,7 @@ func (c *testCluster) startHost(host *testHost) {
 	if os.Getenv("EVAC_TEST_LOG") != "" {
 		logger = slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("local", host.name)
 	}
-	peers, err := c.network.NewPacedTransport(host.id, scheduler)
+	peers, err := c.network.NewPacedTransport(host.id, scheduler, func(config *transport.Config) { config.Authority = c.authority })
 	c.requireSuccess(err)
 	directory := c.members.Join(membership.Member{ID: host.id, Name: host.name, Zone: host.name, Role: membership.RoleAgent, Cordoned: slices.Contains(c.controlHosts, host)})
 	monitor := liveness.New(peers, ids.New[ids.Incarnation]())
@@ -145,7 +148,7 @@ func (c *testCluster) startHost(host *testHost) {
 	c.requireSuccess(err)
 	host.config = diskservice.Config{
 		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.delaySync)), Directory: diskDirectory, CapacityBytes: 4 * testSizeBytes,
-		JournalSegmentBytes: 256 * blockSize, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
+		JournalSegmentBytes: 16 * blockSize, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
 		WitnessPath: "/progress", CheckpointInterval: time.Second,
 		RankHosts: func(_ context.Context, request placement.DiskRequest) (ranked []ids.HostID) {
 			members := directory.ListMembers()

@@ -6,24 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskprotocol"
 )
 
-// storeFilledDisk stops all hosts of the first protocol after it has written every block. It selects the log for their next start.
-func storeFilledDisk(c *testCluster) *conversionRun {
-	r := &conversionRun{testCluster: c, log: &accessLog{ServingTimes: map[ids.Epoch]int64{}}}
-	c.createDisk()
-	c.requireSuccess(r.attachLoggedDevice(c.hosts[0]).writeBlocks(c.newContext(), 0, testBlockCount))
-	c.crashHosts(c.listAllHosts()...)
-	c.usesLog = true
-	return r
-}
-
 func TestUndecidedDiskIsLostAndUnchangedUntilASecondReplicaAnswers(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		r := storeFilledDisk(c)
+		r := c.loadState("filled")
 		c.startHosts(append(slices.Clone(c.controlHosts), c.hosts[0])...)
 		if err := c.attachDisk(c.hosts[0]).WaitUntilReady(c.newContext()); !errors.Is(err, diskprotocol.ErrDiskLost) {
 			c.Fatalf("the attachment returns %v, expected ErrDiskLost", err)
@@ -42,7 +31,7 @@ func TestUndecidedDiskIsLostAndUnchangedUntilASecondReplicaAnswers(t *testing.T)
 
 func TestIntactDiskConvertsWithoutACopy(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		r := storeFilledDisk(c)
+		r := c.loadState("filled")
 		device, values, err := r.readWholeDisk()
 		c.requireSuccess(err)
 		r.requireFullStrength(device, values)
@@ -56,10 +45,7 @@ func TestIntactDiskConvertsWithoutACopy(t *testing.T) {
 
 func TestUnfinishedImportStaysUnusable(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		c.createDisk()
-		c.requireSuccess(c.hosts[0].service.AttachForImport(testDisk, testSizeBytes, 1).WriteAt(c.newContext(), makeBlock(7), 0))
-		c.crashHosts(c.listAllHosts()...)
-		c.usesLog, c.epoch = true, 1
+		c.loadState("partial-import")
 		c.startHosts(c.listAllHosts()...)
 		if err := c.attachDisk(c.hosts[0]).WaitUntilReady(c.newContext()); !errors.Is(err, diskprotocol.ErrPartialImport) {
 			c.Errorf("the attachment returns %v, expected ErrPartialImport", err)
@@ -69,7 +55,7 @@ func TestUnfinishedImportStaysUnusable(t *testing.T) {
 
 func TestUnconvertedReplicaOfDeletedDiskIsDeleted(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		storeFilledDisk(c)
+		c.loadState("filled")
 		c.startHosts(c.controlHosts...)
 		c.requireSuccess(c.controlHosts[0].service.DeleteDisk(c.newContext(), testDisk))
 		c.startHosts(c.hosts[0])

@@ -2,12 +2,10 @@ package conversion_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/recovery"
@@ -41,7 +39,7 @@ func (r *conversionRun) requireUniformValues(host *testHost, first, count int64,
 
 func TestForcedRecoveryOpensTheOnlyReplicaThatAnswers(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		r := storeFilledDisk(c)
+		r := c.loadState("filled")
 		c.startHosts(append(slices.Clone(c.controlHosts), c.hosts[0])...)
 		c.requireSuccess(c.recoverDisk())
 		r.requireUniformValues(c.hosts[0], 0, testBlockCount, 1)
@@ -55,16 +53,9 @@ func TestForcedRecoveryOpensTheOnlyReplicaThatAnswers(t *testing.T) {
 
 func TestForcedRecoveryOpensAFormerCopyAndKeepsTheLaterOnes(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		r := storeFilledDisk(c)
+		r := c.loadState("former-copy")
 		former, later := c.hosts[0], c.hosts[1]
-		c.usesLog = false
-		c.startHosts(slices.Concat(c.controlHosts, c.hosts[1:3])...)
-		device := r.attachLoggedDevice(later)
-		c.requireSuccess(device.writeBlocks(c.newContext(), 0, 1))
-		written, err := device.readBlocks(c.newContext(), 0, 1)
-		c.requireSuccess(err)
-		c.crashHosts(c.listAllHosts()...)
-		c.usesLog = true
+		laterValue := r.log.Accesses[0][len(r.log.Accesses[0])-1].Value
 		c.startHosts(append(slices.Clone(c.controlHosts), former)...)
 		if err := c.recoverDisk(); !errors.Is(err, recovery.ErrNoSource) {
 			c.Fatalf("the recovery without a source returned %v, expected ErrNoSource", err)
@@ -79,33 +70,24 @@ func TestForcedRecoveryOpensAFormerCopyAndKeepsTheLaterOnes(t *testing.T) {
 		c.crashHosts(former, c.hosts[2])
 		time.Sleep(time.Minute)
 		c.requireSuccess(c.recoverDisk(later))
-		r.requireUniformValues(later, 0, 1, written[0])
+		r.requireUniformValues(later, 0, 1, laterValue)
 	})
 }
 
-// The first protocol runs under faults, and then only some of its hosts return. A recovery without consent loses no write.
+// Only some of the hosts return. A recovery without consent loses no write.
 func TestRandomStatesOpenThroughAForcedRecovery(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runCluster(t, seed, func(c *testCluster) {
-				c.linkRate = 4e6
-				r := &conversionRun{testCluster: c, log: &accessLog{ServingTimes: map[ids.Epoch]int64{}}}
-				r.runFirstProtocol()
-				c.crashHosts(c.controlHosts...)
-				c.usesLog = true
-				c.startHosts(c.controlHosts...)
-				hasConsent := r.recoverFromRandomHosts()
-				values, err := r.attachLoggedDevice(c.controlHosts[0]).readBlocks(c.newContext(), 0, testBlockCount)
-				c.requireSuccess(err)
-				for index := range values {
-					if !hasConsent && !r.log.isLinearizable(index) {
-						c.Fatalf("the operations on block %d are not linearizable: %+v\nthe record is %+v", index, r.log.Accesses[index], c.readRecord())
-					}
-				}
-				c.Log("consent to a loss:", hasConsent)
-			})
-		})
-	}
+	runRandomStates(t, "random-intact-*", func(r *conversionRun) {
+		r.startHosts(r.controlHosts...)
+		hasConsent := r.recoverFromRandomHosts()
+		values, err := r.attachLoggedDevice(r.controlHosts[0]).readBlocks(r.newContext(), 0, testBlockCount)
+		r.requireSuccess(err)
+		for index := range values {
+			if !hasConsent && !r.log.isLinearizable(index) {
+				r.Fatalf("the operations on block %d are not linearizable: %+v\nthe record is %+v", index, r.log.Accesses[index], r.readRecord())
+			}
+		}
+		r.Log("consent to a loss:", hasConsent)
+	})
 }
 
 // recoverFromRandomHosts starts one host after another until a recovery succeeds, and reports whether that has named a source.
