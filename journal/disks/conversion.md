@@ -83,3 +83,10 @@ Their files and their record stay as they are. Only a [forced recovery](../recov
 - A record with one replica and no former host that answers allows a log of one member until the leader has added a second.
 - An unacknowledged discard of whole extents is reverted through the journal, up to the undo log's 16 GiB.
 - Nothing converts back. The first protocol rejects a converted record.
+
+## A forced recovery from an unfinished resync
+
+The forced recovery had run on four random states. On 32 it never ended for two, whose only source was a tail holder in a resync. The conversion had replaced the blocks
+that the resync had copied by zeros, with a hole from the start of the history, because another copy would have them. None did, and the recovery gives up only the writes after
+`LostAfter`. The source of a partial merge now keeps every value after that stamp. Donors do not: one without a later write rejoins, and a discarded value would then differ between replicas.
+All 256 runs of those states passed afterwards.

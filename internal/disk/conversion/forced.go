@@ -40,6 +40,10 @@ func planForRecord(record diskrecord.Record, host ids.HostID, state replicastore
 		conversion = *record.Log.Conversion
 	}
 	plan, isConvertible = PlanReplica(conversion, state, isListed)
+	if merge != nil && merge.Host == host {
+		// No other copy may have these values, and every copy with a write among them counts as forked afterwards.
+		plan.Accepted = coverage.Interval{After: merge.LostAfter, Through: record.Recovery.End}
+	}
 	// The batches after the end of a recovery may have been acknowledged, although nothing proves that.
 	wasCut := record.GetBranchID() != conversion.BranchID && record.Recovery.End.IsBefore(state.Progress)
 	return plan, isConvertible && (isListed || !wasCut && !slices.Contains(record.ForkedHosts, host))

@@ -15,6 +15,8 @@ type ConversionPlan struct {
 	Applied diskrecord.Stamp
 	// CommitPoints prove further batches, whose blocks a resync may have copied.
 	CommitPoints []diskrecord.Stamp
+	// Accepted has the stamps of which an operator has accepted any surviving value. The blocks with them need no proof.
+	Accepted coverage.Interval
 	// BranchID is that of the history.
 	BranchID uint64
 }
@@ -29,7 +31,7 @@ func (p ConversionPlan) GetCoverage(state State) coverage.Coverage {
 // are those of copied blocks, and also those of discarded batches.
 func (p ConversionPlan) IsCommitted(state State, stamp diskrecord.Stamp) bool {
 	isAfterGap := !stamp.IsBefore(state.First) && !p.Applied.IsBefore(stamp)
-	return !p.PrefixEnd.IsBefore(stamp) || isAfterGap ||
+	return !p.PrefixEnd.IsBefore(stamp) || isAfterGap || p.Accepted.HasStamp(stamp) ||
 		slices.ContainsFunc(p.CommitPoints, func(point diskrecord.Stamp) bool { return point.ProvesCommitOf(stamp) })
 }
 
