@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"evac/internal/testing/drill/checker"
 	"evac/internal/testing/drill/history"
 	"evac/test/sandboxtest"
 )
@@ -92,6 +94,7 @@ func TestDrillRunsOnMachinesWithSkewedClocks(t *testing.T) {
 			t.Errorf("passed is %t with %d VMs, %d pauses and %d restarts, expected a pass with 8 VMs and some of each",
 				result.Passed, result.Counts.VMs, result.PauseMS.Count, len(result.Restarts))
 		}
+		checkProfile(t, result, len(m.addresses))
 		merged, err := history.ReadFile(m.getOutputDirectory(0))
 		requireNoError(t, err)
 		if len(merged.Clocks) != gatewayCount+clientMachineCount {
@@ -104,6 +107,17 @@ func TestDrillRunsOnMachinesWithSkewedClocks(t *testing.T) {
 			}
 		}
 	})
+}
+
+// checkProfile checks that every machine was sampled, and that the hooks have routed the pools.
+func checkProfile(t *testing.T, result *checker.Result, machineCount int) {
+	sampled := slices.DeleteFunc(slices.Clone(result.Profile.Machines), func(machine checker.MachineProfile) bool { return machine.Load.Busy == 0 })
+	if len(sampled) != machineCount || result.Profile.Wave.Hosts[0].Shares.GetTotal() == 0 {
+		t.Errorf("the profile covers %d of %d machines, and the wave is %+v", len(sampled), machineCount, result.Profile.Wave)
+	}
+	if !slices.ContainsFunc(result.Logs, func(log checker.LogResult) bool { return log.Message == "pool claimed" }) {
+		t.Errorf("no gateway has logged a claim: %+v", result.Logs)
+	}
 }
 
 func TestDrillRejectsMachineWithOtherSecret(t *testing.T) {

@@ -63,7 +63,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Run a scenario",
 		Long: `Start a cluster in private network namespaces, put it under client load, apply the scenario's
 events, and check the promises from outside. The output directory receives report.json,
-report.html, the history, the resolved plan and the logs.
+report.html, report.md, the history, the resolved plan and the logs.
 
 On several machines, run the same command as root on each, with --peers, --secret-file and its own
 --machine-index. The first machines run the gateways and the clients, the others the hosts.
@@ -147,7 +147,8 @@ func runDrill(command *cobra.Command, planJSON []byte, options runOptions) error
 	if err := testbed.CheckPrivileges(); err != nil {
 		return markCouldNotRun(err)
 	}
-	transferOwnership := prepareOwnershipTransfer(command, options.outputDirectory, report.JSONFileName, report.HTMLFileName, history.FileName, planFileName, "logs", unfinishedDirectoryName)
+	transferOwnership := prepareOwnershipTransfer(command, options.outputDirectory,
+		append([]string{history.FileName, planFileName, drill.LogDirectoryName, unfinishedDirectoryName}, report.FileNames...)...)
 	lock, err := lockDirectory(options.outputDirectory)
 	if err != nil {
 		return markCouldNotRun(err)
@@ -199,10 +200,11 @@ func recordHistory(command *cobra.Command, planJSON []byte, options runOptions) 
 		return err
 	}
 	// The report of an earlier run must not pass for that of a run that fails to finish.
-	for _, name := range []string{
-		report.JSONFileName, report.HTMLFileName, history.FileName,
-		filepath.Join(unfinishedDirectoryName, report.JSONFileName), filepath.Join(unfinishedDirectoryName, report.HTMLFileName),
-	} {
+	earlierNames := []string{history.FileName}
+	for _, name := range report.FileNames {
+		earlierNames = append(earlierNames, name, filepath.Join(unfinishedDirectoryName, name))
+	}
+	for _, name := range earlierNames {
 		if err := os.Remove(filepath.Join(outputDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -316,7 +318,7 @@ func newCheckCommand() *cobra.Command {
 			}
 			err = writeResult(command.OutOrStdout(), result)
 			if outputDirectory != "" {
-				defer prepareOwnershipTransfer(command, outputDirectory, report.JSONFileName, report.HTMLFileName)()
+				defer prepareOwnershipTransfer(command, outputDirectory, report.FileNames...)()
 				err = errors.Join(err, os.MkdirAll(outputDirectory, 0o755), report.WriteFiles(outputDirectory, result))
 			}
 			if err != nil {
@@ -325,7 +327,7 @@ func newCheckCommand() *cobra.Command {
 			return convertVerdict(result)
 		},
 	}
-	command.Flags().StringVar(&outputDirectory, "output-dir", "", "also write report.json and report.html to this directory")
+	command.Flags().StringVar(&outputDirectory, "output-dir", "", "also write report.json, report.html and report.md to this directory")
 	command.Flags().BoolVar(&printsJSON, "json", false, "print the report as JSON")
 	return command
 }

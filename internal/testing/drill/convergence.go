@@ -87,9 +87,7 @@ func (r *runner) gatherFinalState(ctx context.Context) history.FinalState {
 	}
 	startTime := history.Now()
 	listing, listErr := callClusterTwice(ctx, r, (*client.Client).ListVMs, &evacv1.ListVMsRequest{})
-	if listErr == nil {
-		r.history.Append(history.Call{Name: history.CallListVMs, Start: startTime, End: history.Now()})
-	}
+	r.recordCall(ctx, history.CallListVMs, startTime, listErr)
 	startQuery("list VMs", func() { state.Unread.Listing = true }, func() (func(), error) { return func() {}, listErr })
 	for _, vm := range listing.GetVms() {
 		markUnread := func() { state.Unread.VMs = append(state.Unread.VMs, vm.Spec.GetName(), vm.GetId()) }

@@ -25,6 +25,7 @@ const (
 	// statusIntervalPerHost spaces the calls of GetStatus in a large cluster, because each asks
 	// every host and reads the whole catalog.
 	statusIntervalPerHost = 10 * time.Millisecond
+	timedListingCount     = 5
 )
 
 func (r *runner) startObservers(ctx context.Context) {
@@ -42,9 +43,11 @@ func (r *runner) startObservers(ctx context.Context) {
 	repeat(evacuationUsageInterval, func() { _, _ = r.recordUsages(r.listNodes((*node).isEvacuating)) })
 	repeat(slowPollInterval, func() {
 		saturations, _ := r.testbed.FindSaturations()
-		for _, saturation := range saturations {
-			r.history.Append(saturation)
-		}
+		appendRecords(r.history, saturations)
+	})
+	repeat(slowPollInterval, func() {
+		samples, _ := r.testbed.SampleMachines()
+		appendRecords(r.history, samples)
 	})
 	var cursor string
 	repeat(slowPollInterval/2, func() {
@@ -144,14 +147,45 @@ func (r *runner) refreshStatuses(ctx context.Context, nodes []*node, timeout tim
 func (r *runner) recordClusterStatus(ctx context.Context) (history.ClusterStatus, error) {
 	startTime := history.Now()
 	response, err := callObserver(ctx, r, (*client.Client).GetStatus, &evacv1.GetStatusRequest{})
+	r.recordCall(ctx, history.CallGetStatus, startTime, err)
 	if err != nil {
 		return history.ClusterStatus{}, err
 	}
 	status := history.NewClusterStatus(history.Now(), response)
 	r.history.Append(status)
-	r.history.Append(history.Call{Name: history.CallGetStatus, Start: startTime, End: status.Time})
 	r.progress.setClusterStatus(response)
 	return status, nil
+}
+
+// recordCall omits a call that the drill itself has ended.
+func (r *runner) recordCall(ctx context.Context, name string, startTime history.Time, err error) {
+	if ctx.Err() == nil {
+		r.history.Append(history.Call{Name: name, Start: startTime, End: history.Now(), Failed: err != nil})
+	}
+}
+
+// timeVMListings lists all VMs under load, early in the warm-up that ends at endTime, so that no other measure includes the cost.
+func (r *runner) timeVMListings(ctx context.Context, endTime time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, endTime)
+	defer cancel()
+	for count := 0; count < timedListingCount && workqueue.SleepWhileActive(ctx, r.plan.Warmup/(2*timedListingCount)); count++ {
+		startTime := history.Now()
+		_, err := callObserver(ctx, r, (*client.Client).ListVMs, &evacv1.ListVMsRequest{})
+		r.recordCall(ctx, history.CallListVMs, startTime, err)
+	}
+}
+
+func (r *runner) recordLogMessages() {
+	messages, err := r.testbed.DigestLogs()
+	if appendRecords(r.history, messages); err != nil {
+		r.progress.printLine("the digest of the logs is incomplete: %.300s", err)
+	}
+}
+
+func appendRecords[Record history.Record](writer *history.Writer, records []Record) {
+	for _, record := range records {
+		writer.Append(record)
+	}
 }
 
 // recordEvents records all events after cursor, and returns them with the next cursor.
@@ -179,9 +213,7 @@ func (r *runner) recordUsages(hosts []*node) ([]history.HostUsage, error) {
 		return nil, nil
 	}
 	usages, err := r.testbed.GetUsages(getNames(hosts))
-	for _, usage := range usages {
-		r.history.Append(usage)
-	}
+	appendRecords(r.history, usages)
 	return usages, err
 }
 

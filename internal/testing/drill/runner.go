@@ -82,9 +82,6 @@ type runner struct {
 // An error means that the drill could not run; broken promises are in the history only.
 // Of several machines, only machine 0 writes a history; the others serve it until it has finished.
 func Run(ctx context.Context, config Config) (err error) {
-	if config.Machines != nil && config.Plan.PublicClients {
-		return errors.New("public_clients needs a drill on one machine, because several are not routed by pool")
-	}
 	if config.Machines != nil && config.Machines.Index != 0 {
 		return serveCoordinator(ctx, config)
 	}
@@ -112,6 +109,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		Name: r.plan.Name, Seed: r.plan.Seed, Scale: r.plan.Scale, Standby: r.plan.Standby, ObjectStore: r.plan.ObjectStore, GroupSize: r.plan.GroupSize,
 		ZoneRTT: r.plan.ZoneRTT, ZoneRTTApplied: r.testbed.IsZoneRTTApplied(), Expect: history.Expectations(r.plan.Expect),
 	})
+	appendRecords(writer, r.testbed.ListMachines())
+	defer r.recordLogMessages()
 	if err = r.startCluster(ctx); err == nil {
 		err = r.runUnderLoad(ctx)
 	}
@@ -127,16 +126,12 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	if r.cluster, err = testbed.LaunchCluster(ctx, r.launcher, r.plan.Hosts, r.plan.Gateways); err != nil || !r.plan.AddressPools {
 		return err
 	}
-	zones := testbed.ListZones(r.plan.Hosts)
-	if r.config.Machines != nil {
-		zones = zones[:min(len(zones), len(r.plan.Gateways))] // Without a hook, a gateway serves only its own zone.
-	}
 	if r.plan.PublicClients {
 		if err := r.cluster.MakeClientsPublic(ctx); err != nil {
 			return err
 		}
 	}
-	return r.cluster.CreateAddressPools(ctx, zones, len(r.plan.VMs))
+	return r.cluster.CreateAddressPools(ctx, testbed.ListZones(r.plan.Hosts), len(r.plan.VMs))
 }
 
 func (r *runner) runUnderLoad(ctx context.Context) (err error) {
@@ -195,6 +190,7 @@ func (r *runner) runWarmup(ctx context.Context) error {
 	if err := r.saveStaleData(ctx, r.listNodes(func(*node) bool { return true })); err != nil {
 		return err
 	}
+	r.timeVMListings(ctx, endTime)
 	sleepUntil(ctx, endTime)
 	return nil
 }

@@ -77,6 +77,8 @@ func Check(h *history.History) *Result {
 	c.measureControlPlane()
 	c.summarizeMeasures()
 	c.summarizePartialFaults()
+	c.buildProfile()
+	c.summarizeLogs()
 	c.checkExpectations()
 	c.checkZoneDelay()
 	c.checkSaturations()

@@ -9,11 +9,13 @@ const maxCommitLatencyBuckets = 32
 
 func (c *checker) measureControlPlane() {
 	result := &c.result.ControlPlane
-	c.measureCreateTime()
-	result.StatusMS, result.ListVMsMS = c.summarizeCalls(history.CallGetStatus), c.summarizeCalls(history.CallListVMs)
+	if creates := c.summarizeCreates(); creates.Count > 0 {
+		result.CreateSeconds = &creates.Max
+	}
+	result.StatusMS, result.ListVMsMS = summarizeSamples(c.listCallTimes(history.CallGetStatus)), summarizeSamples(c.listCallTimes(history.CallListVMs))
 	wave := interval{start: endOfTime}
 	for _, r := range c.revocations {
-		period := interval{r.notice, r.host.findStableClaim(interval{r.notice, r.gone}, func(status *history.HostStatus) bool { return status.Released })}
+		period := interval{r.notice, r.findReleaseTime()}
 		wave = interval{min(wave.start, period.start), max(wave.end, period.end)}
 		if last, _ := r.host.findStatusesAround(r.gone); last != nil {
 			result.ReplicasAtDeadline += last.RaftReplicaCount
@@ -35,27 +37,14 @@ func (s *counterSeries) getIncrease(period interval) int64 {
 	return s.getTotal(period.end) - s.getTotal(period.start)
 }
 
-func (c *checker) measureCreateTime() {
-	warmupStart, isReached := c.findPhaseStart(history.PhaseWarmup)
-	span := interval{start: endOfTime}
-	for _, create := range c.history.Creates {
-		if isReached && create.Start < warmupStart {
-			span = interval{min(span.start, create.Start), max(span.end, create.End)}
-		}
-	}
-	if span.start <= span.end {
-		c.result.ControlPlane.CreateSeconds = new(span.end.Sub(span.start).Seconds())
-	}
-}
-
-func (c *checker) summarizeCalls(name string) Distribution {
-	var samples []float64
+// listCallTimes returns the milliseconds of the successful calls.
+func (c *checker) listCallTimes(name string) (samples []float64) {
 	for _, call := range c.history.Calls {
-		if call.Name == name {
+		if call.Name == name && !call.Failed {
 			samples = append(samples, convertToMilliseconds(call.End.Sub(call.Start)))
 		}
 	}
-	return summarizeSamples(samples)
+	return samples
 }
 
 // addCommitCounts adds the commits between each two statuses whose interval overlaps period. A count

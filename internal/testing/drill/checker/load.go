@@ -50,12 +50,17 @@ func (m *loadMeasures) summarizeLoad() (latencyP99MS, writeFraction *float64) {
 	return latencyP99MS, writeFraction
 }
 
-func (c *checker) measureQuietLoad(vm *vmHistory, requests []history.Request) {
+// getQuietWindow returns the last part of the warm-up, or else an interval that precedes every record.
+func (c *checker) getQuietWindow() interval {
 	warmupStart, isReached := c.findPhaseStart(history.PhaseWarmup)
 	if !isReached {
-		return
+		return interval{}
 	}
-	window := interval{c.origin - (c.origin-warmupStart)/quietDivisor, c.origin}
+	return interval{c.origin - (c.origin-warmupStart)/quietDivisor, c.origin}
+}
+
+func (c *checker) measureQuietLoad(vm *vmHistory, requests []history.Request) {
+	window := c.getQuietWindow()
 	c.quietLoad.measureLatencies(window, requests)
 	c.quietLoad.measurePageWrites(vm, window)
 }

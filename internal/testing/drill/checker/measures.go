@@ -30,8 +30,7 @@ func summarizeSamples(samples []float64) Distribution {
 		return Distribution{}
 	}
 	slices.Sort(samples)
-	getPercentile := func(percent int) float64 { return samples[(len(samples)*percent+99)/100-1] }
-	return Distribution{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100), Count: len(samples)}
+	return Distribution{P50: selectPercentile(samples, 50), P99: selectPercentile(samples, 99), Max: selectPercentile(samples, 100), Count: len(samples)}
 }
 
 // measureDiskWrite samples an acknowledged write. A write is stationary if it was scheduled from

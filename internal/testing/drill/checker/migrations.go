@@ -11,9 +11,12 @@ import (
 
 // Event types and migration phases of the API.
 const (
-	eventMigrated = "migrated"
-	phasePrecopy  = "precopy"
-	phasePostcopy = "postcopy"
+	eventMigrated   = "migrated"
+	phasePrecopy    = "precopy"
+	phasePostcopy   = "postcopy"
+	phasePreparing  = "preparing"
+	phaseCutover    = "cutover"
+	phaseForwarding = "forwarding"
 )
 
 // pauseWindowExtension is how long after the end of a migration its pause sample extends.

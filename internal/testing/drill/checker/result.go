@@ -67,6 +67,9 @@ type Result struct {
 	Faults      []FaultResult      `json:"faults"`
 
 	PartialFaults []PartialFaultResult `json:"partial_faults"`
+
+	Profile Profile     `json:"profile"`
+	Logs    []LogResult `json:"logs"`
 }
 
 // Distribution summarizes samples with nearest-rank percentiles. All fields are 0 without samples.

@@ -23,6 +23,7 @@ type HostStatus struct {
 	DiskBytes          int64       `json:"disk_bytes"`
 	DiskUsedBytes      int64       `json:"disk_used_bytes"`
 	RaftReplicaCount   int         `json:"raft_replica_count"`
+	UnderNotice        bool        `json:"under_notice,omitempty"`
 	VMsEvacuated       bool        `json:"vms_evacuated,omitempty"`
 	Released           bool        `json:"released,omitempty"`
 	Migrations         []Migration `json:"migrations,omitempty"`
@@ -90,6 +91,7 @@ func NewHostStatus(replyTime Time, response *evacv1.GetHostResponse) HostStatus 
 		MemoryReserveBytes: host.GetMemoryReserveBytes(),
 		DiskBytes:          host.GetDiskBytes(), DiskUsedBytes: host.GetDiskUsedBytes(),
 		RaftReplicaCount: int(host.GetRaftReplicaCount()),
+		UnderNotice:      host.GetTimeToDeadline() != nil,
 		VMsEvacuated:     host.GetVmsEvacuated(), Released: host.GetReleased(),
 		DiskReplicas: detail.GetDiskReplicas(), StandbyCopies: detail.GetStandbyCopies(),
 		Counters: Counters{

@@ -10,9 +10,10 @@ func (b BootID) String() string { return fmt.Sprintf("%016x", uint64(b)) }
 
 // Client records that the load generator began to drive a VM.
 type Client struct {
-	Time    Time   `json:"time"`
-	VM      string `json:"vm"`
-	Address string `json:"address"`
+	Time         Time   `json:"time"`
+	VM           string `json:"vm"`
+	Address      string `json:"address"`
+	MachineIndex int    `json:"machine_index,omitempty"`
 	// SeededBlockCount is the number of blocks, from block 0, that DISK.FILL writes.
 	SeededBlockCount int64 `json:"seeded_block_count"`
 }

@@ -143,8 +143,9 @@ type HostUsage struct {
 	// FileBytes is the allocated size of the host's disk replica and standby files.
 	FileBytes int64 `json:"file_bytes"`
 	// SentBytes and ReceivedBytes are the counters of the host's network interface.
-	SentBytes     int64 `json:"sent_bytes"`
-	ReceivedBytes int64 `json:"received_bytes"`
+	SentBytes     int64         `json:"sent_bytes"`
+	ReceivedBytes int64         `json:"received_bytes"`
+	Agent         AgentActivity `json:"agent,omitzero"`
 	// DelayedPacketCount counts the packets that the testbed has delayed between any zones. DelayLateness is
 	// the sum of their delays beyond the scenario's.
 	DelayedPacketCount int64         `json:"delayed_packet_count,omitempty"`
@@ -163,11 +164,12 @@ const (
 	CallListVMs   = "ListVMs"
 )
 
-// Call is a successful API call whose duration is measured.
+// Call is an API call whose duration is measured.
 type Call struct {
-	Name  string `json:"name"`
-	Start Time   `json:"start"`
-	End   Time   `json:"end"`
+	Name   string `json:"name"`
+	Start  Time   `json:"start"`
+	End    Time   `json:"end"`
+	Failed bool   `json:"failed,omitempty"`
 }
 
 // Untested describes an event of the scenario that was not applied.

@@ -86,6 +86,10 @@ type History struct {
 	Events          []Event
 	Untested        []Untested
 
+	Machines       []Machine
+	MachineSamples []MachineSample
+	LogMessages    []LogMessage
+
 	PoolLaunches     []PoolLaunch
 	PoolTerminations []PoolTermination
 	PoolFinalState   *PoolFinalState

@@ -113,6 +113,7 @@ func (g *Generator) addVM(vm VM) ([]pendingReply, error) {
 		g.vms[vm.Name] = driven
 		g.config.History.Append(history.Client{
 			Time: history.Now(), VM: vm.Name, Address: formatServiceAddress(vm.Address), SeededBlockCount: vm.getSeededBlockCount(),
+			MachineIndex: g.config.MachineIndex,
 		})
 	}
 	return replies, err

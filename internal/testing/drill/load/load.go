@@ -32,6 +32,8 @@ const ServicePort = 6379
 type Config struct {
 	History *history.Writer
 	Seed    uint64
+	// MachineIndex is that of this machine among those of the drill.
+	MachineIndex int
 	// ProbeInterval is the time between two requests on a probe connection.
 	ProbeInterval time.Duration
 	// WorkerCommand is the argument vector of a process that calls RunWorker on its standard input
@@ -75,7 +77,7 @@ func (l Load) validate() error {
 type VM struct {
 	Name    string
 	Address netip.AddrPort
-	// FirstHost is the host on which the VM was created. VMs that share it share a client machine.
+	// FirstHost is the host on which the VM was created. VMs that share it and a gateway share a client machine.
 	FirstHost string
 	// DiskUsedBytes of the disk's DiskBytes are seeded before the load starts.
 	DiskBytes, DiskUsedBytes int64

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"net/rpc"
 	"slices"
 	"sync"
@@ -37,6 +38,7 @@ type Coordinator struct {
 	connections []*rpc.Client
 	watchers    sync.WaitGroup
 	serverErr   chan error
+	pools       poolRoutes
 }
 
 // StartCoordinator runs the part of machine 0 and returns when all machines are ready. It must be
@@ -52,6 +54,7 @@ func StartCoordinator(ctx context.Context, config Config, onExit func(name strin
 		return nil, err
 	}
 	c := &Coordinator{server: s, layout: s.service.layout, connections: make([]*rpc.Client, len(config.Peers.Addresses)), serverErr: make(chan error, 1)}
+	c.pools.gateways = map[netip.Prefix]string{}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	go func() { c.serverErr <- s.serveCoordinator() }()
 	dialCtx, cancel := context.WithTimeout(ctx, rendezvousTimeout)
@@ -72,6 +75,13 @@ func StartCoordinator(ctx context.Context, config Config, onExit func(name strin
 	}
 	for index := range c.connections {
 		c.watchers.Go(func() { c.watchMachine(index, onExit, onFailure) })
+	}
+	for _, index := range c.layout.listLoadMachines()[:c.layout.gatewayMachineCount] {
+		c.watchers.Go(func() {
+			if err := c.relayPoolClaims(index); c.ctx.Err() == nil {
+				onFailure(err)
+			}
+		})
 	}
 	return c, nil
 }

@@ -66,7 +66,11 @@ func (d *distributedLoad) getClientMachine(vm string) int {
 
 func (d *distributedLoad) AddVM(ctx context.Context, vm load.VM) error {
 	hostIndex := slices.IndexFunc(d.layout.hosts, func(host scenario.Host) bool { return host.Name == vm.FirstHost })
-	d.clientMachines.Store(vm.Name, d.clientMachineIndexes[max(hostIndex, 0)%len(d.clientMachineIndexes)])
+	candidates := d.clientMachineIndexes
+	if gateway := d.pools.findGateway(vm.Address.Addr()); gateway != "" {
+		candidates = d.layout.listNearestClientMachines(d.getNodeMachine(gateway))
+	}
+	d.clientMachines.Store(vm.Name, candidates[max(hostIndex, 0)%len(candidates)])
 	return d.sendMessage(ctx, d.getClientMachine(vm.Name), "AddVM", vm)
 }
 

@@ -8,6 +8,8 @@
 // machines the clients share those of the gateways, and machine 0 is one of them. All clients of one
 // VM run on one machine and record a history on that machine's clock. At the end each such history
 // is converted to the coordinator's clock (see history.Clock) and merged into the coordinator's.
+// The coordinator relays the routes that the gateways' hooks set to every machine with clients, and
+// puts a VM's clients beside the gateway of its pool.
 //
 // # Protocol
 //
@@ -34,7 +36,7 @@ import (
 )
 
 const (
-	protocolVersion = 3
+	protocolVersion = 4
 	minSecretBytes  = 16
 )
 
@@ -117,6 +119,14 @@ func (l layout) listLoadMachines() []int {
 func (l layout) listClientMachines() []int {
 	machines := l.listLoadMachines()
 	return machines[len(machines)-cmp.Or(l.clientMachineCount, l.gatewayMachineCount):]
+}
+
+// listNearestClientMachines returns the client machines that belong to a machine with gateways.
+func (l layout) listNearestClientMachines(gatewayMachine int) []int {
+	if l.clientMachineCount == 0 {
+		return []int{gatewayMachine}
+	}
+	return slices.DeleteFunc(l.listClientMachines(), func(index int) bool { return l.getNextGatewayMachine(index) != gatewayMachine })
 }
 
 // getNextGatewayMachine returns the value of testbed.Span.NextGatewayMachine.

@@ -52,6 +52,9 @@ func TestLayoutGivesSpareMachinesToClients(t *testing.T) {
 			gatewayLoads[l.getNextGatewayMachine(index)]++
 		}
 		for index := 1; index <= 12; index++ {
+			if nearest := l.listNearestClientMachines(index); len(nearest) != gatewayLoads[index] || l.clientMachineCount == 0 && nearest[0] != index {
+				t.Errorf("%d machines: the nearest client machines of machine %d are %v", machineCount, index, nearest)
+			}
 			if gatewayLoads[index] != len(l.listClientMachines())/12 {
 				t.Errorf("%d machines: the client machines of each gateway machine are %v", machineCount, gatewayLoads)
 			}

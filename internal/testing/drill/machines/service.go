@@ -28,6 +28,8 @@ type Service struct {
 	nodes    map[string]testbed.Node
 	exits    chan NodeExit
 	hasEnded atomic.Bool
+	// poolClaims are those of this machine's gateways.
+	poolClaims <-chan testbed.PoolClaim
 
 	mu sync.Mutex
 	// undoFunctions is indexed by FaultID.
@@ -86,6 +88,9 @@ func newService(ctx context.Context, config Config) (_ *Service, err error) {
 	}
 	if err = s.addNodes(); err == nil && peers.Index >= s.layout.getFirstHostMachine() {
 		err = s.local.TouchMemory(ctx, config.MemoryBytes/int64(s.layout.hostMachineCount))
+	}
+	if err == nil {
+		s.poolClaims, err = s.local.WatchPoolClaims(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.local.Close())

@@ -66,7 +66,7 @@ func (s *Service) StartLoad(Empty, *Empty) (err error) {
 		return errors.New("the load has already been started")
 	}
 	config := s.config.Load
-	config.TunnelInterface = testbed.TunnelLinkName
+	config.MachineIndex, config.TunnelInterface = s.config.Peers.Index, testbed.TunnelLinkName
 	if config.History, err = history.NewWriter(s.getDataPath(history.FileName)); err != nil {
 		return err
 	}

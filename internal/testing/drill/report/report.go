@@ -1,11 +1,13 @@
 // Package report presents the result of a drill: as report.json for programs, as a verdict for the
-// terminal, and as report.html, a single file without scripts or external resources. Names and
+// terminal, as report.md with the tables of where the time went, and as report.html,
+// a single file without scripts or external resources. Names and
 // messages come from scenarios and from the cluster, so every format escapes them.
 package report
 
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,16 +18,21 @@ import (
 
 // Names of the files that WriteFiles writes.
 const (
-	JSONFileName = "report.json"
-	HTMLFileName = "report.html"
+	JSONFileName     = "report.json"
+	HTMLFileName     = "report.html"
+	MarkdownFileName = "report.md"
 )
 
-// WriteFiles writes report.json and report.html to outputDirectory, which must exist.
+// FileNames lists them all.
+var FileNames = []string{JSONFileName, HTMLFileName, MarkdownFileName}
+
+// WriteFiles writes the report to outputDirectory, which must exist.
 func WriteFiles(outputDirectory string, result *checker.Result) error {
-	if err := writeFile(filepath.Join(outputDirectory, JSONFileName), result, WriteJSON); err != nil {
-		return err
-	}
-	return writeFile(filepath.Join(outputDirectory, HTMLFileName), result, WriteHTML)
+	return errors.Join(
+		writeFile(filepath.Join(outputDirectory, JSONFileName), result, WriteJSON),
+		writeFile(filepath.Join(outputDirectory, HTMLFileName), result, WriteHTML),
+		writeFile(filepath.Join(outputDirectory, MarkdownFileName), result, WriteMarkdown),
+	)
 }
 
 func writeFile(path string, result *checker.Result, write func(io.Writer, *checker.Result) error) error {

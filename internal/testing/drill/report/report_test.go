@@ -31,6 +31,8 @@ func buildResult(name string) *checker.Result {
 	r.Migrations = append(r.Migrations, checker.MigrationResult{VM: name, Fault: name})
 	r.Evacuations = []checker.EvacuationResult{evacuation}
 	r.Restarts, r.Faults = []checker.RestartResult{{VM: name, Fault: name}}, []checker.FaultResult{{Action: name, Host: name, Detail: name}}
+	r.Profile.Wave = &checker.Wave{Hosts: []checker.HostProfile{{Host: name, Faults: []string{name}, Shares: checker.Shares{Sending: 3, Waiting: map[string]float64{"votes": 1}}}}}
+	r.Logs = []checker.LogResult{{Level: "WARN", Message: name, LineCount: 3, MachineLineCounts: map[int]int{1: 1, 7: 2}}}
 	return r
 }
 
@@ -45,6 +47,15 @@ func writeReport(t *testing.T, result *checker.Result, fileName string) string {
 		t.Fatal(err)
 	}
 	return string(content)
+}
+
+func TestMarkdownHasSharesAndKeepsItsTablesIntact(t *testing.T) {
+	text := writeReport(t, buildResult("a|<b>\nc"), MarkdownFileName)
+	for _, row := range []string{"| sending | 0% | 75% |", "| waiting for votes | 0% | 25% |", `| WARN | a\|&lt;b> c | 3 | 2 | 7 (2) |`} {
+		if !strings.Contains(text, "\n"+row+"\n") {
+			t.Errorf("the row %q is missing from:\n%s", row, text)
+		}
+	}
 }
 
 func TestJSONHasTheDocumentedFields(t *testing.T) {

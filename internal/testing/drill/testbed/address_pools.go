@@ -36,9 +36,6 @@ func AssignGatewayZones(gateways []string, hosts []scenario.Host) map[string]str
 
 // GetPoolHook implements Testbed. The client namespace is the router, which the hook enters as it would log in to a real one.
 func (l *Local) GetPoolHook() (string, error) {
-	if l.tunnels != nil {
-		return "", nil // Each machine of a span has a router of its own.
-	}
 	for _, program := range []string{"nsenter", "ip"} {
 		if _, err := exec.LookPath(program); err != nil {
 			return "", fmt.Errorf("the gateways' pool hook needs nsenter of util-linux and ip of iproute2: %w", err)

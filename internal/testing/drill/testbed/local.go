@@ -55,6 +55,7 @@ type Local struct {
 	// touchedMemory is the mapping of TouchMemory, or nil.
 	touchedMemory []byte
 	monitor       machineMonitor
+	cpu           cpuAccount
 
 	// mu guards the fields below and the mutable fields of nodes and process trees.
 	mu                 sync.Mutex
@@ -119,7 +120,7 @@ func NewLocal(config Config) (*Local, error) {
 			return nil, err
 		}
 		l.fabricMTU = l.tunnels.mtu
-		if err := l.updateClientRouteLocked(); err != nil {
+		if err := errors.Join(l.updateClientRouteLocked(), addRemotePoolRule()); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
@@ -355,13 +356,16 @@ func (l *Local) GetLinkCounters(name string) (LinkCounters, error) {
 }
 
 // ListGuests returns the guest processes of all nodes, from the operating system.
-func (l *Local) ListGuests() ([]Guest, error) {
+func (l *Local) ListGuests() ([]Guest, error) { return listGuests(l.getProcessTrees()) }
+
+// listGuests takes trees by node name.
+func listGuests(trees map[string]*processTree) ([]Guest, error) {
 	processes, err := listProcesses()
 	if err != nil {
 		return nil, err
 	}
 	var guests []Guest
-	for name, tree := range l.getProcessTrees() {
+	for name, tree := range trees {
 		guests = append(guests, tree.listGuests(name, processes)...)
 	}
 	slices.SortFunc(guests, func(a, b Guest) int { return a.PID - b.PID })

@@ -12,10 +12,14 @@ import (
 	"time"
 )
 
+// clockTick is the unit of times in /proc/PID/stat.
+const clockTick = 10 * time.Millisecond
+
 // processStatus is what /proc/PID/stat says about a process.
 type processStatus struct {
 	pid, parentPID, sessionID int
 	state                     byte
+	cpuTime                   time.Duration
 }
 
 func (s processStatus) isStopped() bool { return s.state == 'T' || s.state == 't' }
@@ -27,10 +31,20 @@ func readProcessStatus(directory string) (processStatus, bool) {
 		return processStatus{}, false
 	}
 	// The command name, in parentheses, may itself contain spaces and parentheses.
-	var status processStatus
-	var groupID int
-	_, err = fmt.Sscanf(string(data[bytes.LastIndexByte(data, ')')+1:]), " %c %d %d %d", &status.state, &status.parentPID, &groupID, &status.sessionID)
-	return status, err == nil && status.state != 'Z' && status.state != 'X'
+	const stateField, parentField, sessionField, userTimeField, systemTimeField = 0, 1, 3, 11, 12
+	fields := strings.Fields(string(data[bytes.LastIndexByte(data, ')')+1:]))
+	if len(fields) <= systemTimeField {
+		return processStatus{}, false
+	}
+	parseField := func(index int) int {
+		number, _ := strconv.Atoi(fields[index]) // the kernel writes a number
+		return number
+	}
+	status := processStatus{
+		state: fields[stateField][0], parentPID: parseField(parentField), sessionID: parseField(sessionField),
+		cpuTime: time.Duration(parseField(userTimeField)+parseField(systemTimeField)) * clockTick,
+	}
+	return status, status.state != 'Z' && status.state != 'X'
 }
 
 // listProcesses returns the live processes of the sandbox, whose /proc shows no others.

@@ -52,12 +52,12 @@ func (l *Local) FindSaturations() ([]history.Saturation, error) {
 		return nil, err
 	}
 	statistics, err := filesystem.Stat()
-	var dropCount uint64
+	var network history.InterfaceCounters
 	if err == nil && l.tunnels != nil {
-		dropCount, err = l.tunnels.countDroppedPackets()
+		network, err = l.tunnels.readMachineCounters()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return l.monitor.recordReading(statistics.CPUTotal, dropCount, history.Now()), nil
+	return l.monitor.recordReading(statistics.CPUTotal, uint64(network.DroppedCount), history.Now()), nil
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"evac/internal/testing/drill/history"
 )
 
 const (
@@ -116,16 +118,13 @@ func findLinkTo(peer netip.Addr) (netlink.Link, error) {
 	return netlink.LinkByIndex(routes[0].LinkIndex)
 }
 
-// countDroppedPackets returns the packets for which the machine's interface had no room.
-func (t *spanTunnels) countDroppedPackets() (count uint64, err error) {
-	err = (&namespace{file: t.span.Network}).runInside(func() error {
-		link, err := netlink.LinkByIndex(t.machineLinkIndex)
-		if err == nil {
-			count = link.Attrs().Statistics.TxDropped + link.Attrs().Statistics.RxMissedErrors
-		}
+// readMachineCounters reads the interface that carries the tunnels.
+func (t *spanTunnels) readMachineCounters() (counters history.InterfaceCounters, err error) {
+	err = (&namespace{file: t.span.Network}).runInside(func() (err error) {
+		counters, err = readInterfaceCounters(t.machineLinkIndex)
 		return err
 	})
-	return count, err
+	return counters, err
 }
 
 // createDevice creates a device in destination whose socket is in the calling thread's namespace.

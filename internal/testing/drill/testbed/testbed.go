@@ -136,6 +136,11 @@ type Controller interface {
 	GetUsages(names []string) ([]history.HostUsage, error)
 	// FindSaturations returns the signs of overloaded machines since the previous call.
 	FindSaturations() ([]history.Saturation, error)
+	ListMachines() []history.Machine
+	// SampleMachines returns the counters of every machine.
+	SampleMachines() ([]history.MachineSample, error)
+	// DigestLogs counts the messages in the nodes' logs, on every machine.
+	DigestLogs() ([]history.LogMessage, error)
 	// IsZoneRTTApplied reports whether packets between zones are delayed.
 	IsZoneRTTApplied() bool
 }
@@ -145,7 +150,7 @@ type Testbed interface {
 	Controller
 	// AddNode assigns an address and an empty data directory. The node is not started.
 	AddNode(spec NodeSpec) (Node, error)
-	// GetPoolHook returns the gateways' --pool-hook, or "" if the testbed cannot route by pool.
+	// GetPoolHook returns the gateways' --pool-hook.
 	GetPoolHook() (string, error)
 	// Start connects the node and runs command on it. For a gateway, it returns once clients are
 	// routed to it.

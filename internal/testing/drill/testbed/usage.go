@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,7 +14,9 @@ var capacityDirectories = []string{"disks", "standby"}
 
 // GetUsages implements Controller.
 func (l *Local) GetUsages(names []string) ([]history.HostUsage, error) {
-	guests, err := l.ListGuests()
+	trees := l.getProcessTrees()
+	maps.DeleteFunc(trees, func(name string, _ *processTree) bool { return !slices.Contains(names, name) })
+	guests, err := listGuests(trees)
 	if err != nil {
 		return nil, err
 	}
@@ -21,7 +24,6 @@ func (l *Local) GetUsages(names []string) ([]history.HostUsage, error) {
 	for _, guest := range guests {
 		guestsByNode[guest.Node] = append(guestsByNode[guest.Node], history.GuestProcess{PID: guest.PID, MemoryBytes: guest.MemoryBytes})
 	}
-	trees := l.getProcessTrees()
 	var usages []history.HostUsage
 	for _, name := range names {
 		files, err := l.ListFiles(name)
@@ -44,7 +46,7 @@ func (l *Local) GetUsages(names []string) ([]history.HostUsage, error) {
 			}
 		}
 		if tree, ok := trees[name]; ok {
-			usage.MemoryFileBytes = sumMemoryFiles(tree.rootPID)
+			usage.Agent, usage.MemoryFileBytes = readAgentActivity(tree.rootPID), sumMemoryFiles(tree.rootPID)
 		}
 		usages = append(usages, usage)
 	}
