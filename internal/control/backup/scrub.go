@@ -41,7 +41,7 @@ type scrubState struct {
 	stepTime    time.Time
 	failedNames map[string]bool
 	// readTimes has the start of the last successful read of each object within scrubPassTime, and isDamaged the
-	// objects whose last read has failed for a reason other than an outage.
+	// objects whose last read or listing has failed for a reason other than an outage.
 	readTimes map[string]time.Time
 	isDamaged map[string]bool
 }
@@ -121,7 +121,11 @@ func (s *Service) readObjects(ctx context.Context, state *scrubState, manifestNa
 		state.readTimes[name] = startTime
 		delete(state.isDamaged, name)
 	}
-	return "", reader.Verify(ctx)
+	err = reader.Verify(ctx)
+	if failed, ok := errors.AsType[*checkpoint.ObjectError](err); ok && objectstore.MayObjectBeLost(err) {
+		state.isDamaged[failed.Name] = true // A listing can lag, so the read of the next call decides.
+	}
+	return "", err
 }
 
 // maintainSnapshots removes expired holds, verifies new snapshots, and scrubs.

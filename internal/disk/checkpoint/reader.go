@@ -279,6 +279,15 @@ func (r *Reader) RepairManifest(ctx context.Context) error {
 	return cmp.Or(err, copyErr)
 }
 
+// ObjectError is the failure of Verify at one block object.
+type ObjectError struct {
+	Name string
+	Err  error
+}
+
+func (e *ObjectError) Error() string { return e.Err.Error() }
+func (e *ObjectError) Unwrap() error { return e.Err }
+
 // Verify reads the manifest again, checks that the store lists every object at its size, and reads the end of the
 // oldest one, which a lifecycle rule would archive first. It does not find damaged blocks.
 func (r *Reader) Verify(ctx context.Context) error {
@@ -298,13 +307,16 @@ func (r *Reader) Verify(ctx context.Context) error {
 			isListed[directory] = true
 		}
 		if expectedBytes := objectstore.ComputeStoredBytes(object.SizeBytes); sizes[object.Name] != expectedBytes {
-			return fmt.Errorf("object %s is listed with %d of its %d bytes: %w", object.Name, sizes[object.Name], expectedBytes, objectstore.ErrNotFound)
+			err := fmt.Errorf("object %s is listed with %d of its %d bytes: %w", object.Name, sizes[object.Name], expectedBytes, objectstore.ErrNotFound)
+			return &ObjectError{object.Name, err}
 		}
 	}
 	if len(r.Manifest.Objects) == 0 {
 		return nil
 	}
 	oldest := r.Manifest.Objects[0]
-	_, err := r.store.GetRange(ctx, oldest.Name, oldest.SizeBytes-1, 1, r.priority)
-	return err
+	if _, err := r.store.GetRange(ctx, oldest.Name, oldest.SizeBytes-1, 1, r.priority); err != nil {
+		return &ObjectError{oldest.Name, err}
+	}
+	return nil
 }

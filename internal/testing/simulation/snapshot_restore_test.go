@@ -139,12 +139,31 @@ func TestSnapshotAfterAGrowthHasTheNewSize(t *testing.T) {
 	})
 }
 
+func TestLostObjectOfASnapshotIsRepairedIfTheDiskIsUnchanged(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		createSnapshot(b.Cluster, subjectVM, "good")
+		snapshotObject := listObjectNames(b.Cluster, ".blocks")[0]
+		b.rewriteCheckpoint()
+		b.bucket.EditObject(snapshotObject, removeContent)
+		time.Sleep(time.Hour + time.Minute)
+		b.api = startAPINetwork(b.Cluster).newClient(&sendGate{}, getAPIHost(b.Cluster)) // The first token has expired.
+		b.fillDisk(2)
+		b.RequireNoError(b.restoreSnapshot("good"))
+		b.requireDisk(1)
+		b.waitUntilBackupsFail(false)
+	})
+}
+
+// The disk is written after the snapshot, so no replica can repair it.
 func TestStatusReportsALostObjectOfASnapshot(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
 		createSnapshot(b.Cluster, subjectVM, "good")
 		snapshotObject := listObjectNames(b.Cluster, ".blocks")[0]
+		b.fillDisk(2)
 		b.rewriteCheckpoint()
 		b.bucket.EditObject(snapshotObject, removeContent)
 		time.Sleep(time.Hour)
