@@ -38,13 +38,15 @@ simulation-test: scripted-simulation-test random-simulation-test
 
 # Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
 # each kind runs that way.
-scripted-simulation-test: test-packages
-	go test -timeout 20m ./internal/testing/simulation
+scripted-simulation-test: .tools/simulation
+	scripts/run-scripted-simulations .tools/simulation .tools/failed-tests
 	go test -race -timeout 20m $(SEPARATE_PROCESSES) ./internal/testing/simulation -run \
 		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
 
-random-simulation-test: test-packages
-	scripts/build-replayable-simulation .tools/simulation
+.tools/simulation: test-packages
+	scripts/build-replayable-simulation $@
+
+random-simulation-test: .tools/simulation
 	scripts/run-simulation .tools/simulation .tools/failed-seeds 1 200 >.tools/seeds.txt || { cat .tools/seeds.txt; exit 1; }
 	@echo "200 seeds passed; each repeated seed must have the same log"
 	! scripts/run-simulation .tools/simulation .tools/failed-seeds 1 16 | grep -vxFf .tools/seeds.txt

@@ -16,14 +16,15 @@
 //
 // Cluster.WaitUntilConverged checks the rest: see convergence.go.
 //
-// A seed fixes the faults and the network's latencies. Under scripts/run-simulation it also fixes the
-// identifiers and the order of goroutines. A failed test writes the log of all hosts to its artifact
-// directory (go test -artifacts).
+// A seed fixes the faults and the network's latencies. The build of scripts/build-replayable-simulation also
+// fixes the identifiers and the order of goroutines. A failed test writes the log of all hosts to its
+// artifact directory (go test -artifacts).
 package simulation
 
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -168,6 +169,9 @@ func (c *Cluster) closeCluster() {
 	if c.t.Failed() {
 		c.saveLog()
 	}
+	if os.Getenv("EVAC_SIMULATION_REPLAY") != "" {
+		c.t.Logf("log digest %x", c.log.computeDigest())
+	}
 	close(c.closed)
 	for _, host := range c.ListHosts() {
 		host.Crash()
@@ -272,6 +276,12 @@ func (b *logBuffer) copyBytes() []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return bytes.Clone(b.buffer.Bytes())
+}
+
+func (b *logBuffer) computeDigest() [sha256.Size]byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return sha256.Sum256(b.buffer.Bytes())
 }
 
 func (c *Cluster) saveLog() {

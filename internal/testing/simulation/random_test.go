@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,37 +38,14 @@ func TestRandomFaultsKeepInvariants(t *testing.T) {
 		seed := getFirstSeed(t) + uint64(offset)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed, func([]byte) {})
+			runRandomFaults(t, seed)
 		})
 	}
 }
 
-// TestReplayableSeed is the process that scripts/run-simulation starts for each seed. It writes the log, which is
-// equal in every run of one binary, to the working directory.
-func TestReplayableSeed(t *testing.T) {
-	if os.Getenv("EVAC_SIMULATION_REPLAY") == "" {
-		t.Skip("needs the runtime of scripts/build-replayable-simulation")
-	}
-	seed := getFirstSeed(t)
-	cryptotest.SetGlobalRandom(t, seed)
-	runRandomFaults(t, seed, func(log []byte) {
-		var statistics runtime.MemStats
-		if runtime.ReadMemStats(&statistics); statistics.NumGC == 0 {
-			t.Logf("log digest %x", sha256.Sum256(log))
-		} else {
-			t.Log("log digest omitted, because the memory limit has started the garbage collector")
-		}
-		if err := os.WriteFile("cluster.log", log, 0o600); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-// runRandomFaults runs one cluster, and for some seeds up to two more, and passes their logs to handleLog, also after a failure.
+// runRandomFaults runs one cluster, and for some seeds up to two more.
 // EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of the seed.
-func runRandomFaults(t *testing.T, seed uint64, handleLog func([]byte)) {
-	var log []byte
-	defer func() { handleLog(log) }()
+func runRandomFaults(t *testing.T, seed uint64) {
 	groupSize, selection := chooseGroupSize(t, seed), os.Getenv("EVAC_SIMULATION_EPISODES")
 	runEpisodes := func(options Options, createInitialVMs func(*Cluster), firstIndex int, planners ...func(*episode) []string) {
 		var indexes []int
@@ -85,7 +60,6 @@ func runRandomFaults(t *testing.T, seed uint64, handleLog func([]byte)) {
 		RunCluster(t, options, func(t *testing.T, c *Cluster) {
 			t.Logf("%d hosts with %d bytes for disks and links of %d B/s, groups of %d, object store: %t",
 				options.HostCount, options.DiskBytes, c.options.LinkBytesPerSecond, options.GroupSize, options.HasObjectStore)
-			t.Cleanup(func() { log = append(log, c.log.copyBytes()...) })
 			createInitialVMs(c)
 			backups := map[*Host]*vfs.MemFS{}
 			for _, index := range indexes {
