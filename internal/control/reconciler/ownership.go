@@ -74,7 +74,7 @@ func (r *Reconciler) reportRecoveryBlock(ctx context.Context, record vmrecord.Re
 		return nil
 	}
 	disk, err := diskrecord.Type.Read(ctx, r.Groups, record.ID)
-	if err == nil && disk.AreCheckpointsBlocked() != isBlocked {
+	if err == nil && disk.NeedsRecoveryBlockReport(record.Epoch, isBlocked) {
 		_, err = diskrecord.Type.Propose(ctx, r.Groups, record.ID, diskrecord.ReportRecoveryBlock(record.Epoch, isBlocked))
 	}
 	return ignoreRejection(err)

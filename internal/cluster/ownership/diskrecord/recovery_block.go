@@ -21,3 +21,13 @@ func ReportRecoveryBlock(vmEpoch ids.Epoch, isBlocked bool) Command {
 func (r Record) AreCheckpointsBlocked() bool {
 	return r.Checkpoints.BlockEpoch > r.Checkpoints.UnblockEpoch && r.Checkpoints.BlockEpoch >= r.Epoch
 }
+
+// NeedsRecoveryBlockReport reports whether the record disagrees with isBlocked, and has not had that ReportRecoveryBlock yet. A
+// report may leave the disagreement, as between the commits of a recovery to the disk's group and to the VM's.
+func (r Record) NeedsRecoveryBlockReport(vmEpoch ids.Epoch, isBlocked bool) bool {
+	reportedEpoch := r.Checkpoints.UnblockEpoch
+	if isBlocked {
+		reportedEpoch = r.Checkpoints.BlockEpoch
+	}
+	return r.AreCheckpointsBlocked() != isBlocked && reportedEpoch < vmEpoch
+}
