@@ -196,7 +196,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		FS:          files, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
 		Drivers: map[string]driver.Driver{"process": process.NewWithUser(config.GuestPath, config.GuestUser), "qemu": qemu.New(config.QEMU)}, NewRegion: memory.NewRegion,
 		StartNetwork: func(groups *multiraft.Node) (_ Network, err error) {
-			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
+			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip})
 			return overlayNetwork{endpoint}, err
 		},
 		Announce: func() (err error) {

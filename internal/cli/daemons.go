@@ -27,6 +27,7 @@ import (
 	"evac/internal/network/pki"
 	"evac/internal/operator/metrics"
 	"evac/internal/route/gateway"
+	"evac/internal/route/overlay/tunnel"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/driver/qemu"
 )
@@ -319,6 +320,7 @@ func newGatewayCommand() *cobra.Command {
 	var upstreamText string
 	var shutdownDelay time.Duration
 	var publicPacketRate int
+	var packing tunnel.Packing
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Forward packets between clients and VMs",
@@ -329,6 +331,9 @@ func newGatewayCommand() *cobra.Command {
 			}
 			if publicPacketRate <= 0 {
 				return newExitError(exitUsage, "--public-packet-rate is %d, expected a positive number", publicPacketRate)
+			}
+			if packing.MaxDatagramRate < 0 {
+				return newExitError(exitUsage, "--max-datagram-rate is %d, expected a positive number or 0", packing.MaxDatagramRate)
 			}
 			upstream, err := parseDNSUpstream(upstreamText)
 			if err != nil {
@@ -364,7 +369,7 @@ func newGatewayCommand() *cobra.Command {
 			})()
 			return gateway.Run(command.Context(), gateway.Config{
 				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
-				Authority: authority, Zone: zone, PoolHook: strings.TrimSpace(poolHook), PublicPacketRate: publicPacketRate,
+				Authority: authority, Zone: zone, PoolHook: strings.TrimSpace(poolHook), PublicPacketRate: publicPacketRate, Packing: packing,
 				TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
 				Keys: join.NewKeysConfig(authority, vfs.Default, filepath.Join(node.dataDirectory, pki.GatewayFile)), GuestAllowed: guestAllowed, DNSUpstream: upstream,
 				OnStart: func(getStats func() gateway.Stats) {
@@ -376,6 +381,7 @@ func newGatewayCommand() *cobra.Command {
 	node.registerFlags(command)
 	command.Flags().StringVar(&zone, "zone", "", "zone of this gateway, whose agents and address pools prefer it")
 	command.Flags().IntVar(&publicPacketRate, "public-packet-rate", gateway.DefaultPublicPacketRate, "packets per second that one VM gets from public networks")
+	command.Flags().IntVar(&packing.MaxDatagramRate, "max-datagram-rate", 0, "overlay datagrams per second, in both directions, above which packets wait up to 15 ms to share them; 0 is unlimited")
 	command.Flags().StringVar(&poolHook, "pool-hook", "", "shell `command` that makes the network route the address pool $PREFIX to this gateway; without it, pools do not fail over")
 	command.Flags().StringSliceVar(&allowedTexts, "guest-allow", nil, "`prefixes` that guests may reach although they are link-local or hold nodes")
 	command.Flags().StringVar(&upstreamText, "dns-upstream", "", "IP `address`, with an optional port, of the resolver for the guests' other names, after their dns_servers")

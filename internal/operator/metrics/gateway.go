@@ -37,6 +37,8 @@ func (g Gateway) Collect(samples chan<- prometheus.Metric) {
 	sendFlag(samples, "evac_gateway_forwarding", "0 while the kernel's configuration keeps packets from clients or VMs.", stats.ForwardingFailure == "")
 	sendCounter(samples, "evac_gateway_repairs_total", "Restorations of the kernel's configuration.", stats.RepairCount)
 	sendCounter(samples, "evac_gateway_forwarded_packets_total", "IP packets forwarded in either direction.", stats.ForwardedPackets)
+	sendCounter(samples, "evac_gateway_datagrams_total", "Overlay datagrams sent and received.", stats.Datagrams)
+	sendGauge(samples, "evac_gateway_packing_interval_seconds", "How long a packet can wait to share a datagram.", stats.PackingInterval.Seconds())
 	sendCounter(samples, "evac_gateway_forwarded_bytes_total", "IP bytes forwarded in either direction.", stats.ForwardedBytes)
 	for kind, count := range map[string]int64{"packet": stats.StalePacketsRejected, "announcement": stats.StaleAnnouncementsRejected} {
 		sendStaleRejections(samples, kind, count)

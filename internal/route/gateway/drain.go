@@ -31,6 +31,7 @@ func (f *forwarder) drainOnRequest(ctx context.Context, config Config, claimer *
 	defer cancel()
 	for f.hasQueuedPackets() && workqueue.Sleep(ctx, minRetryInterval) == nil {
 	}
+	f.shards[0].writer.FlushAll()
 	return errDrained
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,10 @@ type forwarder struct {
 
 	fences fenceReader
 
+	// outputLocks has a mutex for each VM, by its ID. A shard holds it from a lease check to the TUN write, so the epochs of a
+	// VM never decrease on the device, although its hosts use different shards. It is acquired between outboundMu and inboundMu.
+	outputLocks [1024]sync.Mutex
+
 	shards []*shard
 }
 
@@ -42,7 +47,7 @@ func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *
 	f.fences.table, f.fences.probes, f.fences.receiver = f.table, probes, fenceSocket.NewReceiver(0)
 	for index, queue := range device {
 		f.shards = append(f.shards, &shard{
-			forwarder: f, index: index, queue: queue, receiver: socket.NewReceiver(index), writer: socket.NewWriter(index),
+			forwarder: f, index: index, queue: queue, receiver: socket.NewReceiver(index), writer: socket.GetWriter(index),
 			outboundRoutes: f.table.NewCache(), inboundRoutes: f.table.NewCache(), reportedSenders: make(map[staleSender]struct{}),
 		})
 	}
@@ -79,7 +84,7 @@ func (f *forwarder) retryHeldPackets() bool {
 		hasPackets = s.inboundHeld.retryPackets(s.retryInboundLocked) || hasPackets
 		s.inboundMu.Unlock()
 		hasPackets = s.outboundHeld.retryPackets(s.tryOutboundLocked) || hasPackets
-		s.flushInbound()
+		s.writer.Flush()
 		s.outboundMu.Unlock()
 	}
 	return hasPackets
@@ -98,6 +103,8 @@ func (f *forwarder) getStats() Stats {
 		StaleAnnouncementsRejected: f.staleAnnouncementCount.Load(),
 		ForwardedPackets:           packetCount,
 		ForwardedBytes:             byteCount,
+		Datagrams:                  f.socket.GetDatagramCount(),
+		PackingInterval:            f.socket.GetInterval(),
 		OverloadPackets:            overloadCount,
 		PublicPacketsLimited:       f.path.public.limitedCount.Load(),
 		UnroutablePackets:          droppedCount,

@@ -69,14 +69,14 @@ func (c *testCluster) startGatewayProcess() (runWhileFrozen func(action func()))
 	}
 }
 
-// fillOverlaySocket sends invalid datagrams to the queue of VM 1 in gateway 0. 30,000 exceed its receive buffer.
+// fillOverlaySocket sends invalid datagrams to the queue of the first agent in gateway 0. 30,000 exceed its receive buffer.
 func (c *testCluster) fillOverlaySocket(datagramCount int) {
 	node := getNodeAddress(10)
 	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(node.Addr(), node.Port()+tunnel.PortOffset)))
 	c.requireSuccess(err)
 	defer connection.Close()
 	datagram := make([]byte, maxUDPPayloadSize)
-	datagram[0] = byte(tunnel.GetChannel(1))
+	datagram[0] = byte(tunnel.GetChannel(c.agents[0].id))
 	for range datagramCount {
 		_, err = connection.Write(datagram)
 		c.requireSuccess(err)

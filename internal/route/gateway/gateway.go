@@ -10,7 +10,7 @@
 //
 // A packet to or from the public address of a pool passes unchanged. Its port selects the VM (package nat).
 //
-// There is a shard for each processor, up to 16, and the packets from one VM use one shard. Under overload a shard serves
+// There is a shard for each processor, up to 16, and the packets from one host use one shard. Under overload a shard serves
 // its VMs in round robin. Agents avoid a gateway that answers 25 ms later than twice the fastest.
 //
 // A live migration does not wait for the route leases. A guest's packet therefore also needs a permit of its
@@ -81,6 +81,7 @@ type Config struct {
 	PoolHook string
 	// PublicPacketRate limits the packets per second from public networks to one VM. Zero selects the default.
 	PublicPacketRate int
+	Packing          tunnel.Packing
 	// Drain is closed to make the gateway hand its traffic to the others and return. It forwards for at
 	// least ShutdownDelay more.
 	Drain         <-chan struct{}
@@ -98,6 +99,9 @@ type Stats struct {
 	StaleAnnouncementsRejected int64
 	// ForwardedPackets and ForwardedBytes count IP packets in both directions.
 	ForwardedPackets, ForwardedBytes int64
+	// Datagrams counts the overlay datagrams in both directions. PackingInterval is the current one.
+	Datagrams       int64         `cbor:",omitempty"`
+	PackingInterval time.Duration `cbor:",omitempty"`
 	// UnroutablePackets were dropped from a hold queue by its time or size limit, as without a lease or a permit, or because
 	// their sender lost its epoch or its lease during the hold.
 	UnroutablePackets int64
@@ -167,7 +171,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer members.Leave()
-	socketConfig := tunnel.Config{Role: tunnel.RoleGateway, QueueCount: shardCount, Host: host, Address: config.Address, Authority: config.Authority, Members: members}
+	socketConfig := tunnel.Config{Role: tunnel.RoleGateway, QueueCount: shardCount, Host: host, Address: config.Address, Authority: config.Authority, Members: members, Packing: config.Packing}
 	socket, err := tunnel.Listen(socketConfig)
 	if err != nil {
 		return err

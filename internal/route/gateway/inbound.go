@@ -11,6 +11,7 @@ import (
 // handleDeviceBatch applies the fences first, so a backlog in the socket does not keep packets on an old route.
 func (s *shard) handleDeviceBatch(packets [][]byte) {
 	s.fences.applyFences()
+	defer s.writer.Flush()
 	s.inboundMu.Lock()
 	defer s.inboundMu.Unlock()
 	for _, packet := range packets {
@@ -23,7 +24,6 @@ func (s *shard) handleDeviceBatch(packets [][]byte) {
 			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}})
 		}
 	}
-	s.writer.Flush()
 }
 
 func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Message) {
@@ -66,9 +66,10 @@ func (s *shard) retryInboundLocked(destination netip.Addr, message tunnel.Messag
 	return s.tryInboundLocked(destination, message)
 }
 
-// flushInbound passes to the kernel every packet whose route was looked up before the call.
-func (s *shard) flushInbound() {
-	s.inboundMu.Lock()
-	defer s.inboundMu.Unlock()
-	s.writer.Flush()
+// waitForInbound returns when every packet whose route any shard has looked up is in the queue of its host.
+func (f *forwarder) waitForInbound() {
+	for _, s := range f.shards {
+		s.inboundMu.Lock()
+		s.inboundMu.Unlock() //nolint:staticcheck // The mutex is a barrier.
+	}
 }

@@ -24,16 +24,18 @@ func (s *shard) handleBacklog() {
 	s.outboundMu.Lock()
 	defer s.outboundMu.Unlock()
 	s.backlog.popMessages(roundMessageCount, s.handleMessageLocked)
-	s.flushRepliesLocked()
+	s.writer.Flush()
 }
 
-// ownsVM is needed because the channel is not authenticated, and two shards must not write the packets of one VM.
-func (s *shard) ownsVM(vm ids.VMID) bool { return tunnel.GetChannel(vm)%len(s.shards) == s.index }
+// ownsHost is needed because the channel is not authenticated, and the permits and the packets of an instance must meet in one shard.
+func (s *shard) ownsHost(host ids.HostID) bool {
+	return tunnel.GetChannel(host)%len(s.shards) == s.index
+}
 
 func (s *shard) handleMessageLocked(message tunnel.Message) {
 	switch message.Kind {
 	case tunnel.KindFromGuest:
-		if !s.ownsVM(message.VM) {
+		if !s.ownsHost(message.From) {
 			s.invalidCount.Add(1)
 		} else if s.outboundHeld.hasPackets(message.VM) || !s.tryOutboundLocked(message.VM, message) {
 			s.outboundHeld.holdPacket(message.VM, message)
@@ -48,20 +50,18 @@ func (s *shard) handleMessageLocked(message tunnel.Message) {
 		}
 	case tunnel.KindProbe:
 		s.fences.probes.recordPacketProbe(message.From)
-		s.sendClockLocked(message.From)
+		s.sendClock(message.From)
 	case tunnel.KindPing:
-		s.sendClockLocked(message.From)
-		s.replyLocked(message.From, message.Record)
+		s.sendClock(message.From)
+		s.writer.AppendControl(message.From, message.Record)
 	case tunnel.KindEcho:
-		s.replyLocked(message.From, message.Record)
+		s.writer.AppendControl(message.From, message.Record)
 	case tunnel.KindRedirect:
 		if owner, ok := message.GetRedirectOwner(); ok {
 			s.table.ObserveOwner(message.VM, owner, message.Epoch)
 			// The acknowledgement must follow every packet that used the older route.
-			for _, other := range s.shards {
-				other.flushInbound()
-			}
-			s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindRedirectAck, VM: message.VM, Epoch: message.Epoch})
+			s.waitForInbound()
+			s.writer.AppendControl(message.From, tunnel.Record{Kind: tunnel.KindRedirectAck, VM: message.VM, Epoch: message.Epoch})
 		}
 	}
 }
@@ -75,6 +75,9 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	}
 	isForDNS := destination == s.path.dnsAddress
 	isForGuest := !isForDNS && s.path.network.Contains(destination)
+	outputLock := &s.outputLocks[message.VM%ids.VMID(len(s.outputLocks))]
+	outputLock.Lock()
+	defer outputLock.Unlock()
 	route, verdict := s.fences.judgePacket(s.outboundRoutes, message)
 	switch {
 	case verdict == routelease.VerdictNoLease:
@@ -93,7 +96,6 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 		s.inboundMu.Lock()
 		s.routeInboundLocked(destination, message)
 		s.inboundMu.Unlock()
-		s.needsFlush = true
 	default:
 		return s.tryWriteLocked(message)
 	}
@@ -123,22 +125,6 @@ func (s *shard) reportStaleLocked(host ids.HostID, route routelease.Route) {
 	sender := staleSender{host, route.VM}
 	if _, isReported := s.reportedSenders[sender]; !isReported {
 		s.reportedSenders[sender] = struct{}{}
-		s.replyLocked(host, tunnel.Record{Kind: tunnel.KindStale, VM: route.VM, Epoch: route.Epoch})
-	}
-}
-
-// replyLocked requires outboundMu.
-func (s *shard) replyLocked(to ids.HostID, record tunnel.Record) {
-	s.inboundMu.Lock()
-	defer s.inboundMu.Unlock()
-	s.writer.Append(to, record)
-	s.needsFlush = true
-}
-
-// flushRepliesLocked requires outboundMu.
-func (s *shard) flushRepliesLocked() {
-	if s.needsFlush {
-		s.needsFlush = false
-		s.flushInbound()
+		s.writer.AppendControl(host, tunnel.Record{Kind: tunnel.KindStale, VM: route.VM, Epoch: route.Epoch})
 	}
 }

@@ -79,13 +79,13 @@ func (s *shard) isPermittedLocked(message tunnel.Message) bool {
 func (s *shard) requestPermitLocked(message tunnel.Message) {
 	if state := s.permits.ensureState(message); time.Since(state.requestTime) >= permitRequestInterval {
 		state.requestTime = time.Now()
-		s.sendClockLocked(message.From)
-		s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindPermitRequest, VM: message.VM, Epoch: message.Epoch})
+		s.sendClock(message.From)
+		s.writer.AppendControl(message.From, tunnel.Record{Kind: tunnel.KindPermitRequest, VM: message.VM, Epoch: message.Epoch})
 	}
 }
 
-func (s *shard) sendClockLocked(to ids.HostID) {
-	s.replyLocked(to, tunnel.Record{Kind: tunnel.KindClock, Epoch: ids.Epoch(readClock())})
+func (s *shard) sendClock(to ids.HostID) {
+	s.writer.AppendControl(to, tunnel.Record{Kind: tunnel.KindClock, Epoch: ids.Epoch(readClock())})
 }
 
 // queueMessages applies permits ahead of the backlog, in which they would expire. A revocation waits there, behind
@@ -109,7 +109,7 @@ func (s *shard) queueMessages(messages []tunnel.Message) {
 
 func (s *shard) handlePermitLocked(message tunnel.Message) {
 	permit, ok := message.GetPermit()
-	if !ok || !s.ownsVM(message.VM) || !s.permits.ensureState(message).acceptPermit(permit) {
+	if !ok || !s.ownsHost(message.From) || !s.permits.ensureState(message).acceptPermit(permit) {
 		return
 	}
 	if s.outboundHeld.hasPackets(message.VM) {
@@ -120,7 +120,10 @@ func (s *shard) handlePermitLocked(message tunnel.Message) {
 		s.outboundHeld.retryQueue(message.VM, s.tryOutboundLocked)
 	}
 	if message.Kind == tunnel.KindPermitChange {
-		s.sendClockLocked(message.From)
-		s.replyLocked(message.From, tunnel.NewPermitRecord(tunnel.KindPermitAck, message.VM, message.Epoch, permit))
+		if permit.Expiry == 0 {
+			s.writer.FlushAll() // The instance's packets to other VMs leave before its successor can run.
+		}
+		s.sendClock(message.From)
+		s.writer.AppendControl(message.From, tunnel.NewPermitRecord(tunnel.KindPermitAck, message.VM, message.Epoch, permit))
 	}
 }

@@ -33,21 +33,21 @@ var shardCount = min(runtime.GOMAXPROCS(0), tunnel.ChannelCount)
 func reserveThreads() { runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), shardCount+spareThreadCount)) }
 
 // shard forwards a part of the packets in one goroutine, with a socket queue and a TUN queue of its
-// own. It takes no lock that another shard takes for each packet. The kernel passes all packets and
-// changes of owner of one VM to one shard, in their order of arrival, and assigns each inbound flow to a shard.
+// own. The shards share the send queue of each host. The kernel passes all
+// records from one host to one shard, in their order of arrival, and assigns each inbound flow to a shard.
 type shard struct {
 	*forwarder
 	index    int
 	queue    *tunQueue
 	receiver *tunnel.Receiver
+	writer   *tunnel.Writer
 	backlog  fairQueue
 	// isBusy is false while the shard waits for input.
 	isBusy atomic.Bool
 
 	forwardedPacketCount, forwardedByteCount atomic.Int64
 
-	// outboundMu guards the next fields. It is held from a lease check to the TUN write, so the
-	// epochs of a VM never decrease on the device. It is acquired before the inboundMu of any shard.
+	// outboundMu guards the next fields. It is acquired before the inboundMu of any shard.
 	outboundMu     sync.Mutex
 	outboundRoutes *routelease.Cache
 	outboundHeld   holdQueues[ids.VMID]
@@ -55,14 +55,11 @@ type shard struct {
 	// reportedSenders have been sent KindStale since lastReportReset.
 	reportedSenders map[staleSender]struct{}
 	lastReportReset time.Time
-	// needsFlush is true if outbound processing has appended to writer.
-	needsFlush bool
 
 	// inboundMu guards the next fields. It is held from a route lookup to the append to writer.
 	inboundMu     sync.Mutex
 	inboundRoutes *routelease.Cache
 	inboundHeld   holdQueues[netip.Addr]
-	writer        *tunnel.Writer
 }
 
 // forwardPackets serves both directions in turn until ctx ends or the device fails. It empties the
@@ -70,7 +67,10 @@ type shard struct {
 // so a backlog forms in the fair queue and not in the kernel, where it would delay all VMs.
 func (s *shard) forwardPackets(ctx context.Context) error {
 	pushMessages := s.queueMessages
-	descriptors := []unix.PollFd{{Fd: int32(s.receiver.GetDescriptor()), Events: unix.POLLIN}, {Fd: int32(s.queue.fd), Events: unix.POLLIN}}
+	descriptors := []unix.PollFd{
+		{Fd: int32(s.receiver.GetDescriptor()), Events: unix.POLLIN}, {Fd: int32(s.queue.fd), Events: unix.POLLIN},
+		{Fd: int32(s.writer.GetTimerDescriptor()), Events: unix.POLLIN},
+	}
 	for stop := ctx.Done(); ; {
 		select {
 		case <-stop:
@@ -99,6 +99,9 @@ func (s *shard) forwardPackets(ctx context.Context) error {
 				return err
 			}
 			s.handleDeviceBatch(packets)
+		}
+		if descriptors[2].Revents != 0 {
+			s.writer.HandleTimer()
 		}
 	}
 }

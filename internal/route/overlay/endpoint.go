@@ -25,17 +25,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
-	"math/rand/v2"
-	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/poller"
 	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -49,13 +46,8 @@ import (
 // Suspend before it, and starting the new instance.
 const TakeoverDelay = routelease.TakeoverDelay
 
-const (
-	// Each receive queue has a goroutine. All packets from one gateway arrive in one queue.
-	processorsPerQueue = 4
-	maxQueueCount      = 4
-	// pingPeriodSeconds is how long after its guests' last output an agent pings the gateways.
-	pingPeriodSeconds = 2
-)
+// pingPeriodSeconds is how long after its guests' last output an agent pings the gateways.
+const pingPeriodSeconds = 2
 
 // Config configures Start.
 type Config struct {
@@ -65,7 +57,7 @@ type Config struct {
 	Transport *transport.Transport
 	Groups    *multiraft.Node
 	Members   membership.Directory
-	Logger    *slog.Logger
+	Packing   tunnel.Packing
 }
 
 // Stats counts events since Start.
@@ -84,12 +76,13 @@ type Stats struct {
 // Endpoint is an agent's end of the overlay.
 type Endpoint struct {
 	socket  *tunnel.Socket
+	writer  *tunnel.Writer
+	poller  *poller.Poller
 	voucher *routelease.Voucher
 	// inheritedPermitExpiry is when the permits of a previous agent process have expired.
 	inheritedPermitExpiry time.Time
 	gateways              gatewaySet
 	flows                 flowCache
-	receiver              sync.WaitGroup
 	// ctx ends with Close, and with it the goroutines in redirects.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -109,15 +102,18 @@ type Endpoint struct {
 func Start(config Config) (*Endpoint, error) {
 	socket, err := tunnel.Listen(tunnel.Config{
 		Host: config.Transport.GetHost(), Address: config.Address, Authority: config.Authority,
-		Members: config.Members, Scheduler: config.Transport.GetScheduler(),
-		QueueCount: min(runtime.GOMAXPROCS(0)/processorsPerQueue, maxQueueCount),
+		Members: config.Members, Scheduler: config.Transport.GetScheduler(), Packing: config.Packing,
 	})
 	if err != nil {
 		return nil, err
 	}
 	e := &Endpoint{
-		socket: socket, ports: make(map[ids.VMID][]*Port),
+		socket: socket, writer: socket.GetWriter(0), ports: make(map[ids.VMID][]*Port),
 		inheritedPermitExpiry: time.Now().Add(addClockMargin(tunnel.MaxPermitLifetime)),
+	}
+	if err := e.startPoller(); err != nil {
+		_ = socket.Close()
+		return nil, err
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID, state routelease.GatewayState, pools addresspool.Ranges) {
@@ -132,23 +128,38 @@ func Start(config Config) (*Endpoint, error) {
 			e.announcePorts(gateway)
 		}
 		if isProbeDue {
-			socket.SendFence([]ids.HostID{gateway}, tunnel.Record{Kind: tunnel.KindProbe})
-		}
-	})
-	e.receiver.Go(func() {
-		if err := socket.Receive(e.newBatchHandler); !errors.Is(err, net.ErrClosed) {
-			cmp.Or(config.Logger, slog.Default()).Error("overlay stopped receiving", "error", err)
+			e.writer.SendFence([]ids.HostID{gateway}, tunnel.Record{Kind: tunnel.KindProbe})
 		}
 	})
 	return e, nil
+}
+
+func (e *Endpoint) startPoller() (err error) {
+	if e.poller, err = poller.Start(); err != nil {
+		return err
+	}
+	receiver, handleBatch := e.socket.NewReceiver(0), (&inputBatch{endpoint: e, indexes: map[ids.VMID]int{}}).handleMessages
+	_, receiverErr := e.poller.Watch(receiver.GetDescriptor(), func() bool {
+		receiver.ReceiveBatch(handleBatch)
+		return true
+	})
+	_, timerErr := e.poller.Watch(e.writer.GetTimerDescriptor(), func() bool {
+		e.writer.HandleTimer()
+		return true
+	})
+	if err = errors.Join(receiverErr, timerErr); err != nil {
+		e.poller.Close()
+	}
+	return err
 }
 
 // Close closes all ports and the socket.
 func (e *Endpoint) Close() error {
 	e.voucher.Close()
 	e.cancel()
+	e.writer.FlushAll()
 	err := e.socket.Close()
-	e.receiver.Wait()
+	e.poller.Close()
 	for _, port := range e.listPorts() {
 		port.Close()
 	}
@@ -178,9 +189,8 @@ func (e *Endpoint) GetStats() Stats {
 
 // SendEcho asks gateway to return payload, on the path that guest packets take.
 func (e *Endpoint) SendEcho(gateway ids.HostID, payload []byte) {
-	writer := e.socket.AcquireWriter(0)
-	defer writer.Release()
-	writer.Append(gateway, tunnel.Record{Kind: tunnel.KindEcho, Payload: payload})
+	e.writer.AppendControl(gateway, tunnel.Record{Kind: tunnel.KindEcho, Payload: payload})
+	e.writer.Flush()
 }
 
 // HandleEchoes sets the receiver of the payloads that gateways return. It must not block or retain them.
@@ -232,71 +242,15 @@ func (e *Endpoint) listPorts() []*Port {
 
 // announcePorts repeats the announcements. That corrects a gateway which is ahead of the address
 // group after a restart, and makes an idle stale owner receive KindStale. One datagram carries
-// them all, on a random channel, and a ping unless the guests are idle.
+// them all, and a ping unless the guests are idle.
 func (e *Endpoint) announcePorts(gateway ids.HostID) {
-	writer := e.socket.AcquireWriter(rand.N[ids.VMID](tunnel.ChannelCount))
-	defer writer.Release()
+	defer e.writer.Flush()
 	if time.Now().Unix()-e.lastOutputTime.Load() <= pingPeriodSeconds {
-		writer.Append(gateway, tunnel.Record{Kind: tunnel.KindPing, Epoch: e.gateways.startPing(gateway)})
+		e.writer.AppendControl(gateway, tunnel.Record{Kind: tunnel.KindPing, Epoch: e.gateways.startPing(gateway)})
 	}
 	for _, port := range e.listPorts() {
 		if port.isDelivering() {
-			writer.Append(gateway, port.buildAnnouncement())
+			e.writer.AppendControl(gateway, port.buildAnnouncement())
 		}
 	}
-}
-
-func (e *Endpoint) newBatchHandler() func([]tunnel.Message) {
-	var packetRun [][]byte
-	return func(messages []tunnel.Message) { packetRun = e.handleBatch(messages, packetRun) }
-}
-
-// handleBatch collects the consecutive packets of one port in packetRun, which it returns for reuse.
-func (e *Endpoint) handleBatch(messages []tunnel.Message, packetRun [][]byte) [][]byte {
-	for i, message := range messages {
-		switch message.Kind {
-		case tunnel.KindToGuest:
-			e.recordFlow(message)
-			packetRun = append(packetRun, message.Payload)
-			if i+1 < len(messages) {
-				if next := &messages[i+1]; next.Kind == message.Kind && next.VM == message.VM && next.Epoch == message.Epoch {
-					continue
-				}
-			}
-			e.dispatchPackets(message.VM, message.Epoch, packetRun)
-			packetRun = packetRun[:0]
-		case tunnel.KindRedirectAck:
-			for _, port := range e.getPorts(message.VM) {
-				port.handleRedirectAck(message.From, message.Epoch)
-			}
-		case tunnel.KindEcho:
-			if handler := e.echoHandler.Load(); handler != nil {
-				(*handler)(message.From, message.Payload)
-			}
-		case tunnel.KindPing:
-			e.gateways.recordPingReply(message.From, message.Epoch)
-		case tunnel.KindClock:
-			e.gateways.recordClock(message.From, time.Duration(message.Epoch))
-		case tunnel.KindPermitAck, tunnel.KindPermitRequest:
-			for _, port := range e.getPorts(message.VM) {
-				port.handlePermitMessage(message)
-			}
-		case tunnel.KindStale:
-			for _, port := range e.getPorts(message.VM) {
-				port.handleStaleReport(message.Epoch)
-			}
-		}
-	}
-	return packetRun
-}
-
-// dispatchPackets chooses the oldest port that is not older than routeEpoch. While a VM migrates
-// back to this host, the packets of its old route thus still reach the current owner.
-func (e *Endpoint) dispatchPackets(vm ids.VMID, routeEpoch ids.Epoch, packets [][]byte) {
-	for _, port := range e.getPorts(vm) {
-		if port.epoch >= routeEpoch && port.receivePackets(packets) {
-			return
-		}
-	}
-	e.unroutableCount.Add(int64(len(packets)))
 }

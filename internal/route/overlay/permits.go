@@ -170,14 +170,14 @@ func (p *Port) sendPermits(kind tunnel.Kind, gateways ...ids.HostID) {
 	if len(gateways) == 0 {
 		return
 	}
-	writer := p.endpoint.socket.AcquireWriter(p.vm)
-	defer writer.Release()
+	writer := p.endpoint.writer
+	defer writer.Flush()
 	for _, gateway := range gateways {
 		if gateway == unknownGateway {
 			continue
 		}
 		if permit := p.issuePermit(gateway, false); permit.Expiry != 0 || kind == tunnel.KindPermitChange {
-			writer.Append(gateway, tunnel.NewPermitRecord(kind, p.vm, p.epoch, permit))
+			writer.AppendControl(gateway, tunnel.NewPermitRecord(kind, p.vm, p.epoch, permit))
 		}
 	}
 }

@@ -61,7 +61,7 @@ type Port struct {
 	isStale           bool
 }
 
-// SendPackets passes guest output to the kernel before it returns, whether or not the port holds
+// SendPackets sends guest output within the packing interval, whether or not the port holds
 // its input. It drops packets with another source address.
 func (p *Port) SendPackets(packets [][]byte) { p.sendOutput(packets, false) }
 
@@ -82,8 +82,8 @@ func (p *Port) sendOutput(packets [][]byte, isPublic bool) {
 		e.unroutableCount.Add(int64(len(packets)))
 		return
 	}
-	writer := e.socket.AcquireWriter(p.vm)
-	defer writer.Release()
+	writer := e.writer
+	defer writer.Flush()
 	usedGateways := make([]ids.HostID, 0, typicalGatewayCount)
 	for _, packet := range packets {
 		if source, _, ok := tunnel.ParseAddresses(packet); !ok || source != p.address && !isPublic {
@@ -173,7 +173,7 @@ func (p *Port) redirectGateways(redirect tunnel.Record) {
 	ctx, cancel := context.WithTimeout(p.endpoint.ctx, redirectTimeout)
 	defer cancel()
 	interval := minRedirectInterval
-	p.endpoint.socket.SendFence(p.listUnredirectedGateways(), redirect)
+	p.endpoint.writer.SendFence(p.listUnredirectedGateways(), redirect)
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for pending := p.listUnredirectedGateways(); len(pending) > 0; pending = p.listUnredirectedGateways() {
@@ -182,7 +182,7 @@ func (p *Port) redirectGateways(redirect tunnel.Record) {
 			return
 		case <-p.redirectAcknowledged:
 		case <-timer.C:
-			p.endpoint.socket.SendFence(pending, redirect)
+			p.endpoint.writer.SendFence(pending, redirect)
 			interval = min(2*interval, maxRedirectInterval)
 			timer.Reset(interval)
 		}
@@ -235,11 +235,12 @@ func (p *Port) receivePackets(packets [][]byte) bool {
 }
 
 func (p *Port) forwardPacketsLocked(packets [][]byte) {
-	writer := p.endpoint.socket.AcquireWriter(p.vm)
-	defer writer.Release()
+	// The packets have waited for the cutover, so they do not wait for the packing interval.
+	writer := p.endpoint.writer
+	defer writer.Flush()
 	// The guest's next port does not know which senders it has heard here.
 	for _, packet := range slices.DeleteFunc(packets, p.rejectPacketLocked) {
-		writer.Append(p.target, tunnel.Record{Kind: tunnel.KindToGuest, VM: p.vm, Epoch: p.targetEpoch, Payload: packet})
+		writer.AppendControl(p.target, tunnel.Record{Kind: tunnel.KindToGuest, VM: p.vm, Epoch: p.targetEpoch, Payload: packet})
 	}
 }
 
@@ -281,7 +282,7 @@ func (p *Port) buildAnnouncement() tunnel.Record {
 
 func (p *Port) sendAnnouncement() {
 	if p.isDelivering() {
-		p.endpoint.socket.SendFence(p.endpoint.gateways.appendHeardWithin(nil, gatewayRetention), p.buildAnnouncement())
+		p.endpoint.writer.SendFence(p.endpoint.gateways.appendHeardWithin(nil, gatewayRetention), p.buildAnnouncement())
 	}
 }
 

@@ -2,13 +2,10 @@ package tunnel
 
 import (
 	"encoding/binary"
-	"fmt"
-	"net"
 	"slices"
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/network/linksched"
@@ -29,6 +26,7 @@ const (
 type Receiver struct {
 	socket *Socket
 	queue  *udpSocket
+	writer *Writer
 
 	headers  [receiveBatchSize]messageHeader
 	vectors  [receiveBatchSize]unix.Iovec
@@ -47,8 +45,8 @@ type Receiver struct {
 
 // NewReceiver returns the reader of a queue.
 func (s *Socket) NewReceiver(queueIndex int) *Receiver {
-	r := &Receiver{socket: s, queue: s.queues[queueIndex], buffers: new([receiveBatchSize][maxMergedBytes]byte), plaintexts: make([]byte, 0, maxMergedBytes)}
-	r.tryRead = func(fd uintptr) { r.readDatagrams(fd) }
+	r := &Receiver{socket: s, queue: s.sockets[queueIndex], writer: s.writers[queueIndex], buffers: new([receiveBatchSize][maxMergedBytes]byte), plaintexts: make([]byte, 0, maxMergedBytes)}
+	r.tryRead = r.readDatagrams
 	for i := range r.headers {
 		r.vectors[i].Base = &r.buffers[i][0]
 		r.vectors[i].SetLen(maxMergedBytes)
@@ -56,28 +54,6 @@ func (s *Socket) NewReceiver(queueIndex int) *Receiver {
 		r.headers[i].header.SetIovlen(1)
 	}
 	return r
-}
-
-// Receive reads each queue of an agent's socket in a goroutine, which passes the messages, in order of
-// arrival, to a handler from newHandler. It returns when the socket is closed (net.ErrClosed) or has failed.
-func (s *Socket) Receive(newHandler func() func([]Message)) error {
-	var receivers errgroup.Group
-	for index := range s.queues {
-		r, handleBatch := s.NewReceiver(index), newHandler()
-		receivers.Go(func() error {
-			for readDatagrams := r.readDatagrams; r.queue.raw.Read(readDatagrams) == nil; r.decodeDatagrams(handleBatch) {
-				if r.errno != 0 {
-					_ = s.Close()
-					return fmt.Errorf("receive on overlay socket: %w", r.errno)
-				}
-			}
-			return nil
-		})
-	}
-	if err := receivers.Wait(); err != nil {
-		return err
-	}
-	return net.ErrClosed
 }
 
 // GetDescriptor returns the descriptor to poll. It is valid until the socket is closed.
@@ -92,17 +68,15 @@ func (r *Receiver) ReceiveBatch(handleBatch func([]Message)) (hasMore bool) {
 	return r.count == receiveBatchSize
 }
 
-// readDatagrams returns false if the queue is empty.
-func (r *Receiver) readDatagrams(fd uintptr) bool {
+func (r *Receiver) readDatagrams(fd uintptr) {
 	for i := range r.headers {
 		r.headers[i].header.SetControllen(controlBufferBytes)
 	}
 	r.count, r.errno = transferDatagrams(unix.SYS_RECVMMSG, fd, r.headers[:])
-	return r.errno != unix.EAGAIN
 }
 
 func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) {
-	wireBytes := 0
+	wireBytes, datagramCount := 0, 0
 	for i := range r.count {
 		buffer, control := r.buffers[i][:r.headers[i].length], r.controls[i][:r.headers[i].header.Controllen]
 		var arrivalTime time.Time
@@ -116,10 +90,12 @@ func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) {
 			if len(r.plaintexts)+len(segment) > cap(r.plaintexts) {
 				r.flushMessages(handleBatch)
 			}
-			wireBytes += len(segment) + wireOverheadBytes
+			wireBytes, datagramCount = wireBytes+len(segment)+wireOverheadBytes, datagramCount+1
 			r.decodeDatagram(segment[channelSize:], arrivalTime)
 		}
 	}
+	r.socket.intervals.receivedCount.Add(int64(datagramCount))
+	r.socket.intervals.updateInterval(readClock())
 	if scheduler := r.socket.config.Scheduler; scheduler != nil {
 		scheduler.RecordReceived(linksched.ClassGuestIO, wireBytes)
 	}
@@ -130,14 +106,39 @@ func (r *Receiver) decodeDatagram(sealed []byte, arrivalTime time.Time) {
 	plaintexts, from, err := r.socket.opener.Open(r.plaintexts, sealed)
 	if err == nil {
 		r.messages, err = decodeMessages(r.messages, from, arrivalTime, plaintexts[len(r.plaintexts):])
-		r.plaintexts = plaintexts
 	}
 	if err != nil {
 		r.socket.invalidDatagramCount.Add(1)
+		return
 	}
+	if r.socket.config.Role == RoleAgent {
+		if queue := r.socket.queues.getQueue(from); queue != nil {
+			queue.peerInterval.Store(int64(getRequestedInterval(plaintexts[len(r.plaintexts):])))
+		}
+	}
+	r.plaintexts = plaintexts
+}
+
+// handlePathMessage returns false if message is not about the path MTU.
+func (r *Receiver) handlePathMessage(message Message) bool {
+	if message.Kind != kindPathProbe && message.Kind != kindPathAck || len(message.Payload) < 2 {
+		return false
+	}
+	if message.Kind == kindPathProbe {
+		r.writer.AppendControl(message.From, Record{Kind: kindPathAck, Epoch: message.Epoch, Payload: message.Payload[:2]})
+	} else if queue := r.socket.queues.getQueue(message.From); queue != nil {
+		queue.mu.Lock()
+		defer queue.mu.Unlock()
+		queue.path.recordAcknowledgement(message.Epoch, int(binary.LittleEndian.Uint16(message.Payload)))
+	}
+	return true
 }
 
 func (r *Receiver) flushMessages(handleBatch func([]Message)) {
+	count := len(r.messages)
+	if r.messages = slices.DeleteFunc(r.messages, r.handlePathMessage); len(r.messages) < count {
+		r.writer.Flush()
+	}
 	handleBatch(r.messages)
 	r.plaintexts, r.messages = r.plaintexts[:0], r.messages[:0]
 }

@@ -1,13 +1,22 @@
 // Package tunnel is the UDP protocol between agents and gateways.
 //
-// A datagram is a channel byte followed by a packet of package datagram. The channel is not
-// authenticated and only selects a receive queue. The plaintext is a version byte followed by records,
-// so that the small packets of one batch share a seal and a pass through the kernel:
+// A datagram is a channel byte followed by a packet of package datagram. The channel follows from the sending host, is not
+// authenticated and only selects a receive queue. The plaintext is a header followed by records, so that the packets of
+// all VMs between two nodes share a seal and a pass through the kernel and the network:
 //
-//	kind (1) | VMID (8) | epoch (8) | payload length (2) | payload        little-endian
+//	header: version (1) | requested interval in microseconds (2)                little-endian
+//	record: kind (1) | VMID (8) | epoch (8) | payload length (2) | payload
 //
-// A datagram fits PathMTU over IPv4 and IPv6 with a payload of driver.MTU bytes. Records
-// on one channel to one host are sent in order. Delivery is best effort.
+// Records to one host are sent in order. Delivery is best effort.
+//
+// # Packing
+//
+// A node has one queue per peer, and sends at most one partial datagram from it per packing interval. The first
+// record after an idle interval, a full datagram and a control record leave at once. The interval is zero on a quiet node,
+// and grows with its datagram rate (see Packing). A gateway requests its interval from the agents if it has a limit.
+//
+// A record with a payload of driver.MTU bytes fits PathMTU over IPv4 and IPv6. A queue that fills such
+// datagrams probes for a larger MTU, and keeps confirming it (see pathState).
 //
 // A gateway has a second socket, the fence socket, which receives a copy of each KindAnnounce and
 // KindRedirect of a change of owner, each KindProbe, and no packets.
@@ -20,6 +29,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/network/datagram"
 	"evac/internal/vm/driver"
 )
 
@@ -27,14 +37,17 @@ import (
 const PathMTU = 1460
 
 const (
-	formatVersion    = 1
-	channelSize      = 1
-	recordHeaderSize = 1 + 8 + 8 + 2
-	// maxPlaintextSize leaves 48 bytes for the channel and the seal, and 48 for the IPv6 and UDP headers.
-	maxPlaintextSize = 1 + recordHeaderSize + driver.MTU
-	maxDatagramSize  = 1500
-	ipv4HeaderSize   = 20
+	formatVersion      = 2
+	channelSize        = 1
+	datagramHeaderSize = 1 + 2
+	recordHeaderSize   = 1 + 8 + 8 + 2
+	// packetOverheadSize covers the IPv6 and UDP headers, the channel and the seal.
+	packetOverheadSize = 48 + channelSize + datagram.Overhead
+	basePlaintextSize  = PathMTU - packetOverheadSize
+	ipv4HeaderSize     = 20
 )
+
+func getMaxPlaintextSize(mtu int) int { return mtu - packetOverheadSize }
 
 // Kind is the type of a record. Receivers ignore kinds that they do not know.
 type Kind uint8
@@ -62,7 +75,7 @@ const (
 	// KindPing is like KindEcho. Its Epoch is a sequence number, with which the sender measures the round trip.
 	KindPing
 
-	// The remaining kinds concern permits: a gateway passes no KindFromGuest without a Permit.
+	// The next kinds concern permits: a gateway passes no KindFromGuest without a Permit.
 
 	// KindClock has a gateway's clock, in nanoseconds, as its Epoch.
 	KindClock
@@ -74,6 +87,12 @@ const (
 	KindPermitAck
 	// KindPermitRequest tells the owner at Epoch that the gateway holds its packets for lack of a Permit.
 	KindPermitRequest
+
+	// A Receiver handles the last kinds itself. Their Epoch is the number of a round, and their payload begins with an MTU (2 bytes).
+
+	// kindPathProbe is padded to that MTU, unless it is PathMTU.
+	kindPathProbe
+	kindPathAck
 )
 
 // Record is one message.
@@ -97,6 +116,17 @@ func (r Record) GetRedirectOwner() (ids.HostID, bool) {
 	return ids.HostID(binary.LittleEndian.Uint64(r.Payload)), true
 }
 
+func appendDatagramHeader(plaintext []byte) []byte { return append(plaintext, formatVersion, 0, 0) }
+
+func setRequestedInterval(plaintext []byte, interval time.Duration) {
+	binary.LittleEndian.PutUint16(plaintext[1:], uint16(interval.Microseconds()))
+}
+
+// getRequestedInterval takes a plaintext that decodeMessages accepts.
+func getRequestedInterval(plaintext []byte) time.Duration {
+	return min(time.Duration(binary.LittleEndian.Uint16(plaintext[1:]))*time.Microsecond, MaxInterval)
+}
+
 func appendRecord(plaintext []byte, record Record) []byte {
 	plaintext = append(plaintext, byte(record.Kind))
 	plaintext = binary.LittleEndian.AppendUint64(plaintext, uint64(record.VM))
@@ -115,11 +145,11 @@ type Message struct {
 
 // decodeMessages appends the records of plaintext, whose payloads alias it, or none on an error.
 func decodeMessages(messages []Message, from ids.HostID, arrivalTime time.Time, plaintext []byte) ([]Message, error) {
-	if len(plaintext) == 0 || plaintext[0] != formatVersion {
-		return messages, fmt.Errorf("datagram of %d bytes does not start with format version %d", len(plaintext), formatVersion)
+	if len(plaintext) < datagramHeaderSize || plaintext[0] != formatVersion {
+		return messages, fmt.Errorf("datagram of %d bytes does not start with a header of format version %d", len(plaintext), formatVersion)
 	}
 	initialCount := len(messages)
-	for rest := plaintext[1:]; len(rest) > 0; {
+	for rest := plaintext[datagramHeaderSize:]; len(rest) > 0; {
 		if len(rest) < recordHeaderSize {
 			return messages[:initialCount], fmt.Errorf("record header has %d bytes, expected %d", len(rest), recordHeaderSize)
 		}

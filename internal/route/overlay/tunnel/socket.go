@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -29,9 +29,9 @@ const (
 type Role uint8
 
 const (
-	// RoleAgent sends each VM's records on the VM's channel, and waits while a send buffer is full.
+	// RoleAgent waits while a send buffer is full.
 	RoleAgent Role = iota
-	// RoleGateway sends all records on one channel and never waits. Its owner polls the queues.
+	// RoleGateway never waits.
 	RoleGateway
 	// RoleFence selects FencePortOffset, enables Message.ArrivalTime and does not send.
 	RoleFence
@@ -49,47 +49,39 @@ type Config struct {
 	Scheduler *linksched.Scheduler
 	// QueueCount is the number of receive queues, at most ChannelCount. Zero means one.
 	QueueCount int
+	Packing    Packing
 }
 
-// Socket is a node's overlay port. The kernel puts a datagram into the queue whose index is its
-// channel modulo the number of queues.
+// Socket is a node's overlay port. The kernel puts a datagram into the receive queue whose index is its
+// channel modulo the number of queues. The owner polls the descriptors of each queue's Receiver and Writer.
 type Socket struct {
 	config Config
-	queues []*udpSocket
-	// senders has an element for each channel of an agent, or for each queue of a gateway.
-	senders []sender
-	opener  *datagram.Opener
-	writers sync.Pool
+	// sockets and writers have an element for each receive queue.
+	sockets   []*udpSocket
+	writers   []*Writer
+	sealer    *datagram.Sealer
+	opener    *datagram.Opener
+	queues    queueTable
+	intervals intervalController
 
 	invalidDatagramCount, sendFailureCount atomic.Int64
 }
 
-// sender has sessions of its own, so a backlog in one queue of a receiver cannot fall behind the
-// replay window that another queue advances.
-type sender struct {
-	socket  *udpSocket
-	sealer  *datagram.Sealer
-	channel byte
-}
-
-// GetChannel returns the channel on which agents send the records of vm.
-func GetChannel(vm ids.VMID) int { return int(vm % ChannelCount) }
-
-func getPortOffset(isFence bool) uint16 {
-	if isFence {
-		return FencePortOffset
-	}
-	return PortOffset
-}
+// GetChannel returns the channel on which host sends.
+func GetChannel(host ids.HostID) int { return int(host % ChannelCount) }
 
 // Listen binds the overlay port.
 func Listen(config Config) (*Socket, error) {
-	s := &Socket{config: config, opener: datagram.NewOpener(config.Authority.GetKeyring("overlay"), config.Host)}
-	s.writers.New = func() any { return newWriter(s, nil) }
-	address := netip.AddrPortFrom(config.Address.Addr(), config.Address.Port()+getPortOffset(config.Role == RoleFence))
+	keys := config.Authority.GetKeyring("overlay")
+	s := &Socket{config: config, sealer: datagram.NewSealer(keys, config.Host), opener: datagram.NewOpener(keys, config.Host)}
+	s.intervals.packing = config.Packing
+	address := netip.AddrPortFrom(config.Address.Addr(), config.Address.Port()+PortOffset)
+	if config.Role == RoleFence {
+		address = netip.AddrPortFrom(config.Address.Addr(), config.Address.Port()+FencePortOffset)
+	}
 	var err error
-	if s.queues, err = bindQueues(address, max(config.QueueCount, 1), config.Role); err == nil {
-		err = s.createSenders()
+	if s.sockets, err = bindQueues(address, max(config.QueueCount, 1), config.Role); err == nil {
+		err = s.createWriters()
 	}
 	if err != nil {
 		_ = s.Close()
@@ -98,38 +90,33 @@ func Listen(config Config) (*Socket, error) {
 	return s, nil
 }
 
-func (s *Socket) createSenders() error {
-	addSender := func(socket *udpSocket, channel int) {
-		s.senders = append(s.senders, sender{socket, datagram.NewSealer(s.config.Authority.GetKeyring("overlay"), s.config.Host), byte(channel)})
-	}
-	switch s.config.Role {
-	case RoleGateway:
-		for _, queue := range s.queues {
-			addSender(queue, int(s.config.Host%ChannelCount))
+func (s *Socket) createWriters() error {
+	for _, socket := range s.sockets {
+		timer, err := newTimer()
+		if err != nil {
+			return fmt.Errorf("create a timer: %w", err)
 		}
-	case RoleAgent:
-		// Each channel has a source port. Otherwise the receiver's GRO would merge datagrams of several
-		// channels and steer them by the first, and its network card would use one processor for all.
-		for channel := range ChannelCount {
-			socket, err := bindSocket(netip.AddrPortFrom(s.config.Address.Addr(), 0), 0, nil)
-			if err != nil {
-				return err
-			}
-			addSender(socket, channel)
-		}
+		s.writers = append(s.writers, &Writer{socket: s, timer: timer, peers: map[ids.HostID]*writerPeer{}, batch: newSendBatch(socket, s.config.Role == RoleAgent)})
 	}
 	return nil
 }
 
-// Close makes Receive return.
+// GetWriter returns the writer that belongs to a receive queue.
+func (s *Socket) GetWriter(queueIndex int) *Writer { return s.writers[queueIndex] }
+
+// resolveAddress returns the zero value for an unknown host.
+func (s *Socket) resolveAddress(host ids.HostID, portOffset uint16) netip.AddrPort {
+	member, _ := s.config.Members.GetMember(host)
+	return netip.AddrPortFrom(member.Address.Addr(), member.Address.Port()+portOffset)
+}
+
+// Close discards the queued records. Receivers and writers then do nothing.
 func (s *Socket) Close() (err error) {
-	for _, queue := range s.queues {
-		err = errors.Join(err, queue.file.Close())
+	for _, socket := range s.sockets {
+		err = errors.Join(err, socket.file.Close())
 	}
-	if s.config.Role == RoleAgent {
-		for _, sender := range s.senders {
-			err = errors.Join(err, sender.socket.file.Close())
-		}
+	for _, writer := range s.writers {
+		err = errors.Join(err, writer.timer.file.Close())
 	}
 	return err
 }
@@ -139,3 +126,11 @@ func (s *Socket) GetInvalidDatagramCount() int64 { return s.invalidDatagramCount
 
 // GetSendFailureCount returns the number of datagrams that had no address or that the kernel refused.
 func (s *Socket) GetSendFailureCount() int64 { return s.sendFailureCount.Load() }
+
+// GetDatagramCount returns the number of datagrams that were sent or received.
+func (s *Socket) GetDatagramCount() int64 {
+	return s.intervals.sentCount.Load() + s.intervals.receivedCount.Load()
+}
+
+// GetInterval returns the current packing interval.
+func (s *Socket) GetInterval() time.Duration { return s.intervals.updateInterval(readClock()) }

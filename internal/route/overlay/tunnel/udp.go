@@ -13,8 +13,7 @@ import (
 // socketBufferBytes absorbs a flushed hold queue or a scheduling delay of hundreds of ms.
 const socketBufferBytes = 16 << 20
 
-// udpSocket is registered with the Go runtime's poller only if it was created with SOCK_NONBLOCK.
-// A registered socket wakes the poller's thread for each datagram that it receives or sends.
+// udpSocket is not registered with the Go runtime's poller, whose thread would wake for each datagram that it receives or sends.
 type udpSocket struct {
 	fd   int
 	file *os.File
@@ -39,12 +38,12 @@ func transferDatagrams(trap, fd uintptr, headers []messageHeader) (int, syscall.
 }
 
 // bindSocket calls configure, unless it is nil, before it binds the socket.
-func bindSocket(address netip.AddrPort, flags int, configure func(fd int) error) (*udpSocket, error) {
+func bindSocket(address netip.AddrPort, configure func(fd int) error) (*udpSocket, error) {
 	family, local := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Port: int(address.Port()), Addr: address.Addr().As16()})
 	if ip := address.Addr().Unmap(); ip.Is4() {
 		family, local = unix.AF_INET, &unix.SockaddrInet4{Port: int(address.Port()), Addr: ip.As4()}
 	}
-	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|flags, 0)
+	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -66,13 +65,9 @@ func bindSocket(address netip.AddrPort, flags int, configure func(fd int) error)
 
 // bindQueues returns the sockets that it has bound, also with an error.
 func bindQueues(address netip.AddrPort, count int, role Role) (queues []*udpSocket, err error) {
-	flags := 0
-	if role == RoleAgent {
-		flags = unix.SOCK_NONBLOCK
-	}
 	enableReuse := func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }
 	for index := range count {
-		queue, err := bindSocket(address, flags, func(fd int) (err error) {
+		queue, err := bindSocket(address, func(fd int) (err error) {
 			// The first socket is bound without SO_REUSEPORT, so that it cannot join those of another process.
 			if index > 0 {
 				err = errors.Join(enableReuse(queues[0].fd), enableReuse(fd))
@@ -97,6 +92,19 @@ func bindQueues(address netip.AddrPort, count int, role Role) (queues []*udpSock
 		{Code: unix.BPF_RET | unix.BPF_A},
 	}
 	return queues, unix.SetsockoptSockFprog(queues[0].fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}
+
+// setFragmentation selects whether the kernel fragments or refuses a datagram that exceeds the path MTU which it knows.
+func (s *udpSocket) setFragmentation(isAllowed bool) {
+	mode := unix.IP_PMTUDISC_DO
+	if isAllowed {
+		mode = unix.IP_PMTUDISC_WANT
+	}
+	// The modes have the same values in both families. An IPv4 socket refuses the second option.
+	_ = s.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, mode)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, mode)
+	})
 }
 
 // enlargeBuffers sets socketBufferBytes, or without CAP_NET_ADMIN as much of it as

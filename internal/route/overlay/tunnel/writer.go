@@ -2,229 +2,238 @@ package tunnel
 
 import (
 	"encoding/binary"
+	"maps"
 	"net/netip"
-	"slices"
+	"sync"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"evac/internal/base/ids"
 	"evac/internal/network/linksched"
+	"evac/internal/vm/driver"
 )
 
 const (
-	// sendBatchSize is the number of datagrams in one flush. It does not exceed the kernel's limit for
-	// the segments of one message.
-	sendBatchSize = 64
-	// maxSegmentedBytes is the largest UDP payload over IPv4.
-	maxSegmentedBytes = 65507
-	// addressCacheDuration is how long a writer keeps the addresses of hosts.
+	// maxQueuedBytes is the amount of records for one peer at which Append sends.
+	maxQueuedBytes = 56 << 10
+	// addressCacheDuration is how long a queue keeps the address of its peer.
 	addressCacheDuration = 100 * time.Millisecond
-	// sendPollTimeoutMS is how soon a writer that waits for buffer space notices Close.
-	sendPollTimeoutMS = 100
 )
 
-// Writer packs records into datagrams and sends them in batches. Datagrams of equal size to one host
-// pass the kernel as one message (UDP GSO). It does not allocate and is not safe for concurrent use.
+// Writer appends records to the queues of its Socket, and sends those that are due. Its owner must call HandleTimer
+// whenever the timer's descriptor is readable. It is safe for concurrent use, but each busy thread should have its own.
 type Writer struct {
 	socket *Socket
-	sender *sender
-	// isFence directs the pending datagrams to fence sockets.
-	isFence bool
+	timer  *timer
 
-	// destinations and plaintexts have an element for each pending datagram.
-	destinations []ids.HostID
-	plaintexts   [sendBatchSize][]byte
-
-	addresses     map[ids.HostID]netip.AddrPort
-	addressExpiry time.Time
-
-	// sealed holds the data of the first messageCount messages, which headers describe.
-	sealed       []byte
-	messages     [sendBatchSize]outgoingMessage
-	headers      [sendBatchSize]messageHeader
-	messageCount int
-	unsent       []messageHeader
-	// trySend is sendUnsent, bound once because a method value allocates.
-	trySend func(fd uintptr)
+	mu    sync.Mutex
+	peers map[ids.HostID]*writerPeer
+	// appended holds the peers with a record since the last Flush.
+	appended []*writerPeer
+	// waiting holds the queues that this writer must send when they are due. timerTime is the first such time, or zero.
+	waiting   []*peerQueue
+	timerTime time.Duration
+	batch     *sendBatch
+	// plaintext is the buffer for datagrams that bypass the queues.
+	plaintext []byte
 }
 
-// outgoingMessage is datagrams of segmentSize bytes to one host. The last may be shorter.
-type outgoingMessage struct {
-	vector unix.Iovec
-	// control and segmentSize form the UDP_SEGMENT control message.
-	control     unix.Cmsghdr
-	segmentSize uint16
-	// address is large enough for both address families.
-	address unix.RawSockaddrInet6
+// writerPeer is what one Writer has appended to a queue since its last Flush.
+type writerPeer struct {
+	queue                 *peerQueue
+	hasRecord, hasControl bool
 }
 
-func newWriter(socket *Socket, sender *sender) *Writer {
-	w := &Writer{
-		socket: socket, sender: sender, destinations: make([]ids.HostID, 0, sendBatchSize),
-		addresses: map[ids.HostID]netip.AddrPort{}, sealed: make([]byte, 0, sendBatchSize*maxDatagramSize),
-	}
-	w.trySend = w.sendUnsent
-	storage := make([]byte, sendBatchSize*maxPlaintextSize)
-	for i := range sendBatchSize {
-		w.plaintexts[i] = storage[i*maxPlaintextSize:][:0:maxPlaintextSize]
-		message, header := &w.messages[i], &w.headers[i].header
-		message.control.Level, message.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-		message.control.SetLen(unix.CmsgLen(2))
-		header.Name, header.Iov, header.Control = (*byte)(unsafe.Pointer(&message.address)), &message.vector, (*byte)(unsafe.Pointer(&message.control))
-		header.SetIovlen(1)
-	}
-	return w
-}
+// Append queues a copy of record, whose payload must not exceed driver.MTU. After the next Flush, it leaves within the
+// packing interval.
+func (w *Writer) Append(to ids.HostID, record Record) { w.appendRecord(to, record, false) }
 
-// NewWriter returns the writer that belongs to a queue of a gateway.
-func (s *Socket) NewWriter(queueIndex int) *Writer { return newWriter(s, &s.senders[queueIndex]) }
+// AppendControl is Append for a record that leaves with the next Flush, behind all records for to that any writer has appended.
+func (w *Writer) AppendControl(to ids.HostID, record Record) { w.appendRecord(to, record, true) }
 
-// AcquireWriter returns a pooled writer of an agent for the channel of vm. The caller must call Release.
-func (s *Socket) AcquireWriter(vm ids.VMID) *Writer {
-	w := s.writers.Get().(*Writer)
-	w.sender = &s.senders[GetChannel(vm)]
-	return w
-}
-
-// SendFence sends record to both sockets of each gateway.
-func (s *Socket) SendFence(gateways []ids.HostID, record Record) {
-	w := s.AcquireWriter(record.VM)
-	defer w.Release()
-	for _, w.isFence = range [...]bool{true, false} {
-		for _, gateway := range gateways {
-			w.Append(gateway, record)
-		}
-		w.Flush()
-	}
-}
-
-// Release flushes w and returns it to the pool.
-func (w *Writer) Release() {
-	w.Flush()
-	w.socket.writers.Put(w)
-}
-
-// Append queues a copy of record, whose payload must not exceed driver.MTU. It may flush.
-func (w *Writer) Append(to ids.HostID, record Record) {
-	size := recordHeaderSize + len(record.Payload)
-	if 1+size > maxPlaintextSize {
+func (w *Writer) appendRecord(to ids.HostID, record Record, isControl bool) {
+	if len(record.Payload) > driver.MTU {
 		w.socket.sendFailureCount.Add(1)
 		return
 	}
-	index := len(w.destinations) - 1
-	for index >= 0 && w.destinations[index] != to {
-		index--
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	peer := w.lockPeerQueueLocked(to)
+	peer.queue.appendRecordLocked(record, isControl)
+	isLong := len(peer.queue.plaintexts) >= maxQueuedBytes
+	peer.queue.mu.Unlock()
+	if !peer.hasRecord {
+		w.appended = append(w.appended, peer)
 	}
-	if index < 0 || len(w.plaintexts[index])+size > maxPlaintextSize {
-		if len(w.destinations) == sendBatchSize {
-			w.Flush()
-		}
-		index, w.destinations = len(w.destinations), append(w.destinations, to)
-		w.plaintexts[index] = append(w.plaintexts[index][:0], formatVersion)
+	peer.hasRecord, peer.hasControl = true, peer.hasControl || isControl
+	if isLong {
+		w.sendQueueLocked(peer.queue, readClock(), false)
 	}
-	w.plaintexts[index] = appendRecord(w.plaintexts[index], record)
 }
 
-// Flush hands the queued records to the kernel. While the send buffer is full, an agent blocks and a
-// gateway drops them.
+// lockPeerQueueLocked returns with the mutex of the peer's queue held.
+func (w *Writer) lockPeerQueueLocked(host ids.HostID) *writerPeer {
+	for {
+		if peer := w.peers[host]; peer != nil {
+			if peer.queue.mu.Lock(); !peer.queue.isRetired.Load() {
+				return peer
+			}
+			peer.queue.mu.Unlock()
+		}
+		maps.DeleteFunc(w.peers, func(_ ids.HostID, peer *writerPeer) bool { return peer.queue.isRetired.Load() })
+		w.peers[host] = &writerPeer{queue: w.socket.queues.ensureQueue(host, readClock())}
+	}
+}
+
+// Flush passes the appended records that are due to the kernel, and sets the timer for the others. While the send buffer
+// is full, an agent blocks and a gateway drops them.
 func (w *Writer) Flush() {
-	if len(w.destinations) == 0 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.appended) == 0 {
 		return
 	}
-	if now := time.Now(); now.After(w.addressExpiry) {
-		clear(w.addresses)
-		w.addressExpiry = now.Add(addressCacheDuration)
+	now := readClock()
+	for _, peer := range w.appended {
+		w.sendQueueLocked(peer.queue, now, peer.hasControl)
+		peer.hasRecord, peer.hasControl = false, false
 	}
-	w.sealed, w.messageCount = w.sealed[:0], 0
-	for index, to := range w.destinations {
-		if !slices.Contains(w.destinations[:index], to) {
-			w.sealDatagrams(to, index)
-		}
-	}
-	w.destinations, w.unsent = w.destinations[:0], w.headers[:w.messageCount]
-	for len(w.unsent) > 0 && w.sender.socket.raw.Control(w.trySend) == nil { // Control fails only after Close.
+	w.appended = w.appended[:0]
+}
+
+// FlushAll passes all records of all writers to the kernel, whether or not they are due.
+func (w *Writer) FlushAll() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := readClock()
+	for _, queue := range w.socket.queues.listQueues() {
+		w.sendQueueLocked(queue, now, true)
 	}
 }
 
-func (w *Writer) resolveAddress(host ids.HostID) netip.AddrPort {
-	address := w.addresses[host]
-	if !address.IsValid() {
-		member, _ := w.socket.config.Members.GetMember(host)
-		address, w.addresses[host] = member.Address, member.Address
-	}
-	return address
-}
+// GetTimerDescriptor returns the descriptor to poll. It is valid until the socket is closed.
+func (w *Writer) GetTimerDescriptor() int { return w.timer.fd }
 
-// sealDatagrams adds messages for the pending datagrams to one host, from firstIndex on.
-func (w *Writer) sealDatagrams(to ids.HostID, firstIndex int) {
-	address, wireBytes := w.resolveAddress(to), 0
-	var message *outgoingMessage // nil unless a datagram may follow in the last message
-	for index := firstIndex; index < len(w.destinations); index++ {
-		if w.destinations[index] != to {
-			continue
-		} else if !address.IsValid() {
-			w.socket.sendFailureCount.Add(1)
-			continue
-		}
-		start := len(w.sealed)
-		w.sealed = w.sender.sealer.Seal(append(w.sealed, w.sender.channel), w.plaintexts[index], to)
-		size := len(w.sealed) - start
-		wireBytes += size + wireOverheadBytes
-		if message == nil || size > int(message.segmentSize) || int(message.vector.Len)+size > maxSegmentedBytes {
-			message = w.addMessage(address, w.sealed[start:])
-			continue
-		}
-		message.vector.SetLen(int(message.vector.Len) + size)
-		w.headers[w.messageCount-1].header.SetControllen(unix.CmsgLen(2))
-		if size < int(message.segmentSize) {
-			message = nil
-		}
-	}
-	if scheduler := w.socket.config.Scheduler; scheduler != nil && wireBytes > 0 {
-		scheduler.RecordSent(linksched.ClassGuestIO, to, wireBytes)
+// HandleTimer sends the records that have become due.
+func (w *Writer) HandleTimer() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.timer.clearExpiry()
+	now, waiting := readClock(), w.waiting
+	// Each queue that is not due is appended again, at or before its old index.
+	w.waiting, w.timerTime = waiting[:0], 0
+	for _, queue := range waiting {
+		queue.mu.Lock()
+		queue.hasTimer = false
+		queue.mu.Unlock()
+		w.sendQueueLocked(queue, now, false)
 	}
 }
 
-func (w *Writer) addMessage(node netip.AddrPort, datagram []byte) *outgoingMessage {
-	message, header := &w.messages[w.messageCount], &w.headers[w.messageCount].header
-	w.messageCount++
-	message.vector.Base, message.segmentSize = &datagram[0], uint16(len(datagram))
-	message.vector.SetLen(len(datagram))
-	header.SetControllen(0)
-	if address := node.Addr().Unmap(); address.Is4() {
-		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&message.address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.As4()}
-		header.Namelen = unix.SizeofSockaddrInet4
-	} else {
-		message.address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: address.As16()}
-		header.Namelen = unix.SizeofSockaddrInet6
+// sendQueueLocked sends the complete datagrams of q, and the partial one if it is due or isUrgent is set.
+func (w *Writer) sendQueueLocked(q *peerQueue, now time.Duration, isUrgent bool) {
+	if !isUrgent && w.postponeQueueLocked(q, now) {
+		return
 	}
-	// The port has the same offset in both families.
-	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&message.address.Port))[:], node.Port()+getPortOffset(w.isFence))
-	return message
+	q.sendMu.Lock()
+	defer q.sendMu.Unlock()
+	q.mu.Lock()
+	if isUrgent {
+		q.completeDatagramLocked()
+	} else if q.getPartialSizeLocked() > 0 && now >= q.dueTime {
+		q.completeDatagramLocked()
+		w.socket.intervals.partialCount.Add(1)
+		q.dueTime = getNextSlot(now, max(w.socket.intervals.updateInterval(now), time.Duration(q.peerInterval.Load())))
+	}
+	var probedMTUs []int
+	if len(q.ends) > 0 {
+		if q.useTime = now; q.needsLargeDatagrams {
+			q.needsLargeDatagrams, probedMTUs = false, q.path.startRound(now)
+		}
+	}
+	round := q.path.round
+	q.removeDatagramsLocked(func(plaintext []byte) { w.sealDatagramLocked(q.host, plaintext) })
+	w.waitForQueueLocked(q)
+	q.mu.Unlock()
+	if now >= q.addressExpiry || !q.address.IsValid() {
+		q.address, q.addressExpiry = w.socket.resolveAddress(q.host, PortOffset), now+addressCacheDuration
+	}
+	w.socket.sendFailureCount.Add(int64(w.sendBatchLocked(q.host, q.address)))
+	if len(probedMTUs) > 0 {
+		w.sendProbesLocked(q, round, probedMTUs)
+	}
 }
 
-// sendUnsent makes one attempt to send w.unsent, and removes what it has sent or dropped.
-func (w *Writer) sendUnsent(fd uintptr) {
-	count, errno := transferDatagrams(unix.SYS_SENDMMSG, fd, w.unsent)
-	switch header := &w.unsent[0].header; {
-	case errno == 0:
-		w.unsent = w.unsent[count:]
-	case errno == unix.EAGAIN && w.socket.config.Role == RoleAgent:
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, sendPollTimeoutMS)
-	default: // The error, such as EHOSTUNREACH, concerns only the first message.
-		// The kernel refuses to segment a message whose datagrams it would have to fragment.
-		message := &w.messages[w.messageCount-len(w.unsent)]
-		data := unsafe.Slice(message.vector.Base, message.vector.Len)
-		header.SetControllen(0)
-		for datagram := range slices.Chunk(data, int(message.segmentSize)) {
-			message.vector.Base = &datagram[0]
-			message.vector.SetLen(len(datagram))
-			if _, errno := transferDatagrams(unix.SYS_SENDMMSG, fd, w.unsent[:1]); errno != 0 {
-				w.socket.sendFailureCount.Add(1)
-			}
-		}
-		w.unsent = w.unsent[1:]
+// postponeQueueLocked returns false if q has a datagram to send. It does not wait for another writer's system call.
+func (w *Writer) postponeQueueLocked(q *peerQueue, now time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.ends) > 0 || len(q.plaintexts) > 0 && now >= q.dueTime {
+		return false
 	}
+	w.waitForQueueLocked(q)
+	return true
+}
+
+// waitForQueueLocked makes sure that a timer covers the records in q. It requires q.mu too.
+func (w *Writer) waitForQueueLocked(q *peerQueue) {
+	if len(q.plaintexts) == 0 || q.hasTimer {
+		return
+	}
+	q.hasTimer, w.waiting = true, append(w.waiting, q)
+	if w.timerTime == 0 || q.dueTime < w.timerTime {
+		w.timerTime = q.dueTime
+		w.timer.setDelay(q.dueTime - readClock())
+	}
+}
+
+func (w *Writer) sealDatagramLocked(to ids.HostID, plaintext []byte) {
+	setRequestedInterval(plaintext, w.socket.intervals.getLimitInterval())
+	w.batch.data = w.socket.sealer.Seal(append(w.batch.data, byte(GetChannel(w.socket.config.Host))), plaintext, to)
+	w.batch.ends = append(w.batch.ends, len(w.batch.data))
+}
+
+// sendBatchLocked returns the number of datagrams that it could not send.
+func (w *Writer) sendBatchLocked(to ids.HostID, address netip.AddrPort) (failureCount int) {
+	count, wireBytes := len(w.batch.ends), len(w.batch.data)+len(w.batch.ends)*wireOverheadBytes
+	if failureCount = w.batch.sendDatagrams(address); failureCount < count {
+		w.socket.intervals.sentCount.Add(int64(count - failureCount))
+		if scheduler := w.socket.config.Scheduler; scheduler != nil {
+			scheduler.RecordSent(linksched.ClassGuestIO, to, wireBytes)
+		}
+	}
+	return failureCount
+}
+
+// sendRecordLocked sends record in a datagram of its own.
+func (w *Writer) sendRecordLocked(to ids.HostID, address netip.AddrPort, record Record) (failureCount int) {
+	w.plaintext = appendRecord(appendDatagramHeader(w.plaintext[:0]), record)
+	w.sealDatagramLocked(to, w.plaintext)
+	return w.sendBatchLocked(to, address)
+}
+
+// sendProbesLocked uses the socket of the other datagrams, and so their route. It requires q.sendMu too.
+func (w *Writer) sendProbesLocked(q *peerQueue, round ids.Epoch, mtus []int) {
+	w.batch.socket.setFragmentation(false)
+	defer w.batch.socket.setFragmentation(true)
+	for _, mtu := range mtus {
+		payload := binary.LittleEndian.AppendUint16(nil, uint16(mtu))
+		if mtu > PathMTU {
+			payload = append(payload, make([]byte, getMaxPlaintextSize(mtu)-datagramHeaderSize-recordHeaderSize-len(payload))...)
+		}
+		// The kernel refuses a probe that exceeds the MTU which it knows.
+		w.sendRecordLocked(q.host, q.address, Record{Kind: kindPathProbe, Epoch: round, Payload: payload})
+	}
+}
+
+// SendFence sends record to both sockets of each gateway.
+func (w *Writer) SendFence(gateways []ids.HostID, record Record) {
+	w.mu.Lock()
+	for _, gateway := range gateways {
+		w.socket.sendFailureCount.Add(int64(w.sendRecordLocked(gateway, w.socket.resolveAddress(gateway, FencePortOffset), record)))
+	}
+	w.mu.Unlock()
+	for _, gateway := range gateways {
+		w.AppendControl(gateway, record)
+	}
+	w.Flush()
 }
