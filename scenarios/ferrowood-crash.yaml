@@ -3,6 +3,7 @@ name: ferrowood-crash
 scale: 256
 zone_rtt: 2ms
 gateways: 12
+max_datagram_rate: 24000
 hosts:
   - {zone: a, count: 134}
   - {zone: b, count: 133}

@@ -49,8 +49,8 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 			CrossZoneBytesPerDay: standby.DefaultCrossZoneBytesPerDay / plan.Scale,
 			ObjectStore:          plan.ObjectStore, ObjectStoreRate: plan.ObjectStoreRate,
 			HasHostPool:  plan.HostPool != nil,
-			GatewayZones: testbed.AssignGatewayZones(plan.Gateways, plan.Hosts),
-			Standby:      plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
+			GatewayZones: testbed.AssignGatewayZones(plan.Gateways, plan.Hosts), MaxDatagramRate: plan.MaxDatagramRate,
+			Standby: plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
 		},
 		Load: load.Config{
 			Seed: plan.Seed, ProbeInterval: probeInterval, WorkerCommand: config.WorkerCommand, StartWorker: testbed.StartClient, WorkerLog: clientLog,

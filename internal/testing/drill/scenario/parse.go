@@ -100,13 +100,14 @@ func (p *parser) parseScenario(root yamlfile.Value) *Scenario {
 				p.RecordError(v.Node.Line, "group_size is 4; valid values: 3, 5")
 			}
 		},
-		"expected_notice": func(v yamlfile.Value) { s.ExpectedNotice = p.parsePositiveDuration(v) },
-		"gateways":        func(v yamlfile.Value) { s.Gateways = p.ParseInteger(v, 1, MaxGatewayCount) },
-		"address_pools":   func(v yamlfile.Value) { s.AddressPools = p.ParseBoolean(v) },
-		"public_clients":  func(v yamlfile.Value) { s.PublicClients = p.ParseBoolean(v) },
-		"load_sample":     func(v yamlfile.Value) { s.LoadSample = p.ParseNumber(v, yamlfile.NewRealQuantity(0, 1)) },
-		"warmup":          func(v yamlfile.Value) { s.Warmup = p.parseDuration(v) },
-		"duration":        func(v yamlfile.Value) { s.Duration = p.parseDuration(v) },
+		"expected_notice":   func(v yamlfile.Value) { s.ExpectedNotice = p.parsePositiveDuration(v) },
+		"max_datagram_rate": func(v yamlfile.Value) { s.MaxDatagramRate = p.ParseInteger(v, 0, math.MaxInt32) },
+		"gateways":          func(v yamlfile.Value) { s.Gateways = p.ParseInteger(v, 1, MaxGatewayCount) },
+		"address_pools":     func(v yamlfile.Value) { s.AddressPools = p.ParseBoolean(v) },
+		"public_clients":    func(v yamlfile.Value) { s.PublicClients = p.ParseBoolean(v) },
+		"load_sample":       func(v yamlfile.Value) { s.LoadSample = p.ParseNumber(v, yamlfile.NewRealQuantity(0, 1)) },
+		"warmup":            func(v yamlfile.Value) { s.Warmup = p.parseDuration(v) },
+		"duration":          func(v yamlfile.Value) { s.Duration = p.parseDuration(v) },
 		"hosts": func(v yamlfile.Value) {
 			p.ParseList(v, MaxHostCount, func(item yamlfile.Value) {
 				group := newDefaultHostGroup(item.Node.Line)

@@ -31,6 +31,7 @@ type Plan struct {
 	Standby         bool
 	ObjectStore     bool
 	ObjectStoreRate int64
+	MaxDatagramRate int `json:",omitempty"`
 	ExpectedNotice  time.Duration
 	ZoneRTT         time.Duration
 	GroupSize       int
@@ -157,6 +158,7 @@ func (s *Scenario) Resolve() (*Plan, error) {
 		parser: parser{yamlfile.Parser{File: s.File}}, scenario: s,
 		hostCounts: map[string]int{}, groups: map[string]VMGroup{}, vmCounts: map[string]int{},
 	}
+	plan.MaxDatagramRate = s.MaxDatagramRate
 	if s.ObjectStoreRate > 0 {
 		plan.ObjectStoreRate = max(s.ObjectStoreRate/s.Scale, 1)
 	}

@@ -35,6 +35,8 @@ type Scenario struct {
 	ObjectStore bool
 	// ObjectStoreRate is the quota for the downloads of all hosts together, or zero for none.
 	ObjectStoreRate int64
+	// MaxDatagramRate is the setting of each gateway, or zero for none. It is not scaled.
+	MaxDatagramRate int
 	// ExpectedNotice is the agents' setting. Events may give another notice.
 	ExpectedNotice time.Duration
 	ZoneRTT        time.Duration

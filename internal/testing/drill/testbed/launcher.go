@@ -59,6 +59,8 @@ type ClusterConfig struct {
 	EnableFailpoints     bool
 	// GatewayZones holds the zones of the gateways that have one. Those also get the testbed's pool hook.
 	GatewayZones map[string]string
+	// MaxDatagramRate is the setting of each gateway, or zero for none.
+	MaxDatagramRate int
 	// HasHostPool makes the on-demand hosts the controllers of PoolMachines.
 	HasHostPool bool
 	// LogLevel is passed to the agents unless it is empty.
@@ -142,6 +144,9 @@ func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 // AddGateway implements Launcher.
 func (l *LocalLauncher) AddGateway(name string) (Node, error) {
 	arguments := []string{"gateway"}
+	if l.config.MaxDatagramRate != 0 {
+		arguments = append(arguments, "--max-datagram-rate", strconv.Itoa(l.config.MaxDatagramRate))
+	}
 	if zone := l.config.GatewayZones[name]; zone != "" {
 		hook, err := l.testbed.GetPoolHook()
 		if err != nil {
