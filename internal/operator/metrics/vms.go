@@ -12,6 +12,7 @@ import (
 func (a Agent) collectVMs(samples chan<- prometheus.Metric) {
 	// A VM can have an old instance beside a new one, and a deleted VM's name can be in use again.
 	isReported := map[string]bool{}
+	activities := a.Host.Supervisor.SampleActivity(0)
 	for _, instance := range a.Host.Supervisor.ListInstances() {
 		spec := instance.Record.Spec
 		if !instance.Running || isReported[spec.Name] {
@@ -27,8 +28,8 @@ func (a Agent) collectVMs(samples chan<- prometheus.Metric) {
 		if spec.Probe.Port != 0 {
 			sendFlag(samples, "evac_vm_probe_passing", "1 if the latest attempt of the probe passed.", instance.HasProbePassed, label...)
 		}
-		for _, sample := range a.Host.Supervisor.SampleActivity(instance.Key.VM) {
-			if sample.Epoch == instance.Key.Epoch {
+		for _, sample := range activities {
+			if sample.VM == instance.Key.VM && sample.Epoch == instance.Key.Epoch {
 				sendVMCounters(samples, sample.Total, label)
 			}
 		}
