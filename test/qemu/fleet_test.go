@@ -34,7 +34,7 @@ const (
   - name: db
     count: %d
     driver: qemu
-    image: debian
+    image: %s
     memory: %dMiB
     disk: %dMiB
     labels: {app: db}
@@ -43,7 +43,7 @@ const (
       kernel: debian.vmlinuz
       initramfs: debian.initramfs
       # The last two stages of cloud-init have no work here, and are slow under emulation.
-      append: console=ttyS0 root=/dev/vda quiet systemd.mask=cloud-config.service systemd.mask=cloud-final.service
+      append: console=ttyS0 root=/dev/vda quiet panic=1 systemd.mask=cloud-config.service systemd.mask=cloud-final.service
     probe: {port: 22, failure_timeout: 1m, start_timeout: 15m}
     dns_servers: [10.200.255.53]
     ssh_keys: [%s]
@@ -61,11 +61,14 @@ type debianGuest struct {
 	t       testing.TB
 	vm      *evacv1.VM
 	signer  ssh.Signer
+	dialSSH func() (net.Conn, error)
 	hostKey string
 	client  *ssh.Client
 	// PostgreSQL has acknowledged the rows from 1 to rowCount.
 	rowCount atomic.Int64
 	writeErr atomic.Pointer[error]
+	// writeEndTime is valid while writeErr is set.
+	writeEndTime time.Time
 }
 
 func (g *debianGuest) runCommand(command string) (string, error) {
@@ -91,12 +94,19 @@ func (g *debianGuest) requireOutput(command string) string {
 func (g *debianGuest) connect() {
 	g.t.Helper()
 	var hostKey string
-	config := &ssh.ClientConfig{User: "root", Auth: []ssh.AuthMethod{ssh.PublicKeys(g.signer)}, Timeout: time.Second, HostKeyCallback: func(_ string, _ net.Addr, key ssh.PublicKey) error {
+	config := &ssh.ClientConfig{User: "root", Auth: []ssh.AuthMethod{ssh.PublicKeys(g.signer)}, HostKeyCallback: func(_ string, _ net.Addr, key ssh.PublicKey) error {
 		hostKey = ssh.FingerprintSHA256(key)
 		return nil
 	}}
-	waitUntil(g.t, "VM "+g.vm.Spec.Name+" accepts the SSH key", func() (err error) {
-		g.client, err = ssh.Dial("tcp", net.JoinHostPort(g.vm.Address, "22"), config)
+	waitUntil(g.t, "VM "+g.vm.Spec.Name+" accepts the SSH key", func() error {
+		connection, err := g.dialSSH()
+		if err != nil {
+			return err
+		}
+		session, channels, requests, err := ssh.NewClientConn(connection, g.vm.Address, config)
+		if err == nil {
+			g.client = ssh.NewClient(session, channels, requests)
+		}
 		return err
 	})
 	if g.hostKey = cmp.Or(g.hostKey, hostKey); hostKey != g.hostKey {
@@ -106,6 +116,11 @@ func (g *debianGuest) connect() {
 		output, err := g.runCommand(psql + " -c 'select 1'")
 		return expect(err == nil, "%v: %s", err, output)
 	})
+}
+
+// createTable fails if the disk has the table already.
+func (g *debianGuest) createTable() {
+	g.requireOutput(psql + " -c 'create table entries (id int primary key, digest text)'")
 }
 
 // insertRows commits one row at a time, on one SSH session, until that fails.
@@ -127,7 +142,11 @@ func (g *debianGuest) insertRows() error {
 
 func (g *debianGuest) startWriter() {
 	g.writeErr.Store(nil)
-	go func() { g.writeErr.Store(new(g.insertRows())) }()
+	go func() {
+		err := g.insertRows()
+		g.writeEndTime = time.Now()
+		g.writeErr.Store(&err)
+	}()
 	g.requireProgress()
 }
 
@@ -182,41 +201,68 @@ func TestDebianFleet(t *testing.T) {
 	sandboxtest.RunLongTest(t, time.Hour, func() { runDebianFleet(t) })
 }
 
-func runDebianFleet(t *testing.T) {
+// debianFleet is six hosts in three zones, and an SSH key for their guests.
+type debianFleet struct {
+	*fixture
+	signer ssh.Signer
+}
+
+func startDebianFleet(t *testing.T) debianFleet {
 	t.Setenv("EVAC_QEMU_IMAGE_DIR", debianDirectory)
 	var hosts []scenario.Host
 	for _, name := range []string{apiHost, "a-1", "a-2", "b-1", "b-2", "c-1"} {
 		hosts = append(hosts, scenario.Host{Name: name, Zone: name[:1], MemoryBytes: 4 << 30, DiskBytes: 24 << 30, LinkBytesPerSecond: 10 * gigabit})
 	}
-	f := startHosts(t, testbed.ClusterConfig{Standby: true, ObjectStore: true}, hosts)
-	runTimed := func(arguments ...string) {
-		t.Helper()
-		start := time.Now()
-		output := f.runEvac(0, arguments...)
-		t.Logf("evac %s: %v\n%s", strings.Join(arguments, " "), time.Since(start).Round(time.Millisecond), output)
-	}
 	_, key, _ := ed25519.GenerateKey(nil)
 	signer, err := ssh.NewSignerFromKey(key)
 	requireNoError(t, err)
-	applyManifest := func(memoryMiB, diskMiB, cpuCount int) {
-		path := sandboxtest.GetTestPath("data/fleet.yaml")
-		publicKey := strings.TrimSpace(string(ssh.MarshalAuthorizedKey(signer.PublicKey())))
-		requireNoError(t, os.WriteFile(path, fmt.Appendf(nil, debianManifest, debianCount, memoryMiB, diskMiB, cpuCount, publicKey), 0o600))
-		runTimed("apply", "-f", path)
-	}
+	f := debianFleet{startHosts(t, testbed.ClusterConfig{Standby: true, ObjectStore: true, GatewayZones: map[string]string{gatewayName: "a"}}, hosts), signer}
+	f.runTimed(0, "image", "import", "debian", filepath.Join(debianDirectory, "debian.qcow2"))
+	return f
+}
 
-	runTimed("image", "import", "debian", filepath.Join(debianDirectory, "debian.qcow2"))
-	applyManifest(384, 1024, 1)
-	var guests []*debianGuest
+func (f debianFleet) runTimed(expectedStatus int, arguments ...string) {
+	f.t.Helper()
+	start := time.Now()
+	output := f.runEvac(expectedStatus, arguments...)
+	f.t.Logf("evac %s: %v\n%s", strings.Join(arguments, " "), time.Since(start).Round(time.Millisecond), output)
+}
+
+// writeManifest appends extraKeys to the entry, and returns the path.
+func (f debianFleet) writeManifest(image string, memoryMiB, diskMiB, cpuCount int, extraKeys string) string {
+	publicKey := strings.TrimSpace(string(ssh.MarshalAuthorizedKey(f.signer.PublicKey())))
+	return f.writeTestFile("data/fleet.yaml", fmt.Sprintf(debianManifest, debianCount, image, memoryMiB, diskMiB, cpuCount, publicKey)+extraKeys)
+}
+
+func (f debianFleet) waitForGuests(dialSSH func(*evacv1.VM) (net.Conn, error)) (guests []*debianGuest) {
 	for index := range debianCount {
-		guests = append(guests, &debianGuest{t: t, signer: signer, vm: f.waitForVM(fmt.Sprint("db-", index+1), "runs", isRunning)})
+		vm := f.waitForVM(fmt.Sprint("db-", index+1), "runs", isRunning)
+		guests = append(guests, &debianGuest{t: f.t, signer: f.signer, vm: vm, dialSSH: func() (net.Conn, error) { return dialSSH(vm) }})
 	}
+	return guests
+}
+
+// revokeHosts returns when the hosts are released and have crashed.
+func (f debianFleet) revokeHosts(names ...string) {
+	f.runTimed(0, append([]string{"host", "revoke", "--notice", "2m"}, names...)...)
+	for _, name := range names {
+		waitUntil(f.t, "host "+name+" is released", func() error { return expect(f.getHost(name).GetHost().GetReleased(), "it is not") })
+	}
+	requireNoError(f.t, f.testbed.Crash(names...))
+}
+
+func runDebianFleet(t *testing.T) {
+	f := startDebianFleet(t)
+	f.runTimed(0, "apply", "-f", f.writeManifest("debian", 384, 1024, 1, ""))
+	guests := f.waitForGuests(func(vm *evacv1.VM) (net.Conn, error) {
+		return net.DialTimeout("tcp", net.JoinHostPort(vm.Address, "22"), time.Second)
+	})
 	runConcurrently(t, "first boot", guests, func(g *debianGuest) {
 		f.waitForConsole(g.vm.Spec.Name, `(Cloud-init v\S* \S+ running 'init' )`)
 		g.connect()
 		g.requireOutput(fmt.Sprintf(`[ "$(hostname) $(cat /etc/greeting)" = "%s hello" ] && grep -r '^DNS=10.200.0.2 10.200.255.53$' /run/systemd/netif/leases`, g.vm.Spec.Name))
 		g.requireOutput("grep -w sse4_2 /proc/cpuinfo | grep -w aes | grep -vw avx")
-		g.requireOutput(psql + " -c 'create table entries (id int primary key, digest text)'")
+		g.createTable()
 		g.startWriter()
 	})
 	hostKeys := map[string]bool{}
@@ -227,10 +273,10 @@ func runDebianFleet(t *testing.T) {
 		t.Fatalf("the host keys are %v, expected %d", hostKeys, debianCount)
 	}
 
-	applyManifest(512, 1536, 2)
+	f.runTimed(0, "apply", "-f", f.writeManifest("debian", 512, 1536, 2, ""))
 	runConcurrently(t, "writes after the change", guests, (*debianGuest).requireProgress)
 	getMaxDownCount := watchPort(guests, "22")
-	runTimed("vm", "restart", "-l", "app=db", "--changed", "--max-unavailable", fmt.Sprint(batchSize), "--shutdown-timeout", "3m")
+	f.runTimed(0, "vm", "restart", "-l", "app=db", "--changed", "--max-unavailable", fmt.Sprint(batchSize), "--shutdown-timeout", "3m")
 	if downCount := getMaxDownCount(); downCount != batchSize {
 		t.Fatalf("at most %d VMs were down at once, expected %d", downCount, batchSize)
 	}
@@ -244,11 +290,7 @@ func runDebianFleet(t *testing.T) {
 		g.startWriter()
 	})
 
-	runTimed("host", "revoke", "a-1", "a-2", "--notice", "2m")
-	for _, name := range []string{"a-1", "a-2"} {
-		waitUntil(t, "host "+name+" is released", func() error { return expect(f.getHost(name).GetHost().GetReleased(), "it is not") })
-	}
-	requireNoError(t, f.testbed.Crash("a-1", "a-2"))
+	f.revokeHosts("a-1", "a-2")
 	runConcurrently(t, "writes after the wave", guests, (*debianGuest).requireProgress)
 
 	runConcurrently(t, "snapshot and restore", guests, func(g *debianGuest) {
