@@ -458,6 +458,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [The figures of version 1](performance/version-1-figures.md)
 - [The drills of version 2, run by run](performance/version-2-runs.md)
 - [Why `wave` collapsed with standby memory](performance/wave-overload.md)
+- [Where the time of a wave goes](performance/where-the-time-goes.md)
 
 ## Recovery
 

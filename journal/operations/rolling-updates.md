@@ -61,6 +61,13 @@ These ran once each on `evac dev up` with six hosts, on a shared machine with 32
 | Three QEMU guests without a probe, `max_unavailable` 3, an image of zeros | Exit status 1 after 68 s, including the boot of the former guest under TCG. One VM was touched. All three had their data and their public ports. |
 | The same with `max_unavailable` 0 and `max_surge` 1 | Exit status 1 after 35 s. Only the surge VM had the image. |
 
+`TestDebianFleetRollsDuringAWave` ran once at the same load, with ten emulated Debian guests whose clients wrote to PostgreSQL through published ports:
+
+| Step | Result |
+|---|---|
+| A new image, `max_unavailable` 5, `drain_timeout` 30 s. Two of six hosts were revoked while they had draining VMs. | 6 min 24 s. All ten VMs moved live, five of them during their drain. Each connection ended 35.5 to 38.1 s after its drain began, and every endpoint stayed. |
+| An unbootable image | Exit status 1 after 2 min 55 s, which include the drain and two boots. One VM was interrupted, and all ten had their former image and every acknowledged row. |
+
 Counting clients costs 20 to 27 ns for one packet in each direction (`BenchmarkClientTablePerPacketPair`, three runs at that load). The time of a rollout with a disk of real size was not measured.
 
 A review found that a second `evac apply` after `on_failure: keep` saw no difference, and exited with 0. It now requires such a VM to be ready.
