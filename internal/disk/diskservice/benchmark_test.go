@@ -1,10 +1,11 @@
-package blockstore
+package diskservice_test
 
 import (
 	"context"
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -26,6 +27,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/network/linksched"
@@ -33,11 +35,12 @@ import (
 	"evac/internal/network/transport"
 )
 
-// The benchmarks run three stores in one process, joined by encrypted connections over loopback TCP. Their files are
+// The benchmarks run three services in one process, joined by encrypted connections over loopback TCP. Their files are
 // under TMPDIR, so all of them share one device. docs/performance.md has the commands.
 
 const (
-	benchmarkSizeBytes = 100 << 30
+	benchmarkDisk      ids.VMID = 0xd15c
+	benchmarkSizeBytes          = 100 << 30
 	// randomWriteBytes is the part of the disk that random writes go to.
 	randomWriteBytes = 1 << 30
 )
@@ -49,9 +52,10 @@ var (
 )
 
 type benchmarkCluster struct {
-	b      *testing.B
-	hosts  []ids.HostID
-	stores []*Store
+	b        *testing.B
+	hosts    []ids.HostID
+	services []diskservice.Service
+	groups   []*multiraft.Node
 	// allowsRebuilds lets the controllers add replicas.
 	allowsRebuilds atomic.Bool
 	// objects is the object store of all hosts, or nil.
@@ -62,6 +66,9 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 	c, members, directory := &benchmarkCluster{b: b}, membership.NewStatic(), b.TempDir()
 	authority, err := pki.CreateAuthority(pki.Settings{})
 	requireNoError(b, err)
+	usesLog, err := diskservice.IsLogSelected()
+	requireNoError(b, err)
+	logger := slog.New(slog.DiscardHandler)
 	var addresses sync.Map
 	for _, name := range []string{"a", "b", "c"} {
 		host, err := multiraft.LoadHostID(vfs.Default, filepath.Join(directory, name, "groups"))
@@ -83,7 +90,7 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		b.Cleanup(monitor.Close)
 		groups, err := multiraft.Open(multiraft.Config{
 			FS: vfs.Default, Directory: filepath.Join(directory, name, "groups"), Transport: endpoint, Liveness: monitor,
-			Machines: map[ids.GroupKind]multiraft.Machine{ids.KindDisk: diskrecord.Type.GetMachine()}, Logger: newTestLogger(host),
+			Machines: map[ids.GroupKind]multiraft.Machine{ids.KindDisk: diskrecord.Type.GetMachine()}, Logger: logger,
 		})
 		requireNoError(b, err)
 		diskDirectory := filepath.Join(directory, name, "disks")
@@ -91,28 +98,28 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 			diskDirectory = filepath.Join(*targetDirectory, "evac-benchmark-"+host.String())
 			b.Cleanup(func() { requireNoError(b, os.RemoveAll(diskDirectory)) })
 		}
-		store, err := Open(Config{
-			FS: vfs.Default, Directory: diskDirectory, CapacityBytes: 4 * benchmarkSizeBytes, Logger: newTestLogger(host),
-			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host}),
+		service, err := diskservice.Open(diskservice.Config{
+			FS: vfs.Default, Directory: diskDirectory, CapacityBytes: 4 * benchmarkSizeBytes, Logger: logger,
+			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host, Role: membership.RoleAgent}),
 			GetObjectStore: c.objects.Load,
-			RankHosts: func(context.Context, placement.DiskRequest) []ids.HostID {
+			RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
 				if c.allowsRebuilds.Load() {
-					return c.hosts
+					return slices.DeleteFunc(slices.Clone(c.hosts), func(host ids.HostID) bool { return slices.Contains(request.Keep, host) })
 				}
 				return nil
 			},
-		})
+		}, usesLog)
 		requireNoError(b, err)
-		b.Cleanup(func() { requireNoError(b, errors.Join(store.Close(), groups.Close())) })
-		c.hosts, c.stores = append(c.hosts, host), append(c.stores, store)
+		b.Cleanup(func() { requireNoError(b, errors.Join(service.Close(), groups.Close())) })
+		c.hosts, c.services, c.groups = append(c.hosts, host), append(c.services, service), append(c.groups, groups)
 	}
 	return c
 }
 
 // createDisk returns a device on the first host for a new disk whose first dataBytes are written.
-func (c *benchmarkCluster) createDisk(disk ids.VMID, replicaCount int, dataBytes int64) *Device {
-	requireNoError(c.b, c.stores[0].CreateDisk(c.b.Context(), disk, benchmarkSizeBytes, c.hosts[:replicaCount]))
-	device, data := c.stores[0].Attach(disk, benchmarkSizeBytes, 1), makeRandomData(1<<20)
+func (c *benchmarkCluster) createDisk(disk ids.VMID, replicaCount int, dataBytes int64) diskservice.Device {
+	requireNoError(c.b, c.services[0].CreateDisk(c.b.Context(), disk, benchmarkSizeBytes, c.hosts[:replicaCount]))
+	device, data := c.services[0].Attach(disk, benchmarkSizeBytes, 1), makeRandomData(1<<20)
 	requireNoError(c.b, device.WaitUntilReady(c.b.Context()))
 	var writes errgroup.Group
 	writes.SetLimit(16)
@@ -123,19 +130,25 @@ func (c *benchmarkCluster) createDisk(disk ids.VMID, replicaCount int, dataBytes
 	return device
 }
 
+func requireNoError(b *testing.B, err error) {
+	if b.Helper(); err != nil {
+		b.Fatal(err)
+	}
+}
+
 func makeRandomData(length int) []byte {
 	data := make([]byte, length)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never fails.
 	return data
 }
 
-// rebuildThirdReplica returns the time from the addition of a replica to the disk of device until its promotion.
-func (c *benchmarkCluster) rebuildThirdReplica(device *Device, onStart func()) time.Duration {
+// rebuildThirdReplica returns the time from the addition of a replica to disk until it is complete.
+func (c *benchmarkCluster) rebuildThirdReplica(disk ids.VMID, onStart func()) time.Duration {
 	c.allowsRebuilds.Store(true)
 	defer c.allowsRebuilds.Store(false)
 	var start time.Time
 	for ; ; time.Sleep(time.Millisecond) {
-		record, _ := device.getState()
+		record, _, _ := diskrecord.Type.GetLocal(c.groups[0], disk)
 		if len(record.Replicas) == len(c.hosts) && start.IsZero() {
 			start = time.Now()
 			onStart()
@@ -184,7 +197,7 @@ func BenchmarkLocalSync(b *testing.B) {
 	file, err := os.Create(filepath.Join(b.TempDir(), "block"))
 	requireNoError(b, err)
 	defer file.Close()
-	data := makeBlock(1)
+	data := makeRandomData(blockSize)
 	measureOperations(b, 1, func(int64) error {
 		_, err := file.WriteAt(data, 0)
 		return errors.Join(err, syscall.Fdatasync(int(file.Fd())))
@@ -192,7 +205,7 @@ func BenchmarkLocalSync(b *testing.B) {
 }
 
 func BenchmarkRandomWrite(b *testing.B) {
-	device, data := startBenchmarkCluster(b).createDisk(testDisk, 3, randomWriteBytes), makeRandomData(blockSize)
+	device, data := startBenchmarkCluster(b).createDisk(benchmarkDisk, 3, randomWriteBytes), makeRandomData(blockSize)
 	for _, depth := range []int{1, 32, 256} {
 		b.Run(fmt.Sprint("depth=", depth), func(b *testing.B) {
 			measureOperations(b, depth, func(int64) error {
@@ -206,7 +219,7 @@ func BenchmarkRandomWrite(b *testing.B) {
 func BenchmarkSequentialWrite(b *testing.B) {
 	for _, requestBytes := range []int64{128 << 10, 1 << 20} {
 		b.Run(fmt.Sprintf("request=%dKiB", requestBytes>>10), func(b *testing.B) {
-			device, data := startBenchmarkCluster(b).createDisk(testDisk, 3, 0), makeRandomData(int(requestBytes))
+			device, data := startBenchmarkCluster(b).createDisk(benchmarkDisk, 3, 0), makeRandomData(int(requestBytes))
 			b.SetBytes(requestBytes)
 			measureOperations(b, 16, func(iteration int64) error {
 				return device.WriteAt(b.Context(), data, (iteration-1)*requestBytes%benchmarkSizeBytes)
@@ -222,10 +235,10 @@ func BenchmarkRebuild(b *testing.B) {
 	processorSeconds := 0.0
 	for disk := range ids.VMID(b.N) {
 		device := c.createDisk(disk+1, 2, dataBytes)
-		duration += c.rebuildThirdReplica(device, func() { processorSeconds -= runtimetune.GetProcessorTime().Seconds() })
+		duration += c.rebuildThirdReplica(disk+1, func() { processorSeconds -= runtimetune.GetProcessorTime().Seconds() })
 		processorSeconds += runtimetune.GetProcessorTime().Seconds()
 		device.Close()
-		requireNoError(b, c.stores[0].DeleteDisk(b.Context(), disk+1))
+		requireNoError(b, c.services[0].DeleteDisk(b.Context(), disk+1))
 	}
 	gigabytes := float64(int64(b.N)*dataBytes) / 1e9
 	b.ReportMetric(float64(duration)/float64(b.N), "ns/op")
@@ -234,7 +247,7 @@ func BenchmarkRebuild(b *testing.B) {
 }
 
 // startPacedWrites starts writeCount random writes every millisecond, whatever the latency of the others.
-func startPacedWrites(b *testing.B, device *Device, writeCount int) (stopWrites func() []time.Duration) {
+func startPacedWrites(b *testing.B, device diskservice.Device, writeCount int) (stopWrites func() []time.Duration) {
 	var (
 		mu        sync.Mutex
 		latencies []time.Duration
@@ -267,7 +280,7 @@ func startPacedWrites(b *testing.B, device *Device, writeCount int) (stopWrites 
 // BenchmarkWriteDuringRebuild writes to a disk that has replicas on the sources and on the target of another disk's rebuild.
 func BenchmarkWriteDuringRebuild(b *testing.B) {
 	c, dataBytes := startBenchmarkCluster(b), *rebuildGibibytes<<30
-	written := c.createDisk(testDisk, 3, randomWriteBytes)
+	written := c.createDisk(benchmarkDisk, 3, randomWriteBytes)
 	var quiet, loaded []time.Duration
 	var duration time.Duration
 	for disk := range ids.VMID(b.N) {
@@ -275,10 +288,10 @@ func BenchmarkWriteDuringRebuild(b *testing.B) {
 		stopWrites := startPacedWrites(b, written, 1)
 		time.Sleep(3 * time.Second)
 		quiet = append(quiet, stopWrites()...)
-		duration += c.rebuildThirdReplica(rebuilt, func() { stopWrites = startPacedWrites(b, written, 1) })
+		duration += c.rebuildThirdReplica(disk+1, func() { stopWrites = startPacedWrites(b, written, 1) })
 		loaded = append(loaded, stopWrites()...)
 		rebuilt.Close()
-		requireNoError(b, c.stores[0].DeleteDisk(b.Context(), disk+1))
+		requireNoError(b, c.services[0].DeleteDisk(b.Context(), disk+1))
 	}
 	b.ReportMetric(float64(duration)/float64(b.N), "ns/op")
 	b.ReportMetric(float64(int64(b.N)*dataBytes)/1e9/duration.Seconds(), "GB/s")
@@ -291,10 +304,10 @@ func BenchmarkWriteDuringCheckpoints(b *testing.B) {
 	for _, hasStore := range []bool{false, true} {
 		b.Run(fmt.Sprint("store=", hasStore), func(b *testing.B) {
 			c, bucket, peakBytes := startBenchmarkCluster(b), objectstoretest.NewBucket(), int64(0)
-			device := c.createDisk(testDisk, 3, randomWriteBytes)
+			device := c.createDisk(benchmarkDisk, 3, randomWriteBytes)
 			if hasStore {
 				c.objects.Store(bucket.OpenStore(nil))
-				for c.stores[0].GetCheckpointUsage().TailBytes > 0 {
+				for c.services[0].GetCheckpointUsage().TailBytes > 0 {
 					time.Sleep(100 * time.Millisecond)
 				}
 			}
@@ -318,9 +331,9 @@ func BenchmarkWriteDuringCheckpoints(b *testing.B) {
 
 func BenchmarkAttach(b *testing.B) {
 	c := startBenchmarkCluster(b)
-	c.createDisk(testDisk, 3, 0).Close()
+	c.createDisk(benchmarkDisk, 3, 0).Close()
 	measureOperations(b, 1, func(iteration int64) error {
-		device := c.stores[iteration%3].Attach(testDisk, benchmarkSizeBytes, ids.Epoch(1+iteration))
+		device := c.services[iteration%3].Attach(benchmarkDisk, benchmarkSizeBytes, ids.Epoch(1+iteration))
 		defer device.Close()
 		return device.WaitUntilReady(b.Context())
 	})
