@@ -33,7 +33,7 @@ func getCheckpointed(record diskrecord.Record) coverage.Set {
 	return coverage.NewDiskSet(coverage.Interval{Through: record.Checkpoints.GetUsableStamp()})
 }
 
-// newCheckpointSource returns a source whose offers omit the extents of a lost object, which it adds to f.objects.
+// newCheckpointSource returns a source whose offers omit the blocks of a lost object, which it adds to f.objects.
 func (f *Filler) newCheckpointSource(covered coverage.Set, priority objectstore.Priority) source {
 	fetch := func(ctx context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
 		offer := replicastore.Offer{End: coverage.EndOfDisk, SizeBytes: replicastore.BlockSize} // It answers for a lost manifest.
@@ -43,8 +43,9 @@ func (f *Filler) newCheckpointSource(covered coverage.Set, priority objectstore.
 		})
 		if objectstore.IsObjectLost(err) {
 			err = nil
-			first, end := request.GetExtentBounds(replicastore.MaxSizeBytes)
-			f.objects.addLostExtents(f.getRecord().Checkpoints.Latest.Version, first, min(end, offer.End/replicastore.ExtentBlockCount))
+			// A lost manifest also covered the blocks after the end of the disk, whose hole only a replica can then close.
+			first := request.Missing[0].First / replicastore.ExtentBlockCount * replicastore.ExtentBlockCount
+			f.objects.addLostBlocks(f.getRecord().Checkpoints.Latest.Version, first, offer.End)
 		}
 		return offer, err
 	}

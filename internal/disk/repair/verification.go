@@ -68,10 +68,10 @@ type objectFindings struct {
 	isVerified map[string]bool
 }
 
-func (o *objectFindings) addLostExtents(version uint64, first, end int64) {
+func (o *objectFindings) addLostBlocks(version uint64, first, end int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	blocks := coverage.NewSet(first*replicastore.ExtentBlockCount, end*replicastore.ExtentBlockCount, coverage.Interval{Through: coverage.MaxStamp})
+	blocks := coverage.NewSet(first, end, coverage.Interval{Through: coverage.MaxStamp})
 	o.lostBlocks, o.lostVersion = o.lostBlocks.Union(blocks), max(o.lostVersion, version)
 }
 
@@ -167,7 +167,7 @@ func (f *Filler) verifyObject(ctx context.Context, host ids.HostID, version uint
 	}
 	if isLost {
 		for _, span := range object.Spans {
-			f.objects.addLostExtents(version, span.First, span.End)
+			f.objects.addLostBlocks(version, span.First*replicastore.ExtentBlockCount, span.End*replicastore.ExtentBlockCount)
 		}
 	}
 	f.objects.markVerified(object.Name)
