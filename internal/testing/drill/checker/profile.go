@@ -33,6 +33,8 @@ type Wave struct {
 	// Moved ends when no VM needs any of the hosts, and Released when nothing does.
 	Moved    Milestone `json:"moved"`
 	Released Milestone `json:"released"`
+	// UnreleasedHostCount counts the hosts that were gone before their release. Their end stands for it in all times.
+	UnreleasedHostCount int `json:"unreleased_host_count"`
 	// ColdLimitSeconds is the limit of Moved if each host had to send all non-zero memory of its VMs.
 	ColdLimitSeconds float64 `json:"cold_limit_seconds"`
 	// Hosts are ordered by HostProfile.MovedSeconds, the last first.
@@ -162,6 +164,9 @@ func (c *checker) profileWave(revocations []*revocation, window interval, machin
 	for _, r := range revocations {
 		wave.Hosts = append(wave.Hosts, c.profileHost(r, window, machines))
 		moved, released, delays[r.host] = max(moved, r.evacuated), max(released, r.findReleaseTime()), r.notice.Sub(window.start).Seconds()
+		if r.findReleaseTime() == r.gone {
+			wave.UnreleasedHostCount++
+		}
 		wave.ColdLimitSeconds = max(wave.ColdLimitSeconds, delays[r.host]+divideOrZero(r.result.NonZeroBytes, r.host.LinkBytesPerSecond))
 	}
 	slices.SortStableFunc(wave.Hosts, func(a, b HostProfile) int { return cmp.Compare(b.MovedSeconds, a.MovedSeconds) })

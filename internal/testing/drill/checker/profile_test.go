@@ -69,8 +69,8 @@ func TestProfileCoversTheLargestWave(t *testing.T) {
 	for _, host := range []string{"c", "d"} {
 		r.Add(history.Fault{Time: convertSeconds(20), Action: history.ActionRevoke, Host: host, Deadline: convertSeconds(25)})
 	}
-	if wave := r.checkHistory().Profile.Wave; len(wave.Hosts) != 2 || wave.StartAtSeconds != 20 {
-		t.Errorf("the wave has %d hosts from %g s, expected 2 from 20 s", len(wave.Hosts), wave.StartAtSeconds)
+	if wave := r.checkHistory().Profile.Wave; len(wave.Hosts) != 2 || wave.UnreleasedHostCount != 2 || wave.StartAtSeconds != 20 {
+		t.Errorf("the wave has %d hosts, %d unreleased, from %g s, expected 2 unreleased ones from 20 s", len(wave.Hosts), wave.UnreleasedHostCount, wave.StartAtSeconds)
 	}
 }
 

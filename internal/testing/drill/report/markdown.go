@@ -77,7 +77,8 @@ func WriteMarkdown(output io.Writer, r *checker.Result) error {
 func (w markdownWriter) writeLimits(wave *checker.Wave) {
 	w.startTable("The wave and its limit", fmt.Sprintf("Seconds from the first of %d notices. The link limit is the busiest host's bulk bytes over its link rate, "+
 		"plus the delay of its notice: memory for the first row, memory and disks for the second. Copies of all non-zero memory would need %s s. "+
-		"The CPU limit is the busiest machine's CPU time above that of the warm-up, over the CPUs that were idle then.", len(wave.Hosts), formatNumber(wave.ColdLimitSeconds)),
+		"The CPU limit is the busiest machine's CPU time above that of the warm-up, over the CPUs that were idle then. "+
+		"Hosts that ended unreleased, and count as released at their end: %d.", len(wave.Hosts), formatNumber(wave.ColdLimitSeconds), wave.UnreleasedHostCount),
 		"Until", "Measured", "Link limit", "CPU limit", "Measured over the higher limit")
 	for index, m := range []checker.Milestone{wave.Moved, wave.Released} {
 		ratio := notMeasured
