@@ -8578,6 +8578,7 @@ type SetFailpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "precopy", "cutover" and "postcopy" hold the next outgoing migration that reaches the phase.
 	// "stale-instance" keeps instances that have lost ownership running, so that fences are hit.
+	// "unprobed" keeps every outgoing migration in pre-copy, for at most 5 s, while its VM is not among exempt_vms.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// False disarms the failpoint and releases what it holds.
 	Armed bool `protobuf:"varint,2,opt,name=armed,proto3" json:"armed,omitempty"`
@@ -8585,7 +8586,9 @@ type SetFailpointRequest struct {
 	Vm          string   `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	TargetHosts []string `protobuf:"bytes,4,rep,name=target_hosts,json=targetHosts,proto3" json:"target_hosts,omitempty"`
 	// Each hold ends after this time at the latest.
-	MaxHold       *durationpb.Duration `protobuf:"bytes,5,opt,name=max_hold,json=maxHold,proto3" json:"max_hold,omitempty"`
+	MaxHold *durationpb.Duration `protobuf:"bytes,5,opt,name=max_hold,json=maxHold,proto3" json:"max_hold,omitempty"`
+	// The VMs to which the failpoint does not apply.
+	ExemptVms     []string `protobuf:"bytes,6,rep,name=exempt_vms,json=exemptVms,proto3" json:"exempt_vms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8651,6 +8654,13 @@ func (x *SetFailpointRequest) GetTargetHosts() []string {
 func (x *SetFailpointRequest) GetMaxHold() *durationpb.Duration {
 	if x != nil {
 		return x.MaxHold
+	}
+	return nil
+}
+
+func (x *SetFailpointRequest) GetExemptVms() []string {
+	if x != nil {
+		return x.ExemptVms
 	}
 	return nil
 }
@@ -12048,13 +12058,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12<\n" +
 	"\x1aunavailable_catalog_shards\x18\x1e \x03(\x05R\x18unavailableCatalogShards\x12.\n" +
-	"\x13expired_event_count\x18\x1f \x01(\x04R\x11expiredEventCount\"\xa8\x01\n" +
+	"\x13expired_event_count\x18\x1f \x01(\x04R\x11expiredEventCount\"\xc7\x01\n" +
 	"\x13SetFailpointRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05armed\x18\x02 \x01(\bR\x05armed\x12\x0e\n" +
 	"\x02vm\x18\x03 \x01(\tR\x02vm\x12!\n" +
 	"\ftarget_hosts\x18\x04 \x03(\tR\vtargetHosts\x124\n" +
-	"\bmax_hold\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\amaxHold\"\x16\n" +
+	"\bmax_hold\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\amaxHold\x12\x1d\n" +
+	"\n" +
+	"exempt_vms\x18\x06 \x03(\tR\texemptVms\"\x16\n" +
 	"\x14SetFailpointResponse\"h\n" +
 	"\x10SnapshotSchedule\x125\n" +
 	"\binterval\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1d\n" +

@@ -20,6 +20,8 @@ const (
 	Cutover       Name = "cutover"
 	Postcopy      Name = "postcopy"
 	StaleInstance Name = "stale-instance"
+	// Unprobed prolongs the pre-copy of every migration, so that a drill can start its probe before the cutover.
+	Unprobed Name = "unprobed"
 	// Seeding holds nothing. It lifts the pacing of checkpoint uploads while a drill has lifted its link caps.
 	Seeding Name = "seeding"
 	// StorageDelay holds every sync in the file system of WrapFS.
@@ -33,8 +35,14 @@ const defaultMaxHold = 10 * time.Second
 // Rule restricts what an armed point holds. Empty fields match everything.
 type Rule struct {
 	VM          string
+	ExemptVMs   []string
 	TargetHosts []string
 	MaxHold     time.Duration
+}
+
+func (r Rule) matchesMigration(vm, targetHost string) bool {
+	matchesVM := (r.VM == "" || r.VM == vm) && !slices.Contains(r.ExemptVMs, vm)
+	return matchesVM && (len(r.TargetHosts) == 0 || slices.Contains(r.TargetHosts, targetHost))
 }
 
 type armedPoint struct {
@@ -51,7 +59,7 @@ type Set struct {
 
 // Configure releases what the point holds, and arms it again if rule is not nil.
 func (s *Set) Configure(name Name, rule *Rule) error {
-	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance, Seeding, StorageDelay, DiskFill}; !slices.Contains(names, name) {
+	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance, Unprobed, Seeding, StorageDelay, DiskFill}; !slices.Contains(names, name) {
 		return fmt.Errorf("failpoint %.40q is not one of %v", name, names)
 	}
 	s.mu.Lock()
@@ -104,8 +112,7 @@ func (s *Set) findPoint(name Name, vm, targetHost string, isUsed bool) *armedPoi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	point, ok := s.points[name]
-	if !ok || point.used || (point.rule.VM != "" && point.rule.VM != vm) ||
-		(len(point.rule.TargetHosts) > 0 && !slices.Contains(point.rule.TargetHosts, targetHost)) {
+	if !ok || point.used || !point.rule.matchesMigration(vm, targetHost) {
 		return nil
 	}
 	point.used = isUsed && !slices.Contains([]Name{StaleInstance, StorageDelay, DiskFill}, name)

@@ -143,7 +143,7 @@ func (o *outgoingMigration) awaitCommit() {
 func (o *outgoingMigration) runPrecopy(*lifecycle.Event) error {
 	o.holdAt(o.handoffCtx, failpoint.Precopy)
 	if o.Failpoints != nil {
-		return o.precopyUntilTurn(o.runPrecopyUntilFailpoint)
+		return o.precopyUntilTurn(o.precopyUntilProbed)
 	}
 	return o.precopyUntilTurn(func() error { return o.sender.Precopy(o.handoffCtx) })
 }

@@ -195,7 +195,7 @@ func (s *Server) SetFailpoint(_ context.Context, request *evacv1.SetFailpointReq
 	}
 	var rule *failpoint.Rule
 	if request.Armed {
-		rule = &failpoint.Rule{VM: request.Vm, TargetHosts: request.TargetHosts, MaxHold: request.MaxHold.AsDuration()}
+		rule = &failpoint.Rule{VM: request.Vm, ExemptVMs: request.ExemptVms, TargetHosts: request.TargetHosts, MaxHold: request.MaxHold.AsDuration()}
 	}
 	if err := s.Failpoints.Configure(failpoint.Name(request.Name), rule); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

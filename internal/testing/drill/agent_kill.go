@@ -20,9 +20,7 @@ func (r *runner) killAgents(ctx context.Context, s *step, nodes []*node) error {
 	}
 	r.endFaultLater(ctx, s, func() error {
 		for _, n := range nodes {
-			n.failpointMu.Lock()
-			clear(n.armedPhases)
-			n.failpointMu.Unlock()
+			n.forgetFailpoints()
 		}
 		r.announceFaults(nodes, history.Fault{Action: history.ActionRepair, Detail: fault.Action})
 		err := restart()

@@ -70,9 +70,7 @@ func (r *runner) restartNodes(ctx context.Context, s *step, nodes []*node) error
 		}
 	}
 	err := workqueue.RunForEach(nodes, func(n *node) error {
-		n.failpointMu.Lock()
-		clear(n.armedPhases)
-		n.failpointMu.Unlock()
+		n.forgetFailpoints()
 		switch s.Disk {
 		case scenario.DiskEmpty:
 			return r.testbed.EraseData(n.name)

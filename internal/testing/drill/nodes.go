@@ -53,10 +53,20 @@ type node struct {
 
 	// launchMu orders the starts of a crash loop and the reclaim.
 	launchMu sync.Mutex
-	// failpointMu guards armedPhases and is held across the calls that change it.
+	// failpointMu guards the fields below and is held across the calls that change them.
 	failpointMu sync.Mutex
 	// armedPhases maps each armed migration failpoint to the VM that it is restricted to.
 	armedPhases map[scenario.Phase]string
+	// probeRequest is the state of probeFailpoint, or nil if that is unknown.
+	probeRequest *evacv1.SetFailpointRequest
+}
+
+// forgetFailpoints must follow the end of the node's agent.
+func (n *node) forgetFailpoints() {
+	n.failpointMu.Lock()
+	defer n.failpointMu.Unlock()
+	clear(n.armedPhases)
+	n.probeRequest = nil
 }
 
 // notice is the revocation of one host.

@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -56,8 +55,7 @@ func (r *runner) startObservers(ctx context.Context) {
 			r.progress.printEvents(events)
 		}
 	})
-	probedVMs := map[string]bool{}
-	repeat(evacuationPollInterval, func() { probedVMs = r.updateProbes(ctx, probedVMs) })
+	repeat(evacuationPollInterval, func() { r.updateProbes(ctx) })
 	repeat(statusInterval, func() { r.progress.showStatus(r.formatStatus()) })
 }
 
@@ -70,6 +68,7 @@ func (r *runner) pollNode(ctx context.Context, n *node) {
 		startTime := time.Now()
 		if status, err := r.recordHostStatus(ctx, n); err == nil && !n.isGateway {
 			r.handleMigrations(ctx, n, status.Host.GetMigrations())
+			r.updateProbeFailpoint(ctx, n)
 		}
 		select {
 		case <-ctx.Done():
@@ -215,31 +214,4 @@ func (r *runner) recordUsages(hosts []*node) ([]history.HostUsage, error) {
 	usages, err := r.testbed.GetUsages(getNames(hosts))
 	appendRecords(r.history, usages)
 	return usages, err
-}
-
-// updateProbes probes the VMs that are migrating, about to, or on a host with a notice or a partial fault,
-// stops the other probes of previous, and returns the new set.
-func (r *runner) updateProbes(ctx context.Context, previous map[string]bool) map[string]bool {
-	current := map[string]bool{}
-	r.mu.Lock()
-	for _, n := range r.nodes {
-		for _, migration := range n.status.GetHost().GetMigrations() {
-			current[migration.Vm] = true
-		}
-		for _, name := range n.status.GetHost().GetAnnouncedMoves() {
-			current[name] = true
-		}
-		if n.notice != nil || n.partialFaultCount > 0 {
-			for _, instance := range n.status.GetDetail().GetInstances() {
-				current[instance.Vm] = true
-			}
-		}
-	}
-	r.mu.Unlock()
-	maps.DeleteFunc(previous, func(name string, _ bool) bool { return current[name] })
-	r.activateLoads(ctx, slices.Collect(maps.Keys(current)))
-	r.generator.StopProbes(slices.Collect(maps.Keys(previous))...)
-	// The checker reports a migration that has no probe.
-	_ = r.generator.StartProbes(ctx, slices.Collect(maps.Keys(current))...)
-	return current
 }

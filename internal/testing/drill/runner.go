@@ -76,6 +76,8 @@ type runner struct {
 	hasStarted bool
 	waiters    []*phaseWaiter
 	vms        map[string]*vmState
+	// probedVMs holds the VMs whose probes updateProbes has started.
+	probedVMs map[string]bool
 }
 
 // Run runs the plan and writes its history. It must be called inside a sandbox of package testbed.
