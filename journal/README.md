@@ -531,6 +531,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Model checking of the handoff, route leases and the replica set](testing/model-checking.md)
 - [A VM left before its host was erased](testing/move-before-the-erasure.md)
 - [The drill on several machines](testing/multi-machine-drill.md)
+- [Probing every cutover](testing/probing-every-cutover.md)
 - [Two tests that passed without their fixes](testing/replica-test-sensitivity.md)
 - [The simulation rejected a restart after a lost disk](testing/restart-check-at-lost-disk.md)
 - [A restarting VM that was no Prometheus target](testing/restarting-prometheus-target.md)

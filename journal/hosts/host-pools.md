@@ -37,7 +37,7 @@ Three hosts were revoked within 6 s while spot was empty, one more than the head
 One run of the half-hour drill `host-pools`, on the same busy machine: 33 notices for a fleet of five hosts, five minutes without spot capacity, and a crashed controller. All 105 moves off revoked hosts were live, with
 a pause of 83 ms at p99. A launch request followed each notice within 1 s. At most 9 of the permitted 14 instances ran, the five terminated hosts held nothing, and the pool ended on five spot hosts.
 **The verdict was still a failure:** no probe covered the cutovers of two of 170 migrations. Each was the first move of a drain that the controller had started. The drill starts probes ahead of its own
-notices, but learns of such a drain only by polling. It needs to probe the VMs of every host that may be drained.
+notices, but learns of such a drain only by polling. [A failpoint](../testing/probing-every-cutover.md) now closes that gap. The half hour has not been repeated.
 
 Three seeds of the simulated half hour passed, and took 8 to 9 minutes each on that machine. When they ran, the test did not yet check that a reclaimed host ends without guests.
 

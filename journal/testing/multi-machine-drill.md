@@ -79,3 +79,36 @@ The revoked target needed 19.0 and 6.9 s, and the first four hosts 2.6 to 7.8 s.
 a second before took 1.5 and 2.7 s each, one after the other; in the first run at least three of the last six had just arrived. A VM that lands on the holder of
 its standby copy has used that copy up, so all of its memory crosses the link. The former source still has those pages and an idle link. Keeping them there as a
 copy until its release would remove the case. It is not built.
+
+## Routing by pool
+
+Each machine's client namespace is a router, and a gateway's hook reaches only that of its own machine. So the hooks were off, and every agent exchanged
+packets with every gateway.
+
+| Option | Why not, or why |
+|---|---|
+| Static routes from the plan | They would not follow a failover, and would not test the claims. |
+| Routes from `ListAddressPools` | They would follow what the cluster says, not what the hooks did. |
+| A hook that calls the coordinator | It is not the shipped hook. |
+| **Relay the routes that the shipped hook sets** | The gateway's machine sees them through netlink. The coordinator passes them to all routers in one order. |
+
+Routes to other machines apply only to a machine's own clients. Otherwise a crashed gateway's machine would send packets to its fallback, and that one
+back, until the pool is claimed. A VM's clients run beside the gateway that has its pool when the load starts, so they cross no tunnel.
+
+Pools concentrate the load of a wave. With one gateway for each of three zones and four notices in one of them, that zone's gateway went from 2,200 to
+6,800 datagrams a second, and the others stayed below 2,200. In `ferrowood` the probes of about 700 VMs then pass 4 machines instead of 12.
+
+## Measuring where the time goes
+
+A full run is too expensive to repeat for a missing figure, and its history too large to copy, so the report has to hold the whole analysis.
+
+| Source | Why not, or why |
+|---|---|
+| A cgroup for each host | It would outlive a killed sandbox. |
+| Delay accounting, for the time on disk | It is off by default, and its switch belongs to the whole machine. |
+| The agents' metrics | They do not show time in the run queue. |
+| **`/proc`, with the existing polls** | `schedstat` gives CPU and run-queue time by thread. A thread in uninterruptible sleep stands for the disk, which also counts some kernel locks. |
+
+An agent sends, computes and waits at once, so shares that sum to 100% need an order: the link first, then the CPU, the run queue and the disk. The rest
+goes to what the host's status shows as unfinished. Computing is therefore understated while the link is full, and run-queue time overstated
+when several threads wait together. The link limit takes the bytes that were sent as necessary, so it does not show waste such as an aborted migration.
