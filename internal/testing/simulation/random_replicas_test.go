@@ -119,9 +119,27 @@ func (a *aimedFaults) drawHolder(listHolders func(diskrecord.Record) []ids.HostI
 	return nil
 }
 
+// receivesWrites reports whether host is a member of the open log, or else has a replica.
+func receivesWrites(record diskrecord.Record, host ids.HostID) bool {
+	return record.Log.HasMember(host) || !record.Log.IsOpen() && record.HasReplica(host)
+}
+
+// listTailHolders returns the incomplete members of a log that has fewer than two complete ones.
+func listTailHolders(record diskrecord.Record) []ids.HostID {
+	if !record.Log.IsEnabled {
+		return record.ListTailHolders()
+	}
+	members := slices.DeleteFunc(record.ListHosts(), func(host ids.HostID) bool { return !record.Log.HasMember(host) })
+	incomplete := slices.DeleteFunc(slices.Clone(members), func(host ids.HostID) bool { return slices.Contains(record.ListCompleteHosts(), host) })
+	if len(members)-len(incomplete) >= diskrecord.MinCopyCount {
+		return nil
+	}
+	return incomplete
+}
+
 // takeStep begins or ends a fault. It prefers the states in which a merge is the disk's second copy.
 func (a *aimedFaults) takeStep() {
-	tailHolder, holder := a.drawHolder(diskrecord.Record.ListTailHolders), a.drawHolder(diskrecord.Record.ListCompleteHosts)
+	tailHolder, holder := a.drawHolder(listTailHolders), a.drawHolder(diskrecord.Record.ListCompleteHosts)
 	if a.drawOneIn(5) {
 		holder = a.drawHolder(diskrecord.Record.ListHosts)
 	}
@@ -149,12 +167,12 @@ func (a *aimedFaults) endFault() {
 	host := a.faulty[index]
 	a.faulty = slices.Delete(a.faulty, index, index+1)
 	a.faults[host].end(host)
-	a.waitForMembership(host, !a.getLatestDiskRecord(a.disk).HasReplica(host.GetID()), a.drawDuration(12*time.Second))
+	a.waitForMembership(host, !receivesWrites(a.getLatestDiskRecord(a.disk), host.GetID()), a.drawDuration(12*time.Second))
 }
 
 // waitForMembership returns a short, random time after the record's membership of host is isMember, or after timeout.
 func (a *aimedFaults) waitForMembership(host *Host, isMember bool, timeout time.Duration) {
-	for start := time.Now(); time.Since(start) < timeout && a.getLatestDiskRecord(a.disk).HasReplica(host.GetID()) != isMember; {
+	for start := time.Now(); time.Since(start) < timeout && receivesWrites(a.getLatestDiskRecord(a.disk), host.GetID()) != isMember; {
 		time.Sleep(recordPollInterval)
 	}
 	time.Sleep(a.drawDuration(drawElement(a.episode, []time.Duration{time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second})))
@@ -174,7 +192,7 @@ func (c *Cluster) getLatestDiskRecord(disk ids.VMID) (latest diskrecord.Record) 
 
 // waitUntilDisksUsable fails the test fatally if a disk completes no request within ConvergenceTimeout, although the running
 // hosts together store every acknowledged block. An operator runs `evac recover` only if a group of the VM stays without a leader,
-// and `evac vm recover` only if every running complete replica and tail holder has restarted, because any of them may have been
+// and `evac vm recover` only if every running member of the log has restarted, because any of them may have been
 // rolled back. Neither may lose a write.
 func (e *episode) waitUntilDisksUsable() {
 	e.t.Helper()
@@ -200,9 +218,9 @@ func (e *episode) waitUntilDisksUsable() {
 			if block, isMissing := findMissingBlock(copies, disk); isMissing {
 				e.RequireNoError(fmt.Errorf("after one crash no running host stores value %v of block %d of disk %s: %+v", disk.blocks[block].current, block, id, record))
 			}
-			hasTrustedHolder := slices.ContainsFunc(append(record.ListCompleteHosts(), record.ListTailHolders()...), func(holder ids.HostID) bool {
+			hasTrustedHolder := slices.ContainsFunc(append(record.ListCompleteHosts(), listTailHolders(record)...), func(holder ids.HostID) bool {
 				p := snapshot.processes[holder]
-				return p != nil && !e.hasRestarted(p.host)
+				return p != nil && !e.hasRestarted(p.host) && receivesWrites(record, holder)
 			})
 			if _, isRecovered := recovered[id]; !hasTrustedHolder && !isRecovered {
 				if slices.ContainsFunc(catalog.ListGroups(), lacksLeader) {
