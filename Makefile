@@ -2,13 +2,32 @@
 GOLANGCI_LINT_VERSION := v2.13.2
 GOLANGCI_LINT := .tools/golangci-lint
 # Network namespaces, TUN devices and traffic control need root.
-SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI,RAPID_SEED env "PATH=$$PATH")
+SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI,GOFLAGS,RAPID_SEED env "PATH=$$PATH")
 # The seed of the property tests. RAPID_SEED=0 selects a random one.
 export RAPID_SEED ?= 1
-SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
-SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
+# With this flag all checkouts share the build cache.
+export GOFLAGS += -trimpath
 
-.PHONY: build demo check test lint unit-test simulation-test scripted-simulation-test random-simulation-test model-test cluster-test known-bugs-test aws-test pause-benchmark test-packages generate release clean
+# These packages only analyze the source code, so they run without the race detector.
+SOURCE_TEST_PACKAGES := $(addprefix evac/test/,docs layers mutations removals schema)
+# The tests of these packages use no socket, child process or timeout in real time, so they run on the replayable runtime.
+REPLAYABLE_PACKAGES := $(addprefix evac/internal/,\
+	$(addprefix cluster/,catalog clusterversion liveness multiraft placement) \
+	$(addprefix control/,backup evacuation supervisor) \
+	$(addprefix disk/,conversion diskservice repair replicaserver replicastore vmhead) \
+	$(addprefix memory/,bulkbudget standby streammigration) \
+	$(addprefix network/,datagram linksched) \
+	$(addprefix operator/,problems webhook) \
+	$(addprefix route/,gateway/poolclaim routelease))
+REAL_TIME_PACKAGES = $(filter-out %/simulation $(SOURCE_TEST_PACKAGES) $(REPLAYABLE_PACKAGES),$(shell go list ./...))
+SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(REAL_TIME_PACKAGES) | awk '/ .*racetest/ { print $$1 }')
+# Under the race detector a simulation takes ten times as long, so only one test of each kind runs that way.
+RACE_SIMULATIONS := CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown
+SHARED_JOBS := --jobs $(shell echo $$((2 + $$(nproc) / 4))) --output-sync
+
+.PHONY: build demo check test shared-cpu-test lint source-test unit-test replayable-unit-test real-time-unit-test simulation-test \
+	scripted-simulation-test race-simulation-test random-simulation-test model-test cluster-test known-bugs-test aws-test pause-benchmark \
+	test-packages cluster-test-programs real-time-test-builds generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -20,45 +39,63 @@ demo: build
 check: lint
 	go test $(filter-out %/simulation,$(shell go list ./...))
 
-# Lint, simulations and models do not depend on real time, so they share the machine.
+# The stages run one after the other, and each also after a failure of an earlier one.
 test:
-	$(MAKE) --jobs 3 --output-sync lint simulation-test model-test
-	$(MAKE) unit-test cluster-test
+	$(MAKE) --jobs 1 --keep-going shared-cpu-test real-time-unit-test cluster-test
+
+# None of these depends on real time, so they share the machine. The last two prepare the later stages.
+shared-cpu-test:
+	$(MAKE) $(SHARED_JOBS) --keep-going model-test replayable-unit-test simulation-test lint source-test cluster-test-programs real-time-test-builds
 
 lint: $(GOLANGCI_LINT)
 	@unformatted=$$(gofmt -l api cmd internal test); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
 	go vet -tags cluster ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags cluster ./...
 
-unit-test: test-packages
-	$(SUDO) go test -race -timeout 15m $(filter-out $(SINGLE_THREAD_PACKAGES),$(shell go list ./...))
-	$(SUDO) go test -race -timeout 15m $(SEPARATE_PROCESSES) $(filter-out %/simulation,$(SINGLE_THREAD_PACKAGES))
+source-test:
+	go test -count 1 $(SOURCE_TEST_PACKAGES)
 
-simulation-test: scripted-simulation-test random-simulation-test
+unit-test: source-test replayable-unit-test real-time-unit-test
 
-# Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
-# each kind runs that way.
-scripted-simulation-test: .tools/simulation
-	scripts/run-scripted-simulations .tools/simulation .tools/failed-tests
-	go test -race -timeout 20m $(SEPARATE_PROCESSES) ./internal/testing/simulation -run \
-		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
+replayable-unit-test: test-packages
+	scripts/run-replayable-race-tests . $(REPLAYABLE_PACKAGES)
+
+real-time-unit-test: test-packages
+	$(SUDO) go test -race -vet off -count 1 -timeout 15m $(filter-out $(SINGLE_THREAD_PACKAGES),$(REAL_TIME_PACKAGES))
+	$(SUDO) go test -race -vet off -count 1 -timeout 15m -exec $(CURDIR)/scripts/run-tests-separately $(SINGLE_THREAD_PACKAGES)
+
+real-time-test-builds: test-packages
+	go list -race -test -export $(REAL_TIME_PACKAGES) >/dev/null
+	go list -tags cluster -test -export ./test/... >/dev/null
+	CGO_ENABLED=0 go list -export ./cmd/... >/dev/null
+
+simulation-test: scripted-simulation-test random-simulation-test race-simulation-test
 
 .tools/simulation: test-packages
 	scripts/build-replayable-simulation $@
 
+scripted-simulation-test: .tools/simulation
+	scripts/run-scripted-simulations $< .tools/failed-tests >.tools/scripted.txt || { grep -v ' passed: ' .tools/scripted.txt; exit 1; }
+	@echo "$$(wc -l <.tools/scripted.txt) scripted simulations passed"
+
 random-simulation-test: .tools/simulation
-	scripts/run-simulation .tools/simulation .tools/failed-seeds 1 200 >.tools/seeds.txt || { cat .tools/seeds.txt; exit 1; }
+	scripts/run-simulation $< .tools/failed-seeds 1 200 >.tools/seeds.txt || { grep -v ' passed: ' .tools/seeds.txt; exit 1; }
 	@echo "200 seeds passed; each repeated seed must have the same log"
-	! scripts/run-simulation .tools/simulation .tools/failed-seeds 1 16 | grep -vxFf .tools/seeds.txt
+	! scripts/run-simulation $< .tools/failed-seeds 1 16 | grep -vxFf .tools/seeds.txt
+
+race-simulation-test: test-packages
+	scripts/run-replayable-race-tests '$(RACE_SIMULATIONS)' ./internal/testing/simulation
 
 model-test: test-packages
-	go test -tags cluster -count 1 -p 1 -timeout 30m ./test/models/...
+	go test -tags cluster -count 1 -timeout 30m ./test/models/...
 
-# These tests start real clusters in network namespaces.
-# One package runs at a time, because each of them uses all the cores of a small machine.
-cluster-test: test-packages
+cluster-test: cluster-test-programs
+	$(SUDO) scripts/run-cluster-tests
+
+cluster-test-programs: test-packages
 	scripts/install-seaweedfs .tools/seaweedfs
-	$(SUDO) go test -tags cluster -count 1 -p 1 -timeout 30m $(shell go list -tags cluster ./test/... | grep -v /test/models)
+	$(SUDO) scripts/install-qemu
+	$(SUDO) scripts/build-test-guest
 
 # Each script shows an open bug on a real cluster, and waits for minutes to do so. They also need python3 and loop devices.
 known-bugs-test: build test-packages

@@ -137,7 +137,7 @@ var configurations = []configuration{
 }
 
 func TestModels(t *testing.T) {
-	memory := semaphore.NewWeighted(totalMemoryMiB)
+	memory := semaphore.NewWeighted(computeTotalMemoryMiB(t))
 	var searches sync.WaitGroup
 	defer searches.Wait()
 	// The complete searches are the longest, so each starts before the weakened ones.

@@ -12,18 +12,26 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
-const (
-	// totalMemoryMiB bounds the sum of the memory limits of concurrent searches.
-	totalMemoryMiB = 4000
-	maxSearchDepth = 20000
-)
+const maxSearchDepth = 20000
 
 var (
 	errorCountPattern = regexp.MustCompile(`errors: (\d+)`)
 	stateCountPattern = regexp.MustCompile(`([0-9.e+]+) states, stored`)
 )
+
+// computeTotalMemoryMiB returns the bound on the sum of the memory limits of concurrent searches: a sixth of the
+// machine's memory, and at least 4000 MiB.
+func computeTotalMemoryMiB(t *testing.T) int64 {
+	var info unix.Sysinfo_t
+	if err := unix.Sysinfo(&info); err != nil {
+		t.Fatal(err)
+	}
+	return max(4000, int64(info.Totalram)*int64(info.Unit)>>20/6)
+}
 
 // search is one run of the verifier.
 type search struct {
