@@ -35,7 +35,7 @@ var mutations = []mutation{
 	},
 	{
 		"trust-one-restarted-member", "disk/diskpeers/statuses.go",
-		"answerCount >= min(len(log.Members), diskrecord.MinCopyCount)", "answerCount >= min(len(log.Members), 1)", takeoverPackage, "",
+		"len(heads) >= min(len(log.Members), diskrecord.MinCopyCount)", "len(heads) >= min(len(log.Members), 1)", takeoverPackage, "",
 	},
 	{
 		"ignore-incarnation-in-acknowledgement", "disk/diskprotocol/append.go",
@@ -112,7 +112,14 @@ var mutations = []mutation{
 	},
 	{
 		"trust-member-before-limit", "disk/diskpeers/statuses.go",
-		"log.HasCommitLimit && !head.IsBefore(log.CommitLimit)", "log.HasCommitLimit", takeoverPackage, "",
+		"log.HasCommitLimit && !furthest.IsBefore(log.CommitLimit)", "log.HasCommitLimit", takeoverPackage, "",
+	},
+	{"take-over-without-a-member", "disk/diskpeers/statuses.go", "len(heads) > 0 && ", "", takeoverPackage, ""},
+	{"count-recorded-answer-before-its-head", "disk/diskpeers/statuses.go", " && !furthest.IsBefore(recorded.Head)", "", takeoverPackage, ""},
+	{"record-answer-of-unsealed-member", recordPackage + "/log_command.go", " || answer.IsFinal && r.IsLogWritable()", "", recordPackage, ""},
+	{
+		"keep-recorded-answers-after-change", recordPackage + "/log_command.go",
+		"r.Log.Members, r.Log.Answers, r.Log.HasCommitLimit = nil, nil,", "r.Log.Members, r.Log.HasCommitLimit = nil,", recordPackage, "",
 	},
 }
 

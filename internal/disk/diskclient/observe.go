@@ -2,9 +2,11 @@ package diskclient
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
@@ -36,8 +38,15 @@ func (m *memberManager) observeNotices() noticeObservation {
 		if o.hasMemberWithoutDeadline = o.hasMemberWithoutDeadline || !host.HasDeadline(); host.IsStable() {
 			o.stableMemberCount++
 		}
+		if !host.HasDeadline() || time.Until(host.Deadline) > diskprotocol.ClosingLifetime {
+			o.lastingMemberCount++
+		}
 	}
 	if o.stableMemberCount < diskrecord.MinCopyCount {
+		// Gossip still lists the hosts that only the writer cannot reach.
+		o.hasStableNonmember = slices.ContainsFunc(hoststate.ListGossipedMembers(m.node.Hosts.Members, hoststate.State.IsStayingAgent), func(host membership.Member) bool {
+			return m.record.HasReplica(host.ID) && !m.record.Log.HasMember(host.ID)
+		})
 		o.stableHostCount = 0
 		for _, member := range m.node.Hosts.ListMembers(hoststate.State.IsStayingAgent) {
 			if m.record.HasReplica(member.ID) || m.node.Hosts.GetState(member.ID).CanHoldReplica() {

@@ -108,12 +108,20 @@ type noticeObservation struct {
 	// stableMemberCount members are on staying hosts, of which the cluster has stableHostCount that could hold a replica.
 	stableMemberCount, stableHostCount int
 	hasMemberWithoutDeadline           bool
+	// lastingMemberCount members have no deadline within diskprotocol.ClosingLifetime.
+	lastingMemberCount int
+	// hasStableNonmember reports a listed replica on a staying host, which copies the committed writes with a delay.
+	hasStableNonmember bool
 	// shortageReadCount is the time for which stableMemberCount has been less than two.
 	shortageReadCount int
 }
 
 // mayCommit reports whether a write would outlive the current notices on two hosts, or waiting is unlikely to achieve that.
+// A second copy outside the log needs the end of the notice to catch up.
 func (o noticeObservation) mayCommit() bool {
+	if o.lastingMemberCount < diskrecord.MinCopyCount && o.hasStableNonmember {
+		return false
+	}
 	return o.stableMemberCount >= min(diskrecord.MinCopyCount, o.stableHostCount) || o.hasMemberWithoutDeadline && o.shortageReadCount >= stableWaitReadCount
 }
 

@@ -97,12 +97,14 @@ func TestCommitWaitsForStayingHosts(t *testing.T) {
 		observation noticeObservation
 		expected    bool
 	}{
-		"two staying members":        {noticeObservation{2, 5, true, 0}, true},
-		"one, just after the notice": {noticeObservation{1, 5, true, stableWaitReadCount - 1}, false},
-		"one, and none has joined":   {noticeObservation{1, 5, true, stableWaitReadCount}, true},
-		"the only staying host":      {noticeObservation{1, 1, true, 0}, true},
-		"all members have deadlines": {noticeObservation{0, 5, false, 100}, false},
-		"every host has a notice":    {noticeObservation{0, 0, false, 0}, true},
+		"two staying members":        {noticeObservation{2, 5, true, 2, true, 0}, true},
+		"one, just after the notice": {noticeObservation{1, 5, true, 3, true, stableWaitReadCount - 1}, false},
+		"one, and none has joined":   {noticeObservation{1, 5, true, 3, true, stableWaitReadCount}, true},
+		"one, near the deadline":     {noticeObservation{1, 5, true, 1, true, stableWaitReadCount}, false},
+		"one, and no host has room":  {noticeObservation{1, 5, true, 1, false, stableWaitReadCount}, true},
+		"the only staying host":      {noticeObservation{1, 1, true, 1, false, 0}, true},
+		"all members have deadlines": {noticeObservation{0, 5, false, 3, true, 100}, false},
+		"every host has a notice":    {noticeObservation{0, 0, false, 0, false, 0}, true},
 	} {
 		if actual := test.observation.mayCommit(); actual != test.expected {
 			t.Errorf("%s: mayCommit is %t", name, actual)

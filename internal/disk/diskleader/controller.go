@@ -61,6 +61,10 @@ type controller struct {
 	// group is guarded by Leader.mu.
 	group groupState
 
+	// borrowedUntil, unless it is nil, is the end of the time for which the leader has delegated the disk to the local host.
+	borrowedUntil atomic.Pointer[time.Time]
+	delegation    delegation
+
 	// published is the last record that was sent to the owner and the replicas.
 	published diskrecord.Record
 	passDelay time.Duration
@@ -92,7 +96,7 @@ func newController(config Config, disk ids.VMID, searches retry.Budget) *control
 }
 
 // maintainDisk performs one pass, and returns the delay until the next. Zero waits for an event.
-func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record, voters []ids.HostID) time.Duration {
+func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record, voters []ids.HostID, isLeader bool) time.Duration {
 	if record.GetVersion() != c.published.GetVersion() {
 		c.passDelay, c.settledSignature = 0, nil
 	}
@@ -113,6 +117,10 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	c.settledSignature, c.placer.search = nil, diskpeers.Backoff{}
 	c.updateNoticeTimes(record)
+	if isLeader && c.delegateIfCut(ctx, record, voters) {
+		c.unavailableTime, c.abandonTime = time.Time{}, time.Time{}
+		return maxPassDelay
+	}
 	if delay := c.computeReplacementDelay(ctx, record); delay > 0 {
 		return delay
 	}
@@ -123,7 +131,8 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	statuses, errs := c.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: c.disk}, nil)
 	o, writer := c.observeReplicas(record, voters, statuses, errs), c.queryWriter(ctx, record)
-	if hasLasted(&c.exclusionTime, len(o.listExcludedReplicas()) > 0, exclusionTimeout) {
+	mustFollowLog := hasLasted(&c.exclusionTime, len(o.listExcludedReplicas()) > 0, exclusionTimeout) || writer != writerRunning && o.hasExpiringMember()
+	if mustFollowLog {
 		c.advanceReplicas(ctx, o)
 	}
 	if len(o.listDeletableHosts()) > 0 {
@@ -141,6 +150,7 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	case isNeeded && !c.isFailureDisputed(ctx, o, command.ListUnlistedHosts(), voters):
 		c.proposeChange(ctx, command)
 	case c.mustCloseLog(o, writer) && c.closeLog(ctx, record):
+	case mustFollowLog && o.mustPreserveLog() && c.preserveLog(ctx, record):
 	case o.isSettled() && (writer == writerRunning || writer == writerUnreachable || !record.Log.IsOpen()):
 		c.settledSignature, c.settled = signature, o
 		return c.placer.improvePlacement(ctx, o, voters)
@@ -301,6 +311,12 @@ func (c *controller) closeLog(ctx context.Context, record diskrecord.Record) boo
 		return false
 	}
 	return c.proposeChange(ctx, diskrecord.CloseLog(record.GetVersion(), result.End))
+}
+
+// preserveLog reports whether it has changed the record.
+func (c *controller) preserveLog(ctx context.Context, record diskrecord.Record) bool {
+	answers := takeover.PreserveLog(ctx, c.node, c.disk, record)
+	return len(answers) > 0 && c.proposeChange(ctx, diskrecord.AddAnswers(record.GetVersion(), answers))
 }
 
 // isLost counts the silence of a host only while the leader was in contact with its group. A disk that was never attached

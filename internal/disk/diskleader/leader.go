@@ -4,10 +4,12 @@
 // package diskprotocol permits, trims the ends of earlier logs, closes the log of a dead writer and reports a lost disk.
 // It also passes the commit point to replicas outside the log, and moves a fill to a better link and a replica to a better host.
 // It never chooses the members of an open log, and moves no blocks. Its decisions are the pure functions of plan.go. Each
-// command is a compare-and-swap, so a controller with an outdated record, or a second one, does no harm.
+// command is a compare-and-swap, so a controller with an outdated record, or a second one, does no harm. A leader that is cut from
+// the hosts that its disk needs lets another voter run the controller.
 package diskleader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -53,6 +55,8 @@ type Leader struct {
 func Start(config Config) *Leader {
 	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller), passSlots: retry.NewStepSlots(), searches: retry.NewBudget(searchesPerSecond, searchBurstCount)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
+	reachMethod.Handle(config.Node.Transport, l.handleReach)
+	delegateMethod.Handle(config.Node.Transport, l.handleDelegate)
 	l.subscriptions = []func(){
 		config.Node.Groups.OnChange(ids.KindDisk, l.handleGroupChange), config.Node.Hosts.Liveness.Subscribe(l.handleHostChange),
 	}
@@ -85,10 +89,18 @@ func (l *Leader) handleGroupChange(group ids.GroupID) {
 			running.wake.Notify()
 		}
 	} else if info.IsLeader && l.ctx.Err() == nil {
+		l.startControllerLocked(disk)
+	}
+}
+
+// startControllerLocked returns the controller of disk, which it starts if there is none.
+func (l *Leader) startControllerLocked(disk ids.VMID) *controller {
+	if l.controllers[disk] == nil {
 		started := newController(l.config, disk, l.searches)
 		l.controllers[disk] = started
 		l.goroutines.Go(func() { l.runController(started) })
 	}
+	return l.controllers[disk]
 }
 
 // groupState has the parts of a group on which a controller's decisions depend. A writer's commit limit is none of them.
@@ -120,19 +132,23 @@ func (l *Leader) runController(c *controller) {
 	defer c.relocations.Wait()
 	defer c.watches.SetHosts(l.config.Node.Hosts.Liveness, nil)
 	for {
-		if delay, isLeader := l.runPass(c); isLeader && !c.wake.Wait(l.ctx, delay) || !isLeader && l.removeIdleController(c) {
+		if delay, isActive := l.runPass(c); isActive && !c.wake.Wait(l.ctx, delay) || !isActive && l.removeIdleController(c) {
 			return
 		}
 	}
 }
 
-func (l *Leader) runPass(c *controller) (delay time.Duration, isLeader bool) {
+func (l *Leader) runPass(c *controller) (delay time.Duration, isActive bool) {
 	defer l.passSlots.AcquireSlot(l.ctx)()
 	record, info, _ := diskrecord.Type.GetLocal(l.config.Node.Groups, c.disk)
-	if !info.IsLeader || !record.Log.IsEnabled {
+	borrowedUntil := c.borrowedUntil.Load()
+	if isBorrowed := borrowedUntil != nil && time.Now().Before(*borrowedUntil); !info.IsLeader && !isBorrowed || !record.Log.IsEnabled {
 		return 0, false
 	}
-	return c.maintainDisk(l.ctx, record, info.Voters), true
+	if delay = c.maintainDisk(l.ctx, record, info.Voters, info.IsLeader); !info.IsLeader {
+		delay = min(cmp.Or(delay, delegationLease), delegationLease)
+	}
+	return delay, true
 }
 
 // removeIdleController returns false if the group has changed again.

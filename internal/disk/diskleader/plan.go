@@ -20,8 +20,6 @@ const (
 	minTrimmedEndCount = 4
 	// crowdedReplicaCount is the length of the list from which a silent replica is deleted beside only two complete ones.
 	crowdedReplicaCount = diskrecord.MaxReplicaCount / 2
-	// closingLifetime is the time before a host's deadline from which saving its writes precedes the service of their writer.
-	closingLifetime = 30 * time.Second
 )
 
 // hostObservation is what the leader knows of a host without asking it.
@@ -69,7 +67,7 @@ func (r replicaObservation) isWritable() bool {
 }
 
 func (r replicaObservation) isExpiring() bool {
-	return r.state.HasDeadline() && r.lifetime <= closingLifetime
+	return r.state.HasDeadline() && r.lifetime <= diskprotocol.ClosingLifetime
 }
 
 // canSucceed reports whether r can keep the writes of leaving. Shortly before the deadline the writer need not reach it.
@@ -398,8 +396,18 @@ func (o observation) isLogAbandoned(writer writerState) bool {
 	hasLastingMember := slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
 		return o.record.Log.HasMember(r.Host) && !r.state.IsFailed() && (!r.IsLeaving || !r.isExpiring())
 	})
-	hasExpiringMember := slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return o.record.Log.HasMember(r.Host) && r.isExpiring() })
-	return o.needsMemberChange() && (writer == writerUnreachable || !o.record.IsLogWritable() || hasExpiringMember && !hasLastingMember)
+	return o.needsMemberChange() && (writer == writerUnreachable || !o.record.IsLogWritable() || o.hasExpiringMember() && !hasLastingMember)
+}
+
+func (o observation) hasExpiringMember() bool {
+	return slices.ContainsFunc(o.replicas, func(r replicaObservation) bool { return o.record.Log.HasMember(r.Host) && r.isExpiring() })
+}
+
+// mustPreserveLog reports whether a member is leaving while replicas outside the log could keep what it knows.
+func (o observation) mustPreserveLog() bool {
+	return len(o.listExcludedReplicas()) > 0 && slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
+		return o.record.Log.HasMember(r.Host) && r.hasAnswered() && r.state.IsLeaving()
+	})
 }
 
 // listExcludedReplicas returns the replicas that could store the writes of the open log, and that its writer sends none.

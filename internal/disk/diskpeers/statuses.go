@@ -79,30 +79,62 @@ func FindError(errs map[ids.HostID]error, target error) error {
 }
 
 // CanDenyEntry reports whether an entry of the open log is uncommitted if none of s has it. That takes one member in its
-// recorded incarnation, one that has reached the commit limit, or two restarted ones, of which at most one can have been
-// rolled back. A member with a known rollback is that one, unless the other is behind its earlier state too. A log of one
-// member has no second opinion.
+// recorded incarnation, one beside a replica that has reached the commit limit, or two restarted ones, of which at most one can have
+// been rolled back. A member with a known rollback is that one, unless the other is behind its earlier state too. A log of one
+// member has no second opinion. A recorded answer counts like its member once any replica has reached its head.
 func (s Statuses) CanDenyEntry(log diskrecord.Log) bool {
-	var head, rolledBackFrom diskrecord.Stamp
-	answerCount := 0
-	for _, member := range log.Members {
-		status, hasAnswered := s[member.Host]
-		if rolledBackFrom = replicastore.GetLaterStamp(rolledBackFrom, status.RolledBackFrom); !hasAnswered || status.MayLackEntries {
-			continue
-		}
-		head = findHead(status, log)
-		if status.Incarnation == member.Incarnation || log.HasCommitLimit && !head.IsBefore(log.CommitLimit) {
-			return true
-		}
-		answerCount++
+	furthest, rolledBackFrom := log.Start, diskrecord.Stamp{}
+	for _, status := range s {
+		furthest = replicastore.GetLaterStamp(furthest, findHead(status, log))
 	}
-	isConfirmedByRollback := answerCount == 1 && !rolledBackFrom.IsZero() && !head.IsBefore(rolledBackFrom)
-	return isConfirmedByRollback || answerCount >= min(len(log.Members), diskrecord.MinCopyCount)
+	var heads []diskrecord.Stamp
+	for _, member := range log.Members {
+		rolledBackFrom = replicastore.GetLaterStamp(rolledBackFrom, s[member.Host].RolledBackFrom)
+		live, hasAnswered := s.GetAnswer(log, member)
+		recorded, isRecorded := log.GetAnswer(member.Host)
+		switch isRecorded = isRecorded && !furthest.IsBefore(recorded.Head); {
+		case live.IsFinal, isRecorded && recorded.IsFinal:
+			return true
+		case hasAnswered:
+			heads = append(heads, live.Head)
+		case isRecorded && s[member.Host].RolledBackFrom.IsZero(): // Otherwise the member would confirm itself.
+			heads = append(heads, recorded.Head)
+		}
+	}
+	isConfirmedByRollback := len(heads) == 1 && !rolledBackFrom.IsZero() && !heads[0].IsBefore(rolledBackFrom)
+	// The answer of a member also proves that the writer can no longer read, so the limit alone does not suffice.
+	isConfirmedByLimit := len(heads) > 0 && log.HasCommitLimit && !furthest.IsBefore(log.CommitLimit)
+	return isConfirmedByRollback || isConfirmedByLimit || len(heads) >= min(len(log.Members), diskrecord.MinCopyCount)
+}
+
+// GetAnswer returns false if member has not answered, or cannot deny an entry.
+func (s Statuses) GetAnswer(log diskrecord.Log, member diskrecord.Member) (diskrecord.Answer, bool) {
+	status, hasAnswered := s[member.Host]
+	if !hasAnswered || status.MayLackEntries {
+		return diskrecord.Answer{}, false
+	}
+	return diskrecord.Answer{Host: member.Host, Head: findHead(status, log), IsFinal: status.Incarnation == member.Incarnation}, true
+}
+
+// FindCommitPoint returns the latest stamp of log that one of s knows to be committed.
+func (s Statuses) FindCommitPoint(log diskrecord.Log) diskrecord.Stamp {
+	committed := log.Start
+	for _, status := range s {
+		committed = replicastore.GetLaterStamp(committed, getCommitPoint(status, log))
+	}
+	return committed
+}
+
+func getCommitPoint(status diskprotocol.Status, log diskrecord.Log) diskrecord.Stamp {
+	if !log.IsOpen() || status.Applied.GetWriter() != log.Writer {
+		return log.Start
+	}
+	return replicastore.GetLaterStamp(log.Start, status.Applied)
 }
 
 // findHead returns the last of the consecutive entries of status.
 func findHead(status diskprotocol.Status, log diskrecord.Log) diskrecord.Stamp {
-	head := replicastore.GetLaterStamp(log.Start, status.Applied)
+	head := getCommitPoint(status, log)
 	for slices.Contains(status.Pending, log.Writer.GetStampAfter(head)) {
 		head = log.Writer.GetStampAfter(head)
 	}

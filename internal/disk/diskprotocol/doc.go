@@ -55,13 +55,16 @@
 //
 //  1. Commit diskrecord.AttachWriter, which freezes the members.
 //  2. Seal the members. A seal may be in memory only, because a new incarnation rejects the old writer too.
-//  3. Wait for one member in its recorded incarnation, one with every entry up to the commit limit, or any two. The head
-//     is the last consecutive entry that an answer has. If an entry up to it is unreadable, wait for another answer.
+//  3. Wait for one member in its recorded incarnation, any one once the head has reached the commit limit, or any two. The head
+//     is the last consecutive entry that any replica has. If an entry up to it is unreadable, wait for another answer.
 //  4. Store the entries up to the head on all new members. Only then commit diskrecord.OpenLog.
 //
 // A leader closes the log of a dead writer by the same steps, between diskrecord.SuspendWriter and diskrecord.CloseLog.
 // It does so too if all members are about to end, and completes the steps of a takeover that is stuck under that attachment.
 // A writer that has stopped for good needs none of them: its commit point is the head.
+//
+// If a member is leaving and the log stays open, the leader sends its pending entries to the other replicas, and stores its answer
+// in the record. That counts in step 3 like the member itself, once the head has reached it.
 //
 // # Checkpoints
 //

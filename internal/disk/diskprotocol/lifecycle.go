@@ -13,6 +13,9 @@ import (
 // RecordMessageName is the one-way message with an encoded RecordMessage. It only shortens delays.
 const RecordMessageName = "disk.v4.record"
 
+// ClosingLifetime is the time before a host's deadline from which saving its writes precedes the service of their writer.
+const ClosingLifetime = 30 * time.Second
+
 // The methods of a replica's host. Each is idempotent.
 var (
 	// PrepareMethod creates an empty replica, or keeps the existing one with all that it has. It returns

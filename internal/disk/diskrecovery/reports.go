@@ -115,7 +115,7 @@ func (e evidence) isBehindAcknowledgements(member diskcopy.Report) bool {
 }
 
 // isStale reports whether the record's latest writer may have committed writes that neither report nor any member among reports
-// has. A member that is behind its acknowledgements counts like a replica outside the log.
+// has. A member that is behind its acknowledgements counts like a replica outside the log, and a recorded answer like its member.
 func (e evidence) isStale(report diskcopy.Report, reports []diskcopy.Report) bool {
 	record, writer, memberHosts := e.record, e.record.Log.Writer, e.listWrittenHosts()
 	isEndKnown := !record.Log.IsOpen()
@@ -128,8 +128,16 @@ func (e evidence) isStale(report diskcopy.Report, reports []diskcopy.Report) boo
 	if !e.hasRecord() || isEndKnown || isMember(report) || report.Last.GetWriter().Compare(writer) > 0 {
 		return false
 	}
-	members := slices.DeleteFunc(slices.Clone(reports), func(other diskcopy.Report) bool { return !isMember(other) })
-	return len(members) == 0 || slices.ContainsFunc(members, func(member diskcopy.Report) bool { return report.Last.IsBefore(member.Last) })
+	var heads []diskrecord.Stamp
+	for _, other := range reports {
+		if isMember(other) {
+			heads = append(heads, other.Last)
+		}
+	}
+	for _, answer := range record.Log.Answers {
+		heads = append(heads, replicastore.GetLaterStamp(answer.Head, record.Log.CommitLimit))
+	}
+	return len(heads) == 0 || slices.ContainsFunc(heads, report.Last.IsBefore)
 }
 
 // listRecordedCheckpoint returns the record's latest checkpoint if that is known to be in the record's history.

@@ -14,3 +14,4 @@ func TestScenariosOfNotices(t *testing.T)     { runScenarios(t, "notices") }
 func TestScenariosOfCheckpoints(t *testing.T) { runScenarios(t, "checkpoints") }
 func TestScenariosOfRecoveries(t *testing.T)  { runScenarios(t, "recoveries") }
 func TestScenariosOfPartitions(t *testing.T)  { runScenarios(t, "partitions") }
+func TestScenariosOfLastWrites(t *testing.T)  { runScenarios(t, "last_writes") }

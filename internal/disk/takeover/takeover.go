@@ -56,10 +56,8 @@ func RecoverLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record 
 	if err := diskpeers.FindError(errs, diskrecord.ErrStaleEpoch); err != nil {
 		return result, err
 	}
-	a := attempt{node: node, disk: disk, record: record, statuses: statuses, committed: findCommitPoint(record.Log, statuses)}
-	entries, err := collectEntries(record.Log, statuses, func(host ids.HostID, stamp diskrecord.Stamp) (diskprotocol.Entry, error) {
-		return a.fetchEntry(ctx, host, stamp)
-	})
+	a := attempt{node: node, disk: disk, record: record, statuses: statuses, committed: statuses.FindCommitPoint(record.Log)}
+	entries, err := a.fetchEntries(ctx)
 	if err != nil {
 		return result, err
 	}
@@ -70,29 +68,25 @@ func RecoverLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record 
 	return result, err
 }
 
-func findCommitPoint(log diskrecord.Log, statuses diskpeers.Statuses) diskrecord.Stamp {
-	committed := log.Start
-	for _, member := range log.Members {
-		if applied := statuses[member.Host].Applied; committed.IsBefore(applied) {
-			committed = applied
-		}
-	}
-	return committed
+func (a attempt) fetchEntries(ctx context.Context) ([]diskprotocol.Entry, error) {
+	return collectEntries(a.record.Log, a.statuses, func(host ids.HostID, stamp diskrecord.Stamp) (diskprotocol.Entry, error) {
+		return a.fetchEntry(ctx, host, stamp)
+	})
 }
 
-// collectEntries returns the consecutive entries after the commit point that the members can supply. It returns
-// ErrEndUnknown unless the members that lack the next entry can deny it. One that has it unreadable cannot.
+// collectEntries returns the consecutive entries after the commit point that the replicas can supply. It also returns
+// ErrEndUnknown unless those that lack the next entry can deny it. One that has it unreadable cannot.
 func collectEntries(log diskrecord.Log, statuses diskpeers.Statuses, fetchEntry func(ids.HostID, diskrecord.Stamp) (diskprotocol.Entry, error),
 ) (entries []diskprotocol.Entry, err error) {
-	for head := findCommitPoint(log, statuses); ; {
+	for head := statuses.FindCommitPoint(log); ; {
 		stamp, lacking := log.Writer.GetStampAfter(head), maps.Clone(statuses)
 		var errs []error
-		for _, member := range log.Members {
-			if head == stamp || !slices.Contains(statuses[member.Host].Pending, stamp) {
+		for _, host := range statuses.ListHosts() {
+			if head == stamp || !log.IsOpen() || !slices.Contains(statuses[host].Pending, stamp) {
 				continue
 			}
-			delete(lacking, member.Host)
-			if entry, err := fetchEntry(member.Host, stamp); err != nil {
+			delete(lacking, host)
+			if entry, err := fetchEntry(host, stamp); err != nil {
 				errs = append(errs, err)
 			} else {
 				entries, head = append(entries, entry), stamp
@@ -103,7 +97,7 @@ func collectEntries(log diskrecord.Log, statuses diskpeers.Statuses, fetchEntry 
 		case lacking.CanDenyEntry(log):
 			return entries, nil
 		default:
-			return nil, fmt.Errorf("entry %s may be committed: %w", stamp, errors.Join(append(errs, ErrEndUnknown)...))
+			return entries, fmt.Errorf("entry %s may be committed: %w", stamp, errors.Join(append(errs, ErrEndUnknown)...))
 		}
 	}
 }

@@ -67,7 +67,7 @@ func TestEndOfTheLog(t *testing.T) {
 			}
 			return diskprotocol.Entry{Stamp: stamp}, nil
 		})
-		end := findCommitPoint(log, test.statuses)
+		end := test.statuses.FindCommitPoint(log)
 		for _, entry := range entries {
 			if end = log.Writer.GetStampAfter(end); entry.Stamp != end {
 				t.Errorf("%s: entry has stamp %s, expected %s", name, entry.Stamp, end)
@@ -96,6 +96,33 @@ func TestRestartedMemberIsTrustedOnlyAtTheCommitLimit(t *testing.T) {
 	} {
 		if isTrusted := (diskpeers.Statuses{1: test.status}).CanDenyEntry(log); isTrusted != test.isTrusted {
 			t.Errorf("%s: CanDenyEntry is %t", name, isTrusted)
+		}
+	}
+}
+
+func TestRecordedAnswerCountsLikeItsMemberOnceAReplicaHasReachedIt(t *testing.T) {
+	const nonmember = 3
+	final, restarted := diskrecord.Answer{Host: 1, Head: makeStamp(4), IsFinal: true}, diskrecord.Answer{Host: 1, Head: makeStamp(4)}
+	for name, test := range map[string]struct {
+		answer         diskrecord.Answer
+		hasCommitLimit bool
+		statuses       diskpeers.Statuses
+		canDeny        bool
+	}{
+		"final":                     {final, false, diskpeers.Statuses{nonmember: makeStatus(2, 3, 4)}, true},
+		"before its head":           {final, false, diskpeers.Statuses{nonmember: makeStatus(2, 3)}, false},
+		"restarted":                 {restarted, false, diskpeers.Statuses{nonmember: makeStatus(2, 4)}, false},
+		"beside its own member":     {restarted, false, diskpeers.Statuses{1: makeStatus(2, 4)}, false},
+		"beside the other member":   {restarted, false, diskpeers.Statuses{2: makeStatus(2, 3), nonmember: makeStatus(2, 4)}, true},
+		"at the commit limit":       {restarted, true, diskpeers.Statuses{nonmember: makeStatus(2, 4)}, true},
+		"the limit without members": {diskrecord.Answer{}, true, diskpeers.Statuses{nonmember: makeStatus(2, 4)}, false},
+	} {
+		log := diskrecord.Log{
+			Writer: makeStamp(1).GetWriter(), Start: makeStamp(2), Members: []diskrecord.Member{{Host: 1, Incarnation: 1}, {Host: 2, Incarnation: 1}},
+			HasCommitLimit: test.hasCommitLimit, CommitLimit: makeStamp(4), Answers: []diskrecord.Answer{test.answer},
+		}
+		if canDeny := test.statuses.CanDenyEntry(log); canDeny != test.canDeny {
+			t.Errorf("%s: CanDenyEntry is %t", name, canDeny)
 		}
 	}
 }

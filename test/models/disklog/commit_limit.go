@@ -35,11 +35,8 @@ func (s *state) getMembers() (members int) {
 	return members
 }
 
-// isTrusted reports whether the member h knows of every committed entry: it has not restarted, or it has all up to the commit limit.
+// isTrusted reports whether h knows of every committed entry: it is a member that has not restarted, or has all up to the commit limit.
 func (m *model) isTrusted(s *state, h *host) bool {
-	logWriter, head := int(s.record.logWriter), max(s.record.start, h.applied)
-	for h.pending.hasStamp(getSuccessor(logWriter, head)) {
-		head = getSuccessor(logWriter, head)
-	}
-	return h.incarnation == h.recordIncarnation || s.record.isLimited && (head >= s.writers[logWriter].limit || m.mutation == trustMemberBeforeLimit)
+	hasReachedLimit := s.findHead(h) >= s.writers[s.record.logWriter].limit || m.mutation == trustMemberBeforeLimit
+	return h.incarnation == h.recordIncarnation || s.record.isLimited && hasReachedLimit
 }

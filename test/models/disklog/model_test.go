@@ -22,6 +22,8 @@ var shortSearches = []model{
 	{name: "limit-power-loss", hostCount: 3, requiresTakeover: true, budget: budget{writes: 2, changes: 1, limits: 1, restarts: 2, losses: 1}},
 	{name: "limit-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 	{name: "shared-attachment", hostCount: 3, sharesAttachments: true, budget: budget{writes: 2, attachments: 1, losses: 1}},
+	{name: "recorded-answers", hostCount: 4, budget: budget{writes: 1, attachments: 1, answers: 1, rollbacks: 1}},
+	{name: "recorded-answers-change", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, answers: 1, restarts: 1}},
 	{name: "moved-copies", hostCount: 5, budget: budget{writes: 1, losses: 2, rollbacks: 1, moves: 2, copies: 1}},
 }
 
@@ -69,6 +71,10 @@ var mutations = []model{
 	{mutation: fetchOverwritesLaterStamp, hostCount: 4, budget: budget{writes: 2, changes: 1, checkpoints: 1}},
 	{mutation: ignoreProposedLimit, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 	{mutation: raiseLimitAfterAttachment, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
+	{mutation: recordAnswerOfUnsealedMember, hostCount: 3, budget: budget{writes: 1, attachments: 1, answers: 1}},
+	{mutation: countAnswerBeforeItsHead, hostCount: 3, budget: budget{writes: 1, attachments: 1, answers: 1}},
+	{mutation: keepAnswersAfterChange, hostCount: 2, budget: budget{writes: 1, attachments: 1, changes: 1, answers: 2, restarts: 2}},
+	{mutation: takeOverWithoutMember, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1}},
 	{mutation: trustMemberBeforeLimit, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 }
 
@@ -79,9 +85,9 @@ var limits = []model{
 }
 
 var randomWalks = []model{
-	{name: "random-one-loss", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, losses: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4}},
-	{name: "random-one-rollback", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4}},
-	{name: "random-all-faults", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, losses: 2, damages: 2, revocations: 2, copies: 12, trims: 2, checkpoints: 3, limits: 4}},
+	{name: "random-one-loss", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, losses: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
+	{name: "random-one-rollback", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
+	{name: "random-all-faults", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, losses: 2, damages: 2, revocations: 2, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
 }
 
 func checkResult(t *testing.T, outcome result, expectsViolation bool) {

@@ -117,6 +117,7 @@ var operationVersions = map[Operation]version.Number{
 	operationReportReplicas:   version.V4,
 	operationReportLagging:    version.V4,
 	operationRaiseCommitLimit: version.V4,
+	operationAddAnswers:       version.V4,
 	operationSetImporting:     version.V4,
 	operationOrderReplicas:    version.V4,
 	operationForgetReplica:    version.V4,

@@ -25,6 +25,15 @@ type Member struct {
 	Incarnation ids.Incarnation `cbor:"2,keyasint"`
 }
 
+// Answer is what a member has said of the open log when the writer could no longer commit with it. It outlasts that member.
+type Answer struct {
+	Host ids.HostID `cbor:"1,keyasint"`
+	// Head is the last of its consecutive entries.
+	Head Stamp `cbor:"2,keyasint,omitzero"`
+	// IsFinal means that it was sealed in its recorded incarnation, so that no later entry is committed.
+	IsFinal bool `cbor:"3,keyasint,omitempty"`
+}
+
 // Log is the part of a Record that describes the log of the latest writer. Package diskprotocol has its invariants.
 type Log struct {
 	// IsEnabled is false for a disk of package blockstore, whose other fields are all zero.
@@ -44,6 +53,8 @@ type Log struct {
 	// for a third member as a witness of the end of the log. CommitLimit rises without a change of the version.
 	HasCommitLimit bool  `cbor:"15,keyasint,omitempty"`
 	CommitLimit    Stamp `cbor:"16,keyasint,omitzero"`
+	// Answers has at most one element for each of Members, and ends with them.
+	Answers []Answer `cbor:"17,keyasint,omitempty"`
 	// Conversion is nil unless the disk was one of package blockstore.
 	Conversion *Conversion `cbor:"20,keyasint,omitempty"`
 	History    History     `cbor:"30,keyasint,omitzero"`
@@ -109,6 +120,14 @@ func (l Log) GetMember(host ids.HostID) (Member, bool) {
 		return l.Members[index], true
 	}
 	return Member{}, false
+}
+
+// GetAnswer returns the recorded answer of the member on host.
+func (l Log) GetAnswer(host ids.HostID) (Answer, bool) {
+	if index := slices.IndexFunc(l.Answers, func(answer Answer) bool { return answer.Host == host }); index >= 0 {
+		return l.Answers[index], true
+	}
+	return Answer{}, false
 }
 
 // HasMember reports whether the replica on host is a member, in any incarnation.

@@ -20,6 +20,7 @@ const (
 	operationReportLagging
 	operationSetImporting
 	operationRaiseCommitLimit
+	operationAddAnswers
 )
 
 // Handoff is the last state of a writer that has stopped for good.
@@ -53,6 +54,7 @@ type LogArguments struct {
 	// HasCommitLimit is the value of Log.HasCommitLimit after OpenLog and SetLog.
 	HasCommitLimit bool         `cbor:"15,keyasint,omitempty"`
 	BackedHosts    []ids.HostID `cbor:"50,keyasint,omitempty"`
+	Answers        []Answer     `cbor:"16,keyasint,omitempty"`
 	// IsAtFullStrength makes ReportReplicas and DeleteReplicas clear FormerHosts.
 	IsAtFullStrength bool `cbor:"51,keyasint,omitempty"`
 }
@@ -95,6 +97,11 @@ func (c Command) WithCommitLimit(hasCommitLimit bool) Command {
 // unless the writer of that entry is the latest attachment and its log is open.
 func RaiseCommitLimit(limit Stamp) Command {
 	return Command{Operation: operationRaiseCommitLimit, Log: LogArguments{Committed: limit}}
+}
+
+// AddAnswers extends Log.Answers. The members must have answered after the record that the command expects.
+func AddAnswers(expected Version, answers []Answer) Command {
+	return Command{Operation: operationAddAnswers, Expected: expected, Log: LogArguments{Answers: answers}}
 }
 
 // CloseLog ends the open log at end, which is the commit point of a stopped writer or the result of a takeover.
@@ -164,6 +171,8 @@ func (r *Record) applyLogCommand(command Command) error {
 	case operationCloseLog:
 		r.setLaggingHosts(nil)
 		return r.closeLog(arguments.Committed)
+	case operationAddAnswers:
+		return r.addAnswers(arguments.Answers)
 	case operationTrimEnds:
 		r.Ends = slices.DeleteFunc(slices.Clone(r.Ends), func(end Stamp) bool { return r.HasCopiesThrough(end, arguments.Copies) })
 	case operationAddReplicas:
@@ -252,6 +261,16 @@ func (r *Record) raiseCommitLimit(limit Stamp) error {
 	return nil
 }
 
+func (r *Record) addAnswers(answers []Answer) error {
+	for _, answer := range answers {
+		if _, isRepeated := r.Log.GetAnswer(answer.Host); isRepeated || !r.Log.HasMember(answer.Host) || answer.IsFinal && r.IsLogWritable() {
+			return fmt.Errorf("answer %+v is repeated, is not from a member, or is final in a writable log: %w", answer, ErrInvalidCommand)
+		}
+		r.Log.Answers = append(slices.Clip(r.Log.Answers), answer)
+	}
+	return nil
+}
+
 func (r *Record) advanceAttachCount() error {
 	if r.AttachCount >= MaxAttachCount {
 		return fmt.Errorf("epoch %d has reached the limit of %d attachments: %w", r.Epoch, MaxAttachCount, ErrStaleEpoch)
@@ -289,7 +308,7 @@ func (r *Record) closeLog(end Stamp) error {
 	if r.Log.IsOpen() && end.GetWriter() == r.Log.Writer {
 		r.Ends = append(slices.Clip(r.Ends), end)
 	}
-	r.Log.Members, r.Log.HasCommitLimit, r.Log.CommitLimit = nil, false, Stamp{}
+	r.Log.Members, r.Log.Answers, r.Log.HasCommitLimit, r.Log.CommitLimit = nil, nil, false, Stamp{}
 	return nil
 }
 
@@ -307,7 +326,7 @@ func (r *Record) setMembers(members []Member, hasCommitLimit bool) error {
 	if minCount := max(r.GetMinMemberCount(), 1); len(members) < minCount {
 		return fmt.Errorf("member count %d is less than %d: %w", len(members), minCount, ErrTooFewCopies)
 	}
-	r.Log.Members, r.Log.HasCommitLimit = nil, hasCommitLimit
+	r.Log.Members, r.Log.Answers, r.Log.HasCommitLimit = nil, nil, hasCommitLimit
 	for _, member := range members {
 		if !r.HasReplica(member.Host) || r.Log.HasMember(member.Host) || member.Incarnation == 0 {
 			return fmt.Errorf("member %s has no replica, is listed twice or has incarnation 0: %w", member.Host, ErrInvalidCommand)

@@ -56,6 +56,28 @@ func makeOpenRecord(t *testing.T) Record {
 		func(v Version) Command { return SetLog(v, makeStamp(firstWriter, 5), makeMembers(1, 2, 3)) })
 }
 
+func TestAnswersEndWithTheMembers(t *testing.T) {
+	start := makeStamp(firstWriter, 5)
+	answered := applySteps(t, makeOpenRecord(t), func(v Version) Command { return AddAnswers(v, []Answer{{Host: 1, Head: start}}) })
+	for _, answer := range []Answer{{Host: 1}, {Host: 4}, {Host: 2, IsFinal: true}} {
+		if trial := answered; !errors.Is(Apply(&trial, AddAnswers(trial.GetVersion(), []Answer{answer})), ErrInvalidCommand) {
+			t.Errorf("the record has accepted the answer %+v", answer)
+		}
+	}
+	for name, test := range map[string]struct {
+		step          logStep
+		expectedCount int
+	}{
+		"attachment":        {attachSecondWriter, 1},
+		"change of members": {func(v Version) Command { return SetLog(v, start, makeMembers(1, 2)) }, 0},
+		"handoff":           {func(Version) Command { return AttachWriter(2, 2, 22, 0, Handoff{Writer: firstWriter, Final: start}) }, 0},
+	} {
+		if answers := applySteps(t, answered, test.step).Log.Answers; len(answers) != test.expectedCount {
+			t.Errorf("%s: the answers are %+v, expected %d", name, answers, test.expectedCount)
+		}
+	}
+}
+
 func TestLogCommandsAreRejected(t *testing.T) {
 	before, start, later := makeStamp(firstWriter, 4), makeStamp(firstWriter, 5), makeStamp(firstWriter, 9)
 	closeLog := func(v Version) Command { return CloseLog(v, later) }
