@@ -216,7 +216,7 @@ func (m *memberManager) startPoll(host ids.HostID, state *replicaState, isShort 
 		return
 	}
 	state.isPolling, state.pollTime = true, time.Now()
-	request := diskprotocol.StatusRequest{Disk: m.device.disk, Version: m.record.GetVersion(), BranchID: m.record.GetBranchID()}
+	request := diskprotocol.StatusRequest{Disk: m.device.disk, Version: m.record.GetVersion(), BranchID: m.record.GetBranchID(), SizeBytes: m.record.SizeBytes}
 	go func() {
 		status, err := diskpeers.CallHost(m.ctx, m.node, diskprotocol.StatusMethod, host, request)
 		m.events.postEvent(func() error {

@@ -34,6 +34,8 @@ const (
 	abandonedLogTimeout = 2 * time.Second
 	// exclusionTimeout is how long a replica waits for its membership or the closing of the log, after which one fill suffices.
 	exclusionTimeout = 5 * time.Second
+	// cutFillTimeout exceeds the interval at which a replica looks for sources again.
+	cutFillTimeout = 3 * time.Second
 	// waveSpread is the time within which the hosts of one wave report their notices.
 	waveSpread = 1500 * time.Millisecond
 	// maxDelayedCopyTime is the link time of the largest disk whose repair waits for the migrations.
@@ -77,6 +79,8 @@ type controller struct {
 	settled          observation
 	// noticeTimes has when the controller first saw the revocation of each replica's host.
 	noticeTimes map[ids.HostID]time.Time
+	// cutTimes has since when observation.hasUnusedSource has held for a replica.
+	cutTimes map[ids.HostID]time.Time
 	// quickCopyTime is when isQuickToCopy last held.
 	quickCopyTime time.Time
 	// relocationTime is when the last search for a better link began. isRelocating is set while that runs.
@@ -131,6 +135,7 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	statuses, errs := c.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: c.disk}, nil)
 	o, writer := c.observeReplicas(record, voters, statuses, errs), c.queryWriter(ctx, record)
+	c.markCutReplicas(o)
 	mustFollowLog := hasLasted(&c.exclusionTime, len(o.listExcludedReplicas()) > 0, exclusionTimeout) || writer != writerRunning && o.hasExpiringMember()
 	if mustFollowLog {
 		c.advanceReplicas(ctx, o)
@@ -159,6 +164,17 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 		return min(c.passDelay, c.startRelocation(ctx, o, voters))
 	}
 	return c.passDelay
+}
+
+// markCutReplicas sets isCutFromSources in o.
+func (c *controller) markCutReplicas(o observation) {
+	previous := c.cutTimes
+	c.cutTimes = map[ids.HostID]time.Time{}
+	for index, r := range o.replicas {
+		startTime := previous[r.Host]
+		o.replicas[index].isCutFromSources = hasLasted(&startTime, o.hasUnusedSource(r), cutFillTimeout)
+		c.cutTimes[r.Host] = startTime
+	}
 }
 
 // advanceReplicas passes the commit point to the replicas outside the open log. The writes up to it become a hole there, which

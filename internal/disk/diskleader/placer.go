@@ -62,7 +62,7 @@ func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters [
 		}
 		added[host], kept, addedLifetimes = request, append(slices.Clip(kept), host), append(addedLifetimes, observeHost(p.Node, host).lifetime)
 	}
-	return p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, added))
+	return p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, added))
 }
 
 // restoreMissingReplicas creates the listed replicas that have lost their files, and reports whether it has created any.
@@ -178,11 +178,14 @@ func prepareHost(ctx context.Context, node diskpeers.Node, host ids.HostID, reco
 }
 
 // commitAdditions reports whether the record has changed. The hosts of a rejected command may be chosen again at once.
-func (p *replicaPlacer) commitAdditions(ctx context.Context, record diskrecord.Record, hosts []ids.HostID) bool {
+func (p *replicaPlacer) commitAdditions(ctx context.Context, o observation, hosts []ids.HostID) bool {
 	if len(hosts) == 0 {
 		return false
 	}
-	if _, err := p.Node.ProposeCommand(ctx, p.disk, diskrecord.AddReplicas(record.GetVersion(), hosts...)); err != nil {
+	// A fill gets a later rank for each earlier replica that answers its host.
+	cut := listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.isCutFromSources }))
+	others := listHosts(o.selectReplicas(func(r replicaObservation) bool { return !r.isCutFromSources }))
+	if _, err := p.Node.ProposeCommand(ctx, p.disk, diskrecord.OrderReplicas(o.record.GetVersion(), slices.Concat(others, hosts, cut))); err != nil {
 		for _, host := range hosts {
 			delete(p.backoffs, host)
 		}

@@ -39,6 +39,8 @@ type replicaObservation struct {
 	// status is zero unless the replica has answered the poll. isMissing means that its host has denied having it.
 	status    diskprotocol.Status
 	isMissing bool
+	// isCutFromSources means that hasUnusedSource has held for cutFillTimeout.
+	isCutFromSources bool
 	// isNoticeRecent means that the other hosts of its wave may not have reported their notices yet.
 	isNoticeRecent bool
 	// isAbandoned means that its host has been silent for lossTimeout while the leader was in contact with its group.
@@ -63,7 +65,7 @@ func (r replicaObservation) isUsable() bool {
 }
 
 func (r replicaObservation) isWritable() bool {
-	return !r.IsLagging && !r.isMissing && !r.status.IsReadOnly
+	return !r.IsLagging && !r.isMissing && !r.status.IsReadOnly && !r.isCutFromSources
 }
 
 func (r replicaObservation) isExpiring() bool {
@@ -72,7 +74,7 @@ func (r replicaObservation) isExpiring() bool {
 
 // canSucceed reports whether r can keep the writes of leaving. Shortly before the deadline the writer need not reach it.
 func (r replicaObservation) canSucceed(leaving replicaObservation) bool {
-	canFill := r.hasAnswered() && !r.status.IsReadOnly
+	canFill := r.hasAnswered() && !r.status.IsReadOnly && !r.isCutFromSources
 	return copyrank.Outlasts(r.lifetime, leaving.lifetime) && (r.isWritable() || canFill && leaving.isExpiring())
 }
 
@@ -185,6 +187,13 @@ func (o observation) listCutZones() (zones []string) {
 func (o observation) listReceivers() []replicaObservation {
 	return o.selectReplicas(func(r replicaObservation) bool {
 		return r.isUsable() && !r.IsLeaving && !o.isComplete(r) && r.status.HoleCount > 0 && !r.status.HasOnlyBlockHoles
+	})
+}
+
+// hasUnusedSource reports whether r finds no source for its holes, although another replica has those writes.
+func (o observation) hasUnusedSource(r replicaObservation) bool {
+	return r.status.IsFillBlocked && !r.status.IsFilling && !r.status.HasOnlyBlockHoles && slices.ContainsFunc(o.replicas, func(other replicaObservation) bool {
+		return !other.status.CompleteThrough.IsBefore(r.status.Backing.Stamp)
 	})
 }
 
@@ -386,7 +395,7 @@ func (o observation) needsMemberChange() bool {
 		if !isMember {
 			return r.hasAnswered() && !r.IsLeaving
 		}
-		return r.IsLeaving || r.state.IsFailed() || !r.isWritable() || r.hasAnswered() && r.status.Incarnation != member.Incarnation
+		return r.IsLeaving || r.state.IsFailed() || !r.isWritable() && !r.isCutFromSources || r.hasAnswered() && r.status.Incarnation != member.Incarnation
 	})
 }
 

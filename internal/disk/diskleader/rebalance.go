@@ -113,7 +113,7 @@ func (p *replicaPlacer) improvePlacement(ctx context.Context, o observation, vot
 		request := o.buildDiskRequest(listHosts(kept))
 		request.IsOptional = true
 		if host, isFound := p.selectHost(ctx, request); isFound && p.assessRisk(ctx, o.record, append(o.record.ListHosts(), host)).exceedsScore(addHost(host), score) {
-			p.commitAdditions(ctx, o.record, p.prepareHosts(ctx, o.record, voters, additions{host: request}))
+			p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, additions{host: request}))
 			break
 		}
 	}

@@ -57,7 +57,7 @@ func CollectResults[Result any](ctx context.Context, hosts []ids.HostID, call fu
 
 // PollReplicas sends request to all replicas of record; see CollectResults. A nil isSufficient waits for all of them.
 func (n Node) PollReplicas(ctx context.Context, record diskrecord.Record, request diskprotocol.StatusRequest, isSufficient func(Statuses) bool) (Statuses, map[ids.HostID]error) {
-	request.Version, request.BranchID = record.GetVersion(), record.GetBranchID()
+	request.Version, request.BranchID, request.SizeBytes = record.GetVersion(), record.GetBranchID(), record.SizeBytes
 	return CollectResults(ctx, record.ListHosts(), func(ctx context.Context, host ids.HostID) (diskprotocol.Status, error) {
 		return CallHost(ctx, n, diskprotocol.StatusMethod, host, request)
 	}, func(statuses map[ids.HostID]diskprotocol.Status) bool {

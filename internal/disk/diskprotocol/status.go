@@ -23,6 +23,8 @@ type StatusRequest struct {
 	// MustSeal first raises the fence to the writer of Version. The status then reflects every entry of an earlier writer
 	// that the replica has acknowledged or will ever acknowledge in this incarnation.
 	MustSeal bool `cbor:"3,keyasint,omitempty"`
+	// SizeBytes is the size of the disk in the sender's record.
+	SizeBytes int64 `cbor:"4,keyasint,omitempty"`
 	// BranchID is that of the sender's record. A copy that cannot enter it returns replicastore.ErrOtherBranch.
 	BranchID uint64 `cbor:"30,keyasint,omitempty"`
 }
@@ -48,10 +50,12 @@ type Status struct {
 	Pending []diskrecord.Stamp `cbor:"5,keyasint,omitempty"`
 	// MayLackEntries reports evidence of a rollback or of lost journal records. Such an answer cannot deny an entry.
 	MayLackEntries bool `cbor:"6,keyasint,omitempty"`
-	// IsReadOnly reports that the host cannot store entries.
+	// IsReadOnly reports that the host cannot store entries, or has no room for a growth that the replica has missed.
 	IsReadOnly bool `cbor:"7,keyasint,omitempty"`
 	// IsFillBlocked reports a hole that none of the copies which answered the last attempt could reduce.
 	IsFillBlocked bool `cbor:"8,keyasint,omitempty"`
+	// IsFilling reports a fill that has a source, and runs or waits for its turn. IsFillBlocked is then outdated.
+	IsFilling bool `cbor:"11,keyasint,omitempty"`
 	// StoredBytes is the size of the extents with data.
 	StoredBytes int64 `cbor:"9,keyasint,omitempty"`
 	// IsDamaged reports a block that is known to be corrupt or unreadable.

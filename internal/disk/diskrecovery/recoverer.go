@@ -118,14 +118,16 @@ func (r *Recoverer) collectRequiredAnswers(ctx context.Context, hosts, requiredH
 	}
 }
 
-// commitChange seals the copies, and passes their recovery to commit. Without a source it first salvages what it can. It
-// takes the outcome of a linearizable read.
+// commitChange seals the copies, and passes their recovery to commit. It first salvages the files on the host of the source,
+// or without a source all that it can. It takes the outcome of a linearizable read.
 func (r *Recoverer) commitChange(ctx context.Context, disk ids.VMID, selection diskcopy.Selection, record diskrecord.Record, readErr error,
 	commit func(diskrecord.RecoveryChange) error,
 ) error {
-	if selection.Source == nil {
-		r.collectAnswers(ctx, selection.RequiredHosts, diskprotocol.SurveyRequest{Disk: disk, SalvageBytes: selection.SizeBytes})
+	salvageHosts := selection.RequiredHosts
+	if selection.Source != nil {
+		salvageHosts = listHosts([]diskcopy.Report{*selection.Source})
 	}
+	r.collectAnswers(ctx, salvageHosts, diskprotocol.SurveyRequest{Disk: disk, SalvageBytes: selection.SizeBytes})
 	if err := r.verifyCheckpoint(ctx, selection.Merge); err != nil {
 		return err
 	}

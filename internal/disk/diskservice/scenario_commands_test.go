@@ -317,6 +317,11 @@ func (r *scenarioRun) checkCondition(name string, arguments []string) error {
 			}
 		}
 		return nil
+	case "within-capacity": // HOST
+		if usage := r.hosts[arguments[0]].service.GetUsage(); usage.UsedBytes > usage.CapacityBytes {
+			return fmt.Errorf("host %s uses %d of %d bytes", arguments[0], usage.UsedBytes, usage.CapacityBytes)
+		}
+		return nil
 	case "received": // BLOCK_COUNT HOST
 		if count := r.hosts[arguments[1]].service.GetUsage().CopiedBytes / blockSize; count < r.parseNumber(arguments[0]) {
 			return fmt.Errorf("host %s has received %d blocks", arguments[1], count)

@@ -54,6 +54,14 @@ func (r *Receiver) CountFillsUpTo(rank copyrank.Rank) (fillCount int) {
 	return fillCount
 }
 
+// HasFill reports whether disk has a job.
+func (r *Receiver) HasFill(disk ids.VMID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, exists := r.fills[disk]
+	return exists
+}
+
 // DescribeFill returns the current job of disk, or nil.
 func (r *Receiver) DescribeFill(disk ids.VMID) *diskprotocol.QueuedFill {
 	r.mu.Lock()

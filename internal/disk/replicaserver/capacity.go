@@ -280,6 +280,29 @@ func (c *capacity) handleReserveGrowth(_ context.Context, _ ids.HostID, request 
 	return struct{}{}, nil
 }
 
+// tryGrowth reports whether local has at least sizeBytes afterwards. A replica that a growth has not asked, because it was behind, keeps its
+// size until the host has room. It supplies what it has meanwhile, and receives nothing.
+func (t *tracker) tryGrowth(local *replicastore.Copy, sizeBytes int64) bool {
+	if sizeBytes <= local.GetSizeBytes() {
+		return true
+	}
+	c, record := t.capacity, t.getRecord()
+	own, _ := record.GetReplica(t.host)
+	wasAsked := sizeBytes <= record.SizeBytes && (record.Log.HasMember(t.host) || own.Complete && !record.Log.IsOpen())
+	c.mu.Lock()
+	isReserved := slices.ContainsFunc(c.claims, func(claim *spaceClaim) bool { return claim.disk == t.disk && claim.sizeBytes >= sizeBytes })
+	c.mu.Unlock()
+	if claim := (&spaceClaim{disk: t.disk, sizeBytes: sizeBytes}); !wasAsked && !isReserved {
+		if c.claimSpace(claim, 0) != nil {
+			return false
+		}
+		defer c.removeClaims(func(other *spaceClaim) bool { return other == claim })
+	}
+	local.Grow(sizeBytes)
+	t.fillWake.Notify()
+	return true
+}
+
 func (c *capacity) handleDiskLoad(_ context.Context, _ ids.HostID, request placement.DiskLoadRequest) (placement.DiskLoad, error) {
 	r := c.replicas
 	_, err := r.engine.GetCopy(request.Disk)

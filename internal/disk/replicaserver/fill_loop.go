@@ -73,5 +73,5 @@ func (t *tracker) getFillableCopy() (*replicastore.Copy, replicastore.CopyStatus
 	local, status, record, isListed := t.getListedCopy()
 	isSurplus := slices.Contains(record.ListLeavingHosts(), t.host) && !t.config.Node.Hosts.GetState(t.host).IsLeaving()
 	hasMoved := isSurplus && !record.Log.HasMember(t.host) && lacksEarliestWrites(status)
-	return local, status, isListed && !status.IsReadOnly && !hasMoved
+	return local, status, isListed && !status.IsReadOnly && !hasMoved && t.tryGrowth(local, record.SizeBytes)
 }

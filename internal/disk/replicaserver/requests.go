@@ -70,13 +70,15 @@ func (h *requestHandler) handleAppend(ctx context.Context, from ids.HostID, payl
 }
 
 func (h *requestHandler) appendPart(ctx context.Context, from ids.HostID, part diskprotocol.Append) (ids.Incarnation, error) {
-	_, local, err := h.replicas.findCopyInBranch(ctx, part.Disk, part.Version, part.BranchID)
+	t, local, err := h.replicas.findCopyInBranch(ctx, part.Disk, part.Version, part.BranchID)
 	if err != nil {
 		return 0, err
 	}
-	if local.Grow(part.SizeBytes); part.IsProbe() {
+	if part.IsProbe() {
+		t.tryGrowth(local, part.SizeBytes)
 		return local.GetIncarnation(), local.Probe(part.Version.GetWriter(), part.Committed)
 	}
+	local.Grow(part.SizeBytes)
 	if err = local.MarkImporting(ctx, part.Version, part.IsImporting, part.Committed); err == nil {
 		err = local.Append(ctx, part.Version.GetWriter(), part.Committed, part.Entry)
 	}
@@ -110,7 +112,8 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	}
 	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
 	described.Backing = t.describeBacking(status)
-	described.IsReadOnly = described.IsReadOnly || h.replicas.engine.GetSyncLatency() >= stalledSyncLatency
+	described.IsReadOnly = described.IsReadOnly || h.replicas.engine.GetSyncLatency() >= stalledSyncLatency || !t.tryGrowth(local, request.SizeBytes)
+	described.IsFilling = h.replicas.receiver.HasFill(request.Disk)
 	if mark := h.replicas.marks.getMark(request.Disk); status.HasOlderFiles() && described.Applied.IsBefore(mark) {
 		described.RolledBackFrom = mark
 	}

@@ -89,6 +89,7 @@ type replicaSet struct {
 	host          ids.HostID
 	engine        *replicastore.Engine
 	receiver      *repair.Receiver
+	capacity      *capacity
 	marks         *highWaterMarks
 	ctx           context.Context
 	announcements placement.DiskAnnouncements
@@ -125,13 +126,14 @@ func Open(config Config) (*Server, error) {
 		damageScrubs: semaphore.NewWeighted(1), ctx: ctx, trackers: make(map[ids.VMID]*tracker), checkpointClient: checkpointer.NewClient(config.Node, config.GetObjectStore),
 	}
 	replicas.scheduler, replicas.marks = replicas.newCheckpointScheduler(), loadHighWaterMarks(config, engine)
+	replicas.capacity = newCapacity(replicas)
 	initialMarks := maps.Clone(replicas.marks.table)
 	replicas.mu.Lock()
 	for _, loaded := range engine.ListCopies() {
 		replicas.startTrackerLocked(loaded.GetDisk())
 	}
 	replicas.mu.Unlock()
-	s := &Server{capacity: newCapacity(replicas), engine: engine, replicas: replicas, requests: &requestHandler{replicas: replicas}, initialMarks: initialMarks}
+	s := &Server{capacity: replicas.capacity, engine: engine, replicas: replicas, requests: &requestHandler{replicas: replicas}, initialMarks: initialMarks}
 	s.stop = func() {
 		replicas.mu.Lock()
 		cancel()

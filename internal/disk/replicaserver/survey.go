@@ -62,7 +62,10 @@ func (r *replicaSet) surveyCopy(ctx context.Context, request diskprotocol.Survey
 
 // salvageCopy yields an older copy with truthful holes, which no takeover trusts.
 func (r *replicaSet) salvageCopy(ctx context.Context, disk ids.VMID, sizeBytes int64) error {
-	if err := r.deleteEmptyCopy(ctx, disk); err != nil {
+	if written, err := r.deleteEmptyCopy(ctx, disk); written != nil {
+		r.config.Node.Logger.Warn("merging the salvaged files of a disk replica into its later copy", "disk", disk)
+		return written.MergeOrphans(ctx, sizeBytes)
+	} else if err != nil {
 		return err
 	}
 	status, err := r.engine.SalvageReplica(ctx, disk, sizeBytes, false)
@@ -75,23 +78,23 @@ func (r *replicaSet) salvageCopy(ctx context.Context, disk ids.VMID, sizeBytes i
 	return err
 }
 
-// deleteEmptyCopy deletes the copy that a leader has created beside an orphan, unless it has received a write.
-func (r *replicaSet) deleteEmptyCopy(ctx context.Context, disk ids.VMID) error {
+// deleteEmptyCopy deletes the copy that a leader has created beside an orphan, or returns it if it has received a write.
+func (r *replicaSet) deleteEmptyCopy(ctx context.Context, disk ids.VMID) (written *replicastore.Copy, err error) {
 	t, local, err := r.findCopy(disk, diskrecord.Version{})
 	if errors.Is(err, replicastore.ErrNotFound) || errors.Is(err, replicastore.ErrNotConverted) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	if err := t.beginDeletion(func() error { return nil }); err != nil {
-		return err
+		return nil, err
 	}
 	status, err := local.Seal(ctx, diskrecord.Writer{}) // It waits for the entries in flight.
 	var permit removal.Permit
 	if hasWrites := !status.LastValue.IsZero() || len(status.Pending) > 0; err == nil && hasWrites {
-		err = fmt.Errorf("disk %s has a written copy beside its orphan: %w", disk, replicastore.ErrNotFound)
+		written, err = local, fmt.Errorf("the copy of disk %s has writes: %w", disk, diskprotocol.ErrDiskExists)
 	} else if err == nil {
 		permit, err = r.config.Removals.Authorize(removal.NewDiskSubject(disk, r.host), removal.NeverWritten{Disk: disk})
 	}
-	return t.finishDeletion(ctx, local, permit, err)
+	return written, t.finishDeletion(ctx, local, permit, err)
 }

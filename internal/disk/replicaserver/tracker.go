@@ -220,6 +220,9 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 	t.observeRecord(stored)
 	var applyErr error
 	if record := t.getRecord(); record.HasReplica(t.host) && !record.Deleted {
+		if !t.tryGrowth(local, record.SizeBytes) {
+			record.SizeBytes = local.GetSizeBytes()
+		}
 		applyErr = local.ApplyRecord(ctx, record)
 		t.fillWake.Notify() // A replay may have replaced the copy.
 	}

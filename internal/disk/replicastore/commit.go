@@ -51,6 +51,9 @@ func (e *Engine) commitTables(replicas []*Replica, content manifest) error {
 			content.Replicas = append(content.Replicas, snapshot.description)
 		}
 	}
+	if err := e.directory.storePendingEntries(content); err != nil {
+		return fmt.Errorf("write pending entries: %w", err)
+	}
 	if err := e.directory.replaceFile(manifestName, encodeManifest(content)); err != nil {
 		return fmt.Errorf("write manifest: %w", err)
 	}

@@ -46,9 +46,6 @@ type Copy struct {
 	// markedVersion is the version of the disk's record from which Lineage.IsImporting comes.
 	markedVersion diskrecord.Version
 	lastMember    ids.Incarnation
-	// describedThrough is the last entry that was pending at the latest table commit, and manifestOnlyThrough at the one before
-	// that. The journal may have overwritten the records of the entries up to the latter.
-	describedThrough, manifestOnlyThrough diskrecord.Stamp
 }
 
 // CreateCopy returns the copy of disk, which it creates empty if there is none, and grows to at least sizeBytes.

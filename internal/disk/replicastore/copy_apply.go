@@ -25,6 +25,8 @@ type copyChange struct {
 	IsRolledBack bool          `cbor:"30,keyasint,omitempty"`
 	Branch       *branchChange `cbor:"31,keyasint,omitempty"`
 	Mark         *recordMark   `cbor:"32,keyasint,omitempty"`
+	// HasFormerFiles clears CopyStatus.IsRolledBack of a copy that was created again, and has merged the files that it replaces.
+	HasFormerFiles bool `cbor:"33,keyasint,omitempty"`
 }
 
 // validateChange accepts a nil receiver.
@@ -58,7 +60,7 @@ func (c *Copy) applyRecordLocked(content *record) error {
 		notify()
 	}
 	c.mayLackEntries = c.mayLackEntries && !change.HasJoinedLog || change.IsRolledBack
-	c.isRolledBack = c.isRolledBack && !change.HasJoinedLog || change.IsRolledBack
+	c.isRolledBack = c.isRolledBack && !change.HasJoinedLog && (!change.HasFormerFiles || c.lastMember != 0) || change.IsRolledBack
 	if change.Branch != nil {
 		c.applyBranchLocked(*change.Branch)
 	}
@@ -101,9 +103,6 @@ func (c *Copy) dropPendingLocked(stamp diskrecord.Stamp) {
 func (c *Copy) commitEntriesLocked(commitPoints []diskrecord.Stamp) error {
 	for _, pending := range c.listCommittedEntriesLocked(commitPoints...) {
 		c.removePendingLocked(pending.Interval.Through)
-		if !c.manifestOnlyThrough.IsBefore(pending.Interval.Through) {
-			c.replica.journal.requestCommit() // Until then a salvage would have a hole for the entry.
-		}
 		content := pending.getRecord()
 		if err := c.mergeChangesLocked(content, func(written rowChange, current row) bool { return !written.Row.Stamp.IsBefore(current.Stamp) }); err != nil {
 			return err

@@ -211,7 +211,7 @@ func TestOnlyAFormerMemberHasOlderFilesUntilItJoinsTheLog(t *testing.T) {
 	}
 }
 
-func TestSalvageKeepsAppliedEntryWhoseRecordIsOverwritten(t *testing.T) {
+func TestSalvageKeepsEntryWhoseRecordIsOverwritten(t *testing.T) {
 	for name, overwriteRecord := range map[string]func(*testing.T, *Copy) *Copy{
 		"restart": func(t *testing.T, c *Copy) *Copy { return reopenCopy(t, c) },
 		"two table commits": func(_ *testing.T, c *Copy) *Copy {
@@ -227,8 +227,7 @@ func TestSalvageKeepsAppliedEntryWhoseRecordIsOverwritten(t *testing.T) {
 				c := createTestCopy(t)
 				appendEntries(t, c, makeEntry(1, 1))
 				c = overwriteRecord(t, c)
-				commitEntries(t, c, makeEntry(2, 2))
-				synctest.Wait()
+				appendEntries(t, c, makeEntry(2, 2))
 				previous := c.replica.engine
 				previous.Close()
 				d := previous.directory

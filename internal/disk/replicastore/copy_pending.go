@@ -123,16 +123,7 @@ func (c *Copy) takeSnapshotLocked() *storedCopy {
 	for _, pending := range c.pending {
 		stored.Pending = append(stored.Pending, *pending)
 	}
-	c.manifestOnlyThrough, c.describedThrough = c.describedThrough, c.getLastPendingStampLocked()
 	return stored
-}
-
-// getLastPendingStampLocked returns zero if no entry is pending.
-func (c *Copy) getLastPendingStampLocked() diskrecord.Stamp {
-	if len(c.pending) == 0 {
-		return diskrecord.Stamp{}
-	}
-	return c.pending[len(c.pending)-1].Interval.Through
 }
 
 // encryptPending accepts a nil receiver.
@@ -160,7 +151,7 @@ func (s *storedCopy) abbreviateForDescription() *storedCopy {
 	return abbreviated
 }
 
-// restorePendingEntries takes the entries that a description only names from the journal records before it. It accepts a nil receiver.
+// restorePendingEntries takes the entries that a description only names from the records before it, which are in order. It accepts a nil receiver.
 func (s *storedCopy) restorePendingEntries(records []*record, recordNumber uint64) {
 	for index := 0; s != nil && index < len(s.PendingStamps); index++ {
 		for _, content := range slices.Backward(records) { // A repeated delivery has replaced the earlier one.
@@ -198,7 +189,6 @@ func (r *Replica) loadCopy(stored *storedCopy) error {
 
 // reportReplay follows the replay of the journal. A copy that has lost records is an older copy with truthful holes.
 func (c *Copy) reportReplay(hasLostRecords bool) {
-	c.describedThrough = c.getLastPendingStampLocked() // The next journal overwrites the replayed one after a single table commit.
 	if hasLostRecords {
 		c.replica.engine.config.Logger.Error("replica may have lost journal records", "disk", c.GetDisk(), "applied", c.coverage.Applied)
 		c.mayLackEntries = true

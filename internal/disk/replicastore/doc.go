@@ -16,6 +16,7 @@
 // # Files (format version 2, little-endian)
 //
 //	manifest         version (4 bytes) | XXH3 of the rest (8) | Snappy-compressed CBOR of type manifest
+//	pending-entries  the pending entries of the manifest, for a salvage; see pending_file.go
 //	journal-0,1      frames; see frame.go
 //	replica-ID[.N]   data files: slots of one entry page and then the 128 blocks of one extent
 //	index-ID-DISK    journal key | two positions per table chunk | description | an alternate entry page per slot

@@ -71,6 +71,8 @@ func (d directory) readPreservedRecords(id fileID) (records []*record, err error
 			records = append(records, decoded)
 		}
 	}
-	slices.SortFunc(records, func(a, b *record) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(records, compareNumbers)
 	return records, nil
 }
+
+func compareNumbers(a, b *record) int { return cmp.Compare(a.Number, b.Number) }

@@ -130,6 +130,9 @@ func (r *recovery) recoverReplicas() error {
 	if err != nil || r.next.isReadOnly {
 		return err
 	}
+	if err := r.preservePendingFile(); err != nil {
+		return err
+	}
 	replicas := slices.Collect(maps.Values(r.replicas))
 	if stored.HasPlaintextJournal {
 		if err := r.commitTables(replicas, manifest{Start: r.next.position, HasPlaintextJournal: true}); err != nil {

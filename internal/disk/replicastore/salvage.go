@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // A salvage is an operator's action. It makes an unverified replica of an Orphan, or of a replica that has
@@ -80,8 +81,8 @@ func (r *Replica) acceptLostRecords(ctx context.Context, isDryRun bool) (result 
 	return result, err
 }
 
-// selectOrphan replays each orphan of disk into memory, and returns the most advanced whole copy.
-func (e *Engine) selectOrphan(disk ids.VMID, sizeBytes int64) (selected replicaIdentity, best Status, err error) {
+// visitOrphans replays each readable orphan of disk into memory, and closes it after visit. It requires e.directoryLock.
+func (e *Engine) visitOrphans(disk ids.VMID, sizeBytes int64, visit func(replicaIdentity, *Replica) error) error {
 	for _, orphan := range e.ListOrphans() {
 		if orphan.Disk != disk {
 			continue
@@ -93,16 +94,32 @@ func (e *Engine) selectOrphan(disk ids.VMID, sizeBytes int64) (selected replicaI
 		if err == nil {
 			replica, err = e.loadOrphan(overlay, unused, identity)
 		}
-		if errors.Is(err, ErrNotFound) {
-			continue
-		} else if err != nil {
-			return selected, best, err
+		if err == nil {
+			err = visit(identity, replica)
+			replica.closeFiles(errClosed)
 		}
-		if replica.closeFiles(errClosed); !replica.state.Rebuilding && best.Progress.IsBefore(replica.state.Progress) {
-			selected, best = identity, Status{State: replica.state}
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
 		}
 	}
-	if best.Progress.IsZero() {
+	return nil
+}
+
+// selectOrphan returns the most advanced whole copy among the orphans of disk.
+func (e *Engine) selectOrphan(disk ids.VMID, sizeBytes int64) (selected replicaIdentity, best Status, err error) {
+	var bestHead diskrecord.Stamp
+	err = e.visitOrphans(disk, sizeBytes, func(identity replicaIdentity, replica *Replica) error {
+		head := replica.state.Progress
+		if salvaged, err := replica.getCopy(); err == nil {
+			status, _ := salvaged.GetStatus() // Nothing has closed the files yet.
+			head = GetLaterStamp(head, status.GetHead())
+		}
+		if !replica.state.Rebuilding && bestHead.IsBefore(head) {
+			selected, best, bestHead = identity, Status{State: replica.state}, head
+		}
+		return nil
+	})
+	if err == nil && bestHead.IsZero() {
 		err = fmt.Errorf("no orphan is a whole copy of disk %s: %w", disk, ErrNotFound)
 	}
 	return selected, best, err
@@ -110,7 +127,8 @@ func (e *Engine) selectOrphan(disk ids.VMID, sizeBytes int64) (selected replicaI
 
 func (e *Engine) loadOrphan(d directory, current *journal, identity replicaIdentity) (_ *Replica, err error) {
 	records, err := d.readPreservedRecords(identity.FileID)
-	if err := errors.Join(err, identity.validateIdentity()); err != nil {
+	pending, pendingErr := d.readPendingRecords(identity.FileID)
+	if err := errors.Join(err, pendingErr, identity.validateIdentity()); err != nil {
 		return nil, err
 	}
 	replica := e.newReplica(current, identity, State{})
@@ -127,7 +145,7 @@ func (e *Engine) loadOrphan(d directory, current *journal, identity replicaIdent
 		return nil, err
 	}
 	replica.state = description.State
-	description.Copy.restorePendingEntries(records, description.RecordNumber)
+	description.Copy.restorePendingEntries(slices.SortedStableFunc(slices.Values(slices.Concat(records, pending)), compareNumbers), description.RecordNumber)
 	if err := replica.loadTable(description); err != nil {
 		return nil, err
 	}
