@@ -55,8 +55,9 @@ type tracker struct {
 	// branchLock is held while the copy enters a branch.
 	branchLock *semaphore.Weighted
 	seal       atomic.Pointer[recoverySeal]
-	// readTime is when the record was last read. Only followRecord uses it.
-	readTime time.Time
+	// readTime is when the record was last read. Only followRecord uses it and hasAnnouncedFailure.
+	readTime            time.Time
+	hasAnnouncedFailure bool
 
 	stateMu sync.Mutex
 	// record is the latest committed record seen, or the zero record.
@@ -224,6 +225,7 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 			record.SizeBytes = local.GetSizeBytes()
 		}
 		applyErr = local.ApplyRecord(ctx, record)
+		t.announceWriteFailure(ctx, record)
 		t.fillWake.Notify() // A replay may have replaced the copy.
 	}
 	if readDelay := t.computeReadDelay(hasGroup); readDelay > 0 && !errors.Is(applyErr, replicastore.ErrOtherBranch) {
@@ -244,6 +246,16 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 	t.isQuarantined.Store(false)
 	t.isUndeletable.Store(false)
 	return retryInterval, applyErr
+}
+
+// announceWriteFailure changes the version of record once per failure of the storage. The leader of an idle disk polls only after a change.
+func (t *tracker) announceWriteFailure(ctx context.Context, record diskrecord.Record) {
+	if t.engine.GetWriteError() == nil {
+		t.hasAnnouncedFailure = false
+	} else if !t.hasAnnouncedFailure {
+		_, err := t.config.Node.ProposeCommand(ctx, t.disk, diskrecord.OrderReplicas(record.GetVersion(), record.ListHosts()))
+		t.hasAnnouncedFailure = err == nil
+	}
 }
 
 // computeReadDelay returns the time until the record must be read. It usually arrives by itself, from the local replica of
