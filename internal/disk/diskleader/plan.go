@@ -287,6 +287,21 @@ func (o observation) findAbandonedHost() (host ids.HostID, isFound bool) {
 	return abandoned[0].Host, true
 }
 
+// findDispensableHost returns the leaving replica that gives up its position to a staying one if the list is too long for that: one
+// that has ended, or else the emptiest whose writes another replica has. Its host keeps the files.
+func (o observation) findDispensableHost() (host ids.HostID, isFound bool) {
+	candidates := o.selectReplicas(func(r replicaObservation) bool {
+		isIncluded := r.hasAnswered() && slices.ContainsFunc(o.replicas, func(other replicaObservation) bool {
+			return other.Host != r.Host && other.hasAnswered() && !other.status.CompleteThrough.IsBefore(r.status.GetLastStamp(o.record))
+		})
+		return r.state.IsLeaving() && !o.record.Log.HasMember(r.Host) && (isIncluded || r.state.IsFailed())
+	})
+	if len(candidates) == 0 || len(o.replicas)-len(o.listKeptHosts()) <= diskrecord.MaxReplicaCount-diskrecord.MinCopyCount {
+		return 0, false
+	}
+	return slices.MinFunc(candidates, func(a, b replicaObservation) int { return cmp.Compare(a.status.StoredBytes, b.status.StoredBytes) }).Host, true
+}
+
 // listDeletableHosts keeps a silent replica until it has been replaced, because it needs only the missed blocks if it returns.
 // A replica with a recent notice and no successor stays, because its host may be one of three senders of the last copy.
 func (o observation) listDeletableHosts() []ids.HostID {
@@ -380,6 +395,9 @@ func (o observation) planCommand() (command diskrecord.Command, isNeeded bool) {
 		}
 	}
 	if host, isFound := o.findAbandonedHost(); isFound {
+		return diskrecord.ForgetReplica(version, host), true
+	}
+	if host, isFound := o.findDispensableHost(); isFound {
 		return diskrecord.ForgetReplica(version, host), true
 	}
 	if len(record.Ends) >= minTrimmedEndCount && record.HasCopiesThrough(record.Ends[0], copies) {

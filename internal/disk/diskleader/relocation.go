@@ -3,6 +3,7 @@ package diskleader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -212,11 +213,18 @@ func (r relocator) tryHost(ctx context.Context, host ids.HostID, request diskpro
 	if isGranted, _ := diskpeers.CallHost(ctx, r.Node, diskprotocol.ClaimMethod, host, request); !isGranted {
 		return false
 	}
-	if !record.HasReplica(host) && prepareHost(ctx, r.Node, host, record, r.voters, placement.DiskRequest{Disk: r.disk, IsOptional: true}) != nil {
-		return false
-	}
-	if _, err := r.Node.ProposeCommand(ctx, r.disk, diskrecord.OrderReplicas(record.GetVersion(), order)); err == nil {
-		r.Node.Logger.Info("moved the fill of a disk replica", "disk", r.disk, "rank", request.Rank, "to", host)
+	// The link stays claimed for a while, so the move outlasts the changes of members that follow an addition.
+	for slices.Equal(record.ListHosts(), r.o.record.ListHosts()) {
+		if !record.HasReplica(host) && prepareHost(ctx, r.Node, host, record, r.voters, placement.DiskRequest{Disk: r.disk, IsOptional: true}) != nil {
+			return false
+		}
+		var err error
+		if record, err = r.Node.ProposeCommand(ctx, r.disk, diskrecord.OrderReplicas(record.GetVersion(), order)); err == nil {
+			r.Node.Logger.Info("moved the fill of a disk replica", "disk", r.disk, "rank", request.Rank, "to", host)
+		}
+		if !errors.Is(err, diskrecord.ErrVersionMismatch) {
+			break
+		}
 	}
 	return true
 }

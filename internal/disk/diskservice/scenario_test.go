@@ -5,20 +5,16 @@ package diskservice_test
 // or semicolons, and scenario_commands_test.go lists them. "{A|B}" runs the scenario once with each alternative.
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 )
 
 var (
-	runsOpenScenarios = flag.Bool("open-scenarios", false, "also run the scenarios in testdata/open-scenarios.txt, which the protocol does not pass yet")
-
 	commentPattern      = regexp.MustCompile(`(?m)#.*$`)
 	alternativesPattern = regexp.MustCompile(`\{([^{}]*)\}`)
 )
@@ -54,10 +50,6 @@ func expandAlternatives(s scenario) (variants []scenario) {
 
 func runScenarios(t *testing.T, fileName string) {
 	t.Parallel()
-	openNames, err := os.ReadFile("testdata/open-scenarios.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
 	sequences := map[string]string{}
 	for _, s := range append(readScenarios(t, "sequences"), readScenarios(t, fileName)...) {
 		if name, isSequence := strings.CutPrefix(s.name, "define "); isSequence {
@@ -70,9 +62,6 @@ func runScenarios(t *testing.T, fileName string) {
 		}
 		for _, variant := range expandAlternatives(s) {
 			t.Run(variant.name, func(t *testing.T) {
-				if !*runsOpenScenarios && slices.Contains(strings.Fields(string(openNames)), s.name) {
-					t.Skip("the scenario is open")
-				}
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) { newScenarioRun(t, sequences).runScript(variant.script) })
 			})

@@ -133,10 +133,12 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		priority := copyrank.SelectPriority(*r.fill.Load())
 		return priority.Class, priority.Order
 	})}
+	// The commit of a pending entry closes the holes of its blocks without a source.
+	unwritten := planned.needed.Subtract(p.target.ListPendingBlocks())
 	for _, other := range p.situation.peers {
 		if !planned.usesOnlyStore {
 			sources = append(sources, source{
-				covered: other.covered, preferred: p.situation.selectEndangered(planned.needed, other.lifetime),
+				covered: other.covered, preferred: p.situation.selectEndangered(unwritten, other.lifetime),
 				connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) },
 			})
 		}

@@ -196,6 +196,22 @@ func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount
 	return nil, nil, context.Cause(ctx)
 }
 
+// isLeftToOthersLocked reports whether a source that has a request in flight leaves the last windows, from block first on, to those
+// that have none. They would otherwise wait in its queue while other links are free.
+func (t *transfer) isLeftToOthersLocked(index int, first, windowExtentCount int64) bool {
+	hasClaim := func(owner int) bool {
+		return slices.ContainsFunc(t.claims, func(other *claim) bool { return other.owner == owner })
+	}
+	var idleCount int64
+	for other, untried := range t.untried {
+		if !hasClaim(other) && untried.FindBlock(first) == first {
+			idleCount++
+		}
+	}
+	remainingCount := t.target.GetSizeBytes()/replicastore.BlockSize - first
+	return hasClaim(index) && remainingCount <= idleCount*windowExtentCount*replicastore.ExtentBlockCount
+}
+
 // tryClaimLocked claims the untried blocks from the first of candidates on that is outside the claims that isExclusive accepts.
 func (t *transfer) tryClaimLocked(index int, candidates coverage.Set, windowExtentCount int64, isExclusive func(*claim) bool) (*claim, coverage.Set) {
 	exclusive := slices.DeleteFunc(slices.Clone(t.claims), func(other *claim) bool { return !isExclusive(other) })
@@ -205,7 +221,7 @@ func (t *transfer) tryClaimLocked(index int, candidates coverage.Set, windowExte
 			first = candidates.FindBlock(other.end)
 		}
 	}
-	if first == coverage.EndOfDisk {
+	if first == coverage.EndOfDisk || t.isLeftToOthersLocked(index, first, windowExtentCount) {
 		return nil, nil
 	}
 	if t.isSparse && t.mergedCount.Load() == 0 {

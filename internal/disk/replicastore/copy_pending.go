@@ -95,6 +95,25 @@ func (p *pendingEntry) findExtent(first int64) int64 {
 	return result
 }
 
+// ListPendingBlocks returns the blocks that the pending entries write, each with every stamp.
+func (c *Copy) ListPendingBlocks() (written coverage.Set) {
+	c.replica.mu.RLock()
+	entries := c.pending
+	c.replica.mu.RUnlock()
+	stamps := coverage.Intervals{{Through: coverage.MaxStamp}}
+	for _, pending := range entries {
+		var blocks, extents coverage.Set
+		for _, change := range pending.Blocks {
+			blocks = blocks.AppendRegion(change.Index, change.Index+1, stamps)
+		}
+		for _, change := range pending.Rows {
+			extents = extents.Union(coverage.NewSet(change.Extent*ExtentBlockCount, (change.Extent+1)*ExtentBlockCount, stamps[0]))
+		}
+		written = written.Union(blocks).Union(extents)
+	}
+	return written
+}
+
 func (c *Copy) findPendingLocked(stamp diskrecord.Stamp) (position int, isFound bool) {
 	return slices.BinarySearchFunc(c.pending, stamp, func(pending *pendingEntry, stamp diskrecord.Stamp) int {
 		return pending.Interval.Through.Compare(stamp)
