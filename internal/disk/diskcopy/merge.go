@@ -22,6 +22,18 @@ type Merge struct {
 // IsExact reports whether the disk has had the state of m.
 func (m Merge) IsExact() bool { return len(m.Lost) == 0 }
 
+// GetProvenEnd returns the last write up to End that one of Copies knows to be committed.
+func (m Merge) GetProvenEnd() diskrecord.Stamp {
+	proven := m.Copies[0].Coverage.Applied
+	for _, report := range m.Copies {
+		// The commit point of a later writer says nothing about the entries of this one.
+		if applied := report.Coverage.Applied; applied.GetWriter() == m.End.GetWriter() && report.Lineage.BranchID == m.Copies[0].Lineage.BranchID {
+			proven = replicastore.GetLaterStamp(proven, applied)
+		}
+	}
+	return replicastore.GetEarlierStamp(proven, m.End)
+}
+
 // GetCheckpoint returns the checkpoint among Copies, or the zero one.
 func (m Merge) GetCheckpoint() diskrecord.Checkpoint {
 	if index := slices.IndexFunc(m.Copies, Report.IsCheckpoint); index >= 0 {

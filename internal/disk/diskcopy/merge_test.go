@@ -30,7 +30,7 @@ func TestComputeMerge(t *testing.T) {
 	unreadable.IsUnreadable, backed.NeedsCheckpoint = true, true
 	pending.Last, pending.Pending = makeStamp(5), []coverage.Interval{{After: makeStamp(4), Through: makeStamp(5)}}
 	informed.Last, informed.Coverage = makeStamp(9), informed.Coverage.Advance(makeStamp(9))
-	otherBranch.Lineage = replicastore.NewLineage(replicastore.Lineage{}.BeginBranch(7, makeStamp(2)))
+	otherBranch.Lineage = replicastore.NewLineage(replicastore.Lineage{}.BeginBranch(7, makeStamp(2), makeStamp(2)))
 	for name, test := range map[string]struct {
 		source           Report
 		others           []Report

@@ -1,8 +1,11 @@
 package diskprotocol
 
 import (
+	"slices"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/coverage"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -91,7 +94,9 @@ func (s Status) GetLastStamp(record diskrecord.Record) diskrecord.Stamp {
 // HasLaterWrites reports whether the replica on host has every committed write after the start of the log of record, up to last.
 // The history before that start implies none of them: it is empty until the first change of members.
 func (s Status) HasLaterWrites(record diskrecord.Record, host ids.HostID, last diskrecord.Stamp) bool {
-	if record.Log.ReachesReplica(host, s.Incarnation) && s.Applied.IsBefore(last) {
+	// An entry that a member still lacks may be committed later, without that member.
+	hasLastEntry := last == coverage.MaxStamp || slices.Contains(s.Pending, last)
+	if record.Log.ReachesReplica(host, s.Incarnation) && (hasLastEntry || !record.Log.IsOpen()) && s.Applied.IsBefore(last) {
 		last = s.Applied // Each committed entry after it is pending there.
 	}
 	isBacked := s.HasBackedHistory(record) && !s.Applied.IsBefore(last)

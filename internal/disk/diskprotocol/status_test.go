@@ -13,6 +13,10 @@ func TestReplicaReplacesACopyOnlyWithItsWritesAfterTheLogStart(t *testing.T) {
 	makeStatus := func(incarnation ids.Incarnation, applied, completeThrough uint64) Status {
 		return Status{Incarnation: incarnation, Applied: stampAt(applied), CompleteThrough: stampAt(completeThrough)}
 	}
+	withEntry := func(status Status) Status {
+		status.Pending = []diskrecord.Stamp{stampAt(12)}
+		return status
+	}
 	record, backed := makeBackedReplica()
 	record.Log.Writer, record.Log.Members = record.Log.Start.GetWriter(), []diskrecord.Member{{Host: member, Incarnation: 1}}
 	advancedBacked := backed
@@ -30,9 +34,10 @@ func TestReplicaReplacesACopyOnlyWithItsWritesAfterTheLogStart(t *testing.T) {
 		"nonmember with a hole":      {nonmember, makeStatus(1, 12, 9), deleted, false},
 		"backed at the start":        {nonmember, backed, deleted, false},
 		"current and backed":         {nonmember, advancedBacked, deleted, true},
-		"member":                     {member, makeStatus(1, 11, 11), deleted, true},
-		"member with a hole":         {member, makeStatus(1, 11, 9), deleted, false},
-		"restarted member":           {member, makeStatus(2, 11, 11), deleted, false},
+		"member":                     {member, withEntry(makeStatus(1, 11, 11)), deleted, true},
+		"member without the entry":   {member, makeStatus(1, 11, 11), deleted, false},
+		"member with a hole":         {member, withEntry(makeStatus(1, 11, 9)), deleted, false},
+		"restarted member":           {member, withEntry(makeStatus(2, 11, 11)), deleted, false},
 	} {
 		if actual := test.status.HasLaterWrites(record, test.host, test.deleted.GetLastStamp(record)); actual != test.expected {
 			t.Errorf("%s: HasLaterWrites is %t, expected %t", name, actual, test.expected)

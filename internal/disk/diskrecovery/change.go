@@ -82,10 +82,10 @@ func (e evidence) buildChange(selection diskcopy.Selection, merge *diskcopy.Merg
 	if len(states) > 0 {
 		recovery.Conversion = new(conversion.ForceConversion(merge.End, merge.End.Epoch, source.Lineage.BranchID, states))
 	}
-	if recovery.History = source.Lineage.BeginBranch(branchID, merge.End); !merge.IsExact() {
+	if recovery.History = source.Lineage.BeginBranch(branchID, merge.End, merge.GetProvenEnd()); !merge.IsExact() {
 		// A copy that returns with one of the lost writes must count as forked.
 		lostAfter := merge.Lost.GetBounds().After
-		recovery.History, recovery.Hosts = source.Lineage.BeginBranch(branchID, lostAfter), hosts[:1]
+		recovery.History, recovery.Hosts = source.Lineage.BeginBranch(branchID, lostAfter, merge.GetProvenEnd()), hosts[:1]
 		recovery.History.PartialMerge = &diskrecord.PartialMerge{Host: source.Host, BranchID: source.Lineage.BranchID, DonorHosts: hosts[1:], LostAfter: lostAfter}
 	}
 	return change

@@ -434,7 +434,7 @@ func TestQuarantinedCopySuppliesTheWritesThatTheReplicasLack(t *testing.T) {
 		// The recovery has counted on a checkpoint for the first write, which has since been lost.
 		_, err := c.controlHosts[0].service.node.ProposeCommand(c.newContext(), testDisk, diskrecord.ApplyRecovery(diskrecord.RecoveryChange{
 			Epoch: replicastore.RecoveryEpochGap, Acknowledged: writer.GetStampAfter(writer.GetStampAfter(diskrecord.Stamp{})), FirstVersion: 1,
-			Log: &diskrecord.LogRecovery{Hosts: listIDs(c.hosts[:3]...), History: replicastore.Lineage{}.BeginBranch(1, coverage.MaxStamp)},
+			Log: &diskrecord.LogRecovery{Hosts: listIDs(c.hosts[:3]...), History: replicastore.Lineage{}.BeginBranch(1, coverage.MaxStamp, coverage.MaxStamp)},
 		}))
 		c.requireSuccess(err)
 		c.storeCopy(c.hosts[3], blockIndexes, 1)

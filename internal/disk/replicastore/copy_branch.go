@@ -42,18 +42,22 @@ type recordMark struct {
 func NewLineage(history diskrecord.History) Lineage {
 	lineage := Lineage{BranchID: history.BranchID}
 	for index, ancestor := range limitAncestors(history.Ancestors) {
-		lineage.Ancestors[index] = Branch{ID: ancestor.ID, End: ancestor.End}
+		lineage.Ancestors[index], lineage.Proven[index] = Branch{ID: ancestor.ID, End: ancestor.End}, ancestor.Proven
 	}
 	return lineage
 }
 
-// BeginBranch returns the history of the branch branchID, which shares the writes of l up to end.
-func (l Lineage) BeginBranch(branchID uint64, end diskrecord.Stamp) diskrecord.History {
+// BeginBranch returns the history of the branch branchID, which shares the writes of l up to end. Those up to proven are
+// known to be committed.
+func (l Lineage) BeginBranch(branchID uint64, end, proven diskrecord.Stamp) diskrecord.History {
 	end = GetLaterStamp(end, diskrecord.OriginStamp) // A zero end marks an unused element of Ancestors.
 	ancestors := []diskrecord.Ancestor{{ID: l.BranchID, End: end}}
-	for _, ancestor := range l.Ancestors {
+	if proven = GetLaterStamp(proven, diskrecord.OriginStamp); proven.IsBefore(end) {
+		ancestors[0].Proven = proven
+	}
+	for index, ancestor := range l.Ancestors {
 		if !ancestor.End.IsZero() {
-			ancestors = append(ancestors, diskrecord.Ancestor{ID: ancestor.ID, End: GetEarlierStamp(ancestor.End, end)})
+			ancestors = append(ancestors, diskrecord.Ancestor{ID: ancestor.ID, End: GetEarlierStamp(ancestor.End, end), Proven: l.Proven[index]})
 		}
 	}
 	return diskrecord.History{BranchID: branchID, Ancestors: limitAncestors(ancestors)}

@@ -11,12 +11,12 @@ func TestCompareHistory(t *testing.T) {
 	at := func(sequence uint64) diskrecord.Stamp {
 		return diskrecord.Stamp{Epoch: 2 * RecoveryEpochGap, Sequence: sequence}
 	}
-	recovered := Lineage{}.BeginBranch(1, at(5))
+	recovered := Lineage{}.BeginBranch(1, at(5), at(5))
 	longAgo := recovered
 	for branchID := range uint64(2 * maxAncestorCount) {
-		longAgo = NewLineage(longAgo).BeginBranch(2+branchID, at(9))
+		longAgo = NewLineage(longAgo).BeginBranch(2+branchID, at(9), at(9))
 	}
-	sibling, tail := NewLineage(Lineage{}.BeginBranch(99, at(3))), []coverage.Interval{{After: at(5), Through: at(6)}}
+	sibling, tail := NewLineage(Lineage{}.BeginBranch(99, at(3), at(3))), []coverage.Interval{{After: at(5), Through: at(6)}}
 	for name, test := range map[string]struct {
 		status             CopyStatus
 		applied            uint64

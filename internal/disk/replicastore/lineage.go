@@ -27,6 +27,8 @@ type Lineage struct {
 	Ancestors [maxAncestorCount]Branch `cbor:"3,keyasint,omitzero"`
 	// IsImporting is true if the chain ends within an import, so that the disk has only a part of an image.
 	IsImporting bool `cbor:"4,keyasint,omitempty"`
+	// Proven has diskrecord.Ancestor.Proven for each element of Ancestors.
+	Proven [maxAncestorCount]diskrecord.Stamp `cbor:"5,keyasint,omitzero"`
 }
 
 // Branch states that a chain has every batch of branch ID up to End, and none after it. The first branch has ID zero.
@@ -68,10 +70,21 @@ func (s State) FindCommonStamp(source Lineage, sourceEnd diskrecord.Stamp) (_ di
 	localBranches := append(s.Lineage.listBranches(s.Progress), Branch{End: s.Progress})
 	for _, branch := range source.listBranches(sourceEnd) {
 		if index := slices.IndexFunc(localBranches, func(local Branch) bool { return local.ID == branch.ID }); index >= 0 {
-			return GetEarlierStamp(branch.End, localBranches[index].End), true
+			localEnd := localBranches[index].End
+			return GetEarlierStamp(source.getSharedEnd(branch, localEnd), s.Lineage.getSharedEnd(localBranches[index], branch.End)), true
 		}
 	}
 	return GetEarlierStamp(diskrecord.OriginStamp, sourceEnd), false // The origin of a clone is on every chain.
+}
+
+// getSharedEnd returns the stamp up to which the part of l in branch can be on another chain, which follows that branch up to otherEnd.
+// The takeover of a later writer on that chain may have discarded the unproven entries.
+func (l Lineage) getSharedEnd(branch Branch, otherEnd diskrecord.Stamp) diskrecord.Stamp {
+	index := slices.IndexFunc(l.Ancestors[:], func(ancestor Branch) bool { return ancestor.ID == branch.ID })
+	if index < 0 || l.Proven[index].IsZero() || otherEnd.GetWriter().Compare(branch.End.GetWriter()) <= 0 {
+		return branch.End
+	}
+	return GetEarlierStamp(branch.End, l.Proven[index])
 }
 
 // GetEarlierStamp returns the lesser of two stamps.

@@ -27,6 +27,9 @@ type Ancestor struct {
 	_   struct{} `cbor:",toarray"`
 	ID  uint64
 	End Stamp
+	// Proven, unless it is zero, is before End, and the recovery has not known the entries after it to be committed. A takeover in
+	// that branch may have discarded them.
+	Proven Stamp
 }
 
 // PartialMerge tells the copy on Host, which is in the branch BranchID, to take the newest value of each block from the
