@@ -163,6 +163,9 @@ func TestReplicaWithLaterWritesIsDeletedOnlyBesideTwoThatHaveThem(t *testing.T) 
 		",": true, "outside,outside": false, ",outside": false, ",restarted": false, "outside later-writes,outside later-writes": true,
 	} {
 		o := makeObservation(t, strings.Split("notice leaving outside later-writes,failed,failed,"+successors, ",")...)
+		for index := 3; index < len(o.replicas); index++ {
+			o.replicas[index].status.Pending = []diskrecord.Stamp{o.replicas[0].status.Applied}
+		}
 		if err := diskrecord.Apply(&o.record, o.listDeletions([]ids.HostID{1})[0]); (err == nil) != expected {
 			t.Errorf("the deletion beside %q returns %v, expected success: %t", successors, err, expected)
 		}

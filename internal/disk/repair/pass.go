@@ -159,7 +159,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		p.receiver.countOffer(offer)
 		r.remainingBytes.Add(-sumDataBytes(offer))
 	}}
-	t.isSparse = !planned.needed.GetBounds().After.IsZero()
+	t.isSparse, t.isUrgent = !planned.needed.GetBounds().After.IsZero(), planned.rank == copyrank.First
 	if err = t.run(ctx, planned.needed, sources); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

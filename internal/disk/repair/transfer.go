@@ -55,6 +55,8 @@ type transfer struct {
 	maxOfferBytes int64
 	// isSparse means that few extents are expected to have data, so that the first request is for all.
 	isSparse bool
+	// isUrgent means that the end of this transfer matters more than the throughput of the others.
+	isUrgent bool
 	// hedgeDelay is the age at which a request is repeated to a source that has nothing else to do.
 	hedgeDelay time.Duration
 	// onMerge receives each offer once it is durable.
@@ -221,7 +223,7 @@ func (t *transfer) tryClaimLocked(index int, candidates coverage.Set, windowExte
 			first = candidates.FindBlock(other.end)
 		}
 	}
-	if first == coverage.EndOfDisk || t.isLeftToOthersLocked(index, first, windowExtentCount) {
+	if first == coverage.EndOfDisk || t.isUrgent && t.isLeftToOthersLocked(index, first, windowExtentCount) {
 		return nil, nil
 	}
 	if t.isSparse && t.mergedCount.Load() == 0 {
