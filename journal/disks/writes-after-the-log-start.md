@@ -49,11 +49,8 @@ The rejections are by argument.
 
 ## What remains
 
-- An acknowledged entry stays pending for up to 1 s. If its writer dies then, and the members that are left cannot prove the end of the log, no other replica copies that entry.
-- A leader that is itself cut from the members or from the successors moves nothing, and the disk is lost with its members. A first version of the scenario showed that, because its writer was a voter.
-- After a concurrent write of the whole disk, a copy without its manifest is kept, but its salvage often lacks entries. That happens without spares too.
-- With fewer than two writable successors the log is not closed. The successor has the writes, but an operator must recover the disk unless the writer survives.
-- The leader recreates a missing member beside replicas that have only the history up to `Log.Start`. Once that copy has a write, the host's orphan cannot be salvaged.
+- An acknowledged entry stays pending for up to 1 s, and then ends with members that crash. [Those that leave](answers-that-outlast-a-member.md) pass it on.
+- The losses beside [a cut leader](leader-without-spares.md), beside one writable successor, and [in a salvage](../recovery/branches-of-a-log.md#what-the-tests-changed) were fixed later.
 - The seeds still have the gaps above. The scenarios `ReplicasOutsideOpenLogJustifyNoDeletion`, `DiskLeavesRevokedMembersThatItsWriterCannotReplace` and `LastWritesOfLostDiskLeaveTheirRevokedHost` cover these losses.
 
 ## Results

@@ -40,7 +40,9 @@ An exact state always comes first in the list that the operator sees. A copy tha
 | A checkpoint with a damaged object overwrote a part of the only exact copy. | The recovery first reads every object, but only if it would advance such a copy. |
 | A full copy that returned after the recovery could not replace lost objects. | An unlisted copy lists itself if it has a write that is in a hole of every replica. |
 | A salvage after the loss of the manifest had a hole for the entries that were pending at the last table commit. | The index file names them, and the salvage takes them from the kept journal. |
-| That journal lacked an entry which had stayed pending across a restart or two table commits. | The application of such an entry starts a table commit. Storing its data in the index file would take up to 8 MiB per disk. |
+| That journal lacked an entry which had stayed pending across a restart or two table commits. | The first fix started a table commit when such an entry was applied, and missed those that stayed pending. The file `pending-entries` now repeats them, with one more replacement per table commit and host. A file per replica would double the syncs of a commit. |
+| A copy that the leader had created beside an orphan, and filled, blocked the salvage. | The salvage merges the orphan into it, like any two copies. Refusing the creation would have kept a host out of the log. |
+| A recovery kept a pending entry that a lost takeover had discarded. A second recovery from the old branch merged that value, and served it. | An ancestor also names its last proven write. Beside a later writer of that branch, the histories are common only up to that. Ending the ancestor there would have made a fork of every member that returns after an ordinary recovery. |
 
 ## Results
 
@@ -66,9 +68,6 @@ dropped. A copy that is behind its mark durably loses the right to deny an entry
 
 ## Limits
 
-- A recovery that commits a pending entry which a lost takeover had discarded still calls it a part of the old branch. A second recovery from a copy of that old branch could merge it.
-- A salvage lacks an entry that stayed pending across a restart or two table commits, until it has been applied and the next table commit has ended.
-- A salvage cannot adopt an orphan beside a copy that has since received writes.
 - Accepting an outdated record of a usable disk begins no branch. A later recovery therefore merges the checkpoint with the highest version, not the highest stamp.
 - The saved values of an interrupted resync of the first protocol are not used. Such a replica yields a partial merge instead of its earlier state.
 - The model in `test/models/disklog` has no forced recovery.

@@ -133,12 +133,10 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		priority := copyrank.SelectPriority(*r.fill.Load())
 		return priority.Class, priority.Order
 	})}
-	// The commit of a pending entry closes the holes of its blocks without a source.
-	unwritten := planned.needed.Subtract(p.target.ListPendingBlocks())
 	for _, other := range p.situation.peers {
 		if !planned.usesOnlyStore {
 			sources = append(sources, source{
-				covered: other.covered, preferred: p.situation.selectEndangered(unwritten, other.lifetime),
+				covered: other.covered, preferred: p.situation.selectEndangered(planned.needed, other.lifetime),
 				connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) },
 			})
 		}
@@ -160,7 +158,14 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		r.remainingBytes.Add(-sumDataBytes(offer))
 	}}
 	t.isSparse, t.isUrgent = !planned.needed.GetBounds().After.IsZero(), planned.rank == copyrank.First
-	if err = t.run(ctx, planned.needed, sources); err != nil && ctx.Err() != nil {
+	// The commit of a pending entry closes the holes of its blocks without a source, so they go last.
+	overwritten := planned.needed.Intersect(p.target.ListPendingBlocks())
+	if err = t.run(ctx, planned.needed.Subtract(overwritten), sources); err == nil && len(overwritten) > 0 {
+		if err = p.target.CloseOverwrittenHoles(ctx); err == nil {
+			err = t.run(ctx, overwritten.Intersect(p.target.GetCoverage(diskrecord.Stamp{}).Holes.Union(p.situation.lost)), sources)
+		}
+	}
+	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	hasRepaired := (planned.isRepair || planned.isFallback) && p.countRepairs(p.target, planned.needed.Intersect(p.situation.lost)) > 0

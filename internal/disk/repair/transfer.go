@@ -78,7 +78,7 @@ type transfer struct {
 func (t *transfer) run(ctx context.Context, needed coverage.Set, sources []source) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	t.changed = make(chan struct{})
+	t.changed, t.untried, t.preferred = make(chan struct{}), nil, nil
 	for _, s := range sources {
 		t.untried, t.preferred = append(t.untried, needed.Intersect(s.covered)), append(t.preferred, s.preferred)
 	}

@@ -1,0 +1,42 @@
+# Answers that outlast a member
+
+## Problem
+
+Only members can prove where an open log ends. Replicas outside it [copy the committed writes](writes-after-the-log-start.md), but if the log could not be closed before
+its members ended, nothing proved those copies current, and an acknowledged entry that was still pending ended with the members. Two cases had no crash of a holder:
+
+- All members have full volumes, the writer is dead, and one host has room. A log closes only on two writable replicas.
+- The last member has restarted, so it cannot end the log alone, and is then revoked. An operator could have recovered from it, but not from its copies.
+
+## Options
+
+The rejections are by argument.
+
+| Option | Verdict |
+|---|---|
+| Close the log on one successor | Rejected. It covers only the first case, and commits entries that a read-only host may not have synced. |
+| Replace the member by a successor that inherits its trust | Rejected. It guesses that the successor survives. If that restarts instead, the disk is worse off. |
+| Store the member's answer in the record, and send its pending entries to the other replicas | Built. It only adds evidence. |
+
+An answer is the member's last consecutive entry. It is recorded once the writer can no longer commit with that member: after a restart, or after a seal in a frozen log. It counts
+like the member once any replica has reached it, and ends with the next change of members. A takeover now takes entries and commit points from every replica.
+
+## A wrong guess
+
+I took it for safe that any replica which has reached the commit limit ends the log, with no member at all. No write is lost that way. The model found a counterexample in 5,448 states:
+nothing has fenced the old writer, which still **reads** old values. A takeover therefore always needs one member, live or recorded (`take-over-without-a-member`).
+
+## The last 30 s of a notice
+
+A writer that reached no successor kept committing on one lasting member and two revoked ones. The successors follow with a delay of seconds, so one crash at the deadline lost those
+writes. The writer now waits while fewer than two members outlast the next 30 s and a staying replica is listed outside the log. It would have stopped at the deadline anyway.
+
+## What no rule can know
+
+- A lone restarted member may be a rollback, and so may the copies of it. They need a second member or an operator.
+- An operator's recovery trusts such a member unless a high-water mark, a commit limit or another copy contradicts it. If the rollback is by less than the 2 s that the marks lag, or
+  includes them, and the log had three members, then no surviving byte differs from a history in which those writes never happened.
+
+## Results
+
+The model has the rule and four mutations. Its short searches pass, two of them with recorded answers (0.6 and 1.3 million states). The scenarios are in `last_writes.txt`.
