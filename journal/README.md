@@ -125,6 +125,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 ## Disks
 
 - [Damage while the tail holder is away](disks/absent-tail-holder.md)
+- [Answers that outlast a member](disks/answers-that-outlast-a-member.md)
 - [A disk protocol that applies after the commit and merges by stamp](disks/apply-after-commit.md)
 - [A resync from a backed source](disks/backed-resync.md)
 - [The gate of the new disk protocol](disks/before-the-gate.md)
@@ -148,6 +149,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Giving up a copy, and moving a fill, under the log](disks/displacement-without-a-role.md)
 - [A leader removed the only replica that the writer reached](disks/disputed-replicas.md)
 - [The seeds that the disk protocol must pass](disks/fault-seeds.md)
+- [Fills at tight deadlines](disks/fills-at-tight-deadlines.md)
 - [An attachment to a lost disk](disks/final-stamp.md)
 - [Repair from replicas that have left the set](disks/former-copies.md)
 - [A former copy after a growth](disks/former-copy-growth.md)
@@ -169,6 +171,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [The status and the repair of a disk with one restarted holder](disks/last-restarted-holder.md)
 - [A late replacement when every holder's volume is full](disks/late-replacement-of-full-holders.md)
 - [A leader that was cut from the writer added unreachable replicas](disks/leader-cut-from-writer.md)
+- [A leader that reaches no spare host](disks/leader-without-spares.md)
 - [Writes beside two leaving holders](disks/leaving-holders.md)
 - [The final stamp travels with a live migration](disks/live-handoff.md)
 - [When a writer removes a member from its log, and takes it back](disks/log-members.md)
