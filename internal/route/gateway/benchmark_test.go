@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,9 +39,25 @@ const (
 
 var benchmarkCoreCounts = []int{1, 2, 4, 8}
 
+// formatProcessors returns a range of the processors that the process had at its start.
+func formatProcessors(start, end int) string {
+	var processors []string
+	for processor := 0; len(processors) < end; processor++ {
+		if initialAffinity.IsSet(processor) {
+			processors = append(processors, fmt.Sprint(processor))
+		}
+	}
+	return strings.Join(processors[start:], ",")
+}
+
+var initialAffinity = func() (affinity unix.CPUSet) {
+	_ = unix.SchedGetaffinity(0, &affinity)
+	return affinity
+}()
+
 // pinCommand runs a command on the first coreCount processors.
 func pinCommand(coreCount int, arguments ...string) *exec.Cmd {
-	return exec.Command("taskset", append([]string{"-c", fmt.Sprint("0-", coreCount-1)}, arguments...)...)
+	return exec.Command("taskset", append([]string{"-c", formatProcessors(0, coreCount)}, arguments...)...)
 }
 
 // pinLoad keeps this process off the processors of pinCommand.
@@ -47,7 +65,7 @@ func (c *testCluster) pinLoad(coreCount int) {
 	if runtime.NumCPU() < 2*coreCount {
 		c.Skipf("needs %d processors", 2*coreCount)
 	}
-	c.requireSuccess(exec.Command("sh", "-c", fmt.Sprintf("taskset -apc %d-%d $PPID", coreCount, runtime.NumCPU()-1)).Run())
+	c.requireSuccess(exec.Command("taskset", "-apc", formatProcessors(coreCount, runtime.NumCPU()), fmt.Sprint(os.Getpid())).Run())
 }
 
 func newMessages(size int) []ipv4.Message {
@@ -58,16 +76,39 @@ func newMessages(size int) []ipv4.Message {
 	return messages
 }
 
-// runEchoClient sends burstLength packets to each VM in turn until ctx ends, and counts the correct echoes.
-func (c *testCluster) runEchoClient(ctx context.Context, size, burstLength int, echoCount *atomic.Int64) {
+func (c *testCluster) listenAsClient() *net.UDPConn {
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: clientAddress.AsSlice()})
 	c.requireSuccess(err)
-	defer socket.Close()
 	raw, err := socket.SyscallConn()
 	c.requireSuccess(err)
 	c.requireSuccess(raw.Control(func(fd uintptr) {
 		c.requireSuccess(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20))
 	}))
+	return socket
+}
+
+// startEchoFleet starts a gateway process on coreCount processors, and agents with echoing VMs on the others. It returns the
+// ID of that process and the port of VM 1.
+func (c *testCluster) startEchoFleet(coreCount, hostCount, vmCount int) (process int, firstPort *overlay.Port) {
+	c.pinLoad(coreCount)
+	for len(c.agents) < hostCount {
+		c.agents = append(c.agents, c.startAgent(getNodeAddress(20+len(c.agents))))
+	}
+	for vm := ids.VMID(vmCount); vm > 0; vm-- {
+		c.createAddress(vm)
+		firstPort = c.agents[int(vm)%hostCount].openPort(vm, 2)
+		startEchoGuest(firstPort)
+	}
+	child := pinCommand(coreCount, getExecutablePath())
+	c.runGatewayCommand(child)
+	c.waitUntilStats("all routes are leased", 0, func(stats Stats) bool { return stats.RouteCount == vmCount })
+	return child.Process.Pid, firstPort
+}
+
+// runEchoClient sends burstLength packets to each VM in turn until ctx ends, and counts the correct echoes.
+func (c *testCluster) runEchoClient(ctx context.Context, size, burstLength int, echoCount *atomic.Int64) {
+	socket := c.listenAsClient()
+	defer socket.Close()
 	connection, requests, replies := ipv4.NewPacketConn(socket), newMessages(size), newMessages(size)
 	var addresses [benchmarkVMCount]net.UDPAddr
 	for index := range addresses {
@@ -171,19 +212,8 @@ func BenchmarkGateway(b *testing.B) {
 	for _, coreCount := range benchmarkCoreCounts {
 		b.Run(fmt.Sprint("cores=", coreCount), func(b *testing.B) {
 			c := startCluster(b)
-			c.pinLoad(coreCount)
-			for len(c.agents) < benchmarkHostCount {
-				c.agents = append(c.agents, c.startAgent(getNodeAddress(20+len(c.agents))))
-			}
-			var ports []*overlay.Port
-			for vm := ids.VMID(1); vm <= benchmarkVMCount; vm++ {
-				c.createAddress(vm)
-				ports = append(ports, c.agents[vm%benchmarkHostCount].openPort(vm, 2))
-				startEchoGuest(ports[vm-1])
-			}
-			c.runGatewayCommand(pinCommand(coreCount, getExecutablePath()))
-			c.waitUntilStats("all routes are leased", 0, func(stats Stats) bool { return stats.RouteCount == benchmarkVMCount })
-			c.reportFlood(b, ports[0], 2*c.reportEchoRates(b, coreCount))
+			_, port := c.startEchoFleet(coreCount, benchmarkHostCount, benchmarkVMCount)
+			c.reportFlood(b, port, 2*c.reportEchoRates(b, coreCount))
 		})
 	}
 }

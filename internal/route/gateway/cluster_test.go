@@ -95,7 +95,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 func getNodeAddress(index int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(1 + index)}), 7400)
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, byte(index / 250), byte(1 + index%250)}), 7400)
 }
 
 func getVMAddress(vm ids.VMID) netip.Addr {
