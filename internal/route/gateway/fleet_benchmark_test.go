@@ -24,8 +24,8 @@ const (
 	minFleetPayloadSize, maxFleetPayloadSize = 64, 512
 	// fleetClientCount is the number of sockets that send requests.
 	fleetClientCount = 2
-	// fleetWindow is the number of requests that a client has in flight at the peak rate.
-	fleetWindow = 1024
+	// The peak is the highest rate with at most maxPeakLoss and maxPeakRoundTrip at the 99th percentile.
+	maxPeakLoss, maxPeakRoundTrip = 0.01, 10 * time.Millisecond
 )
 
 // fleetLoad sends UDP requests to echoing VMs. The VM of rank n gets a share proportional to (n + 10)^-1.1.
@@ -38,24 +38,18 @@ type fleetLoad struct {
 	roundTrips               [fleetClientCount][]time.Duration
 }
 
-// sendRequests sends requestRate requests a second, or without a rate keeps fleetWindow in flight. It reads pendingCount.
-func (l *fleetLoad) sendRequests(ctx context.Context, socket *net.UDPConn, seed uint64, requestRate float64, pendingCount *atomic.Int64) {
+// sendRequests sends requestRate requests a second at random times.
+func (l *fleetLoad) sendRequests(ctx context.Context, socket *net.UDPConn, seed uint64, requestRate float64) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	ranks, connection, requests := rand.NewZipf(random, 1.1, 10, uint64(l.vmCount-1)), ipv4.NewPacketConn(socket), newMessages(maxFleetPayloadSize)
 	addresses := make([]net.UDPAddr, l.vmCount)
 	for index := range addresses {
 		addresses[index] = net.UDPAddr{IP: getVMAddress(ids.VMID(1 + index)).AsSlice(), Port: 7}
 	}
-	for nextTime, progressTime := time.Now(), time.Now(); ctx.Err() == nil; {
+	for nextTime := time.Now(); ctx.Err() == nil; {
 		count := 0
-		if requestRate > 0 {
-			for now := time.Now(); count < len(requests) && nextTime.Before(now); count++ {
-				nextTime = nextTime.Add(time.Duration(random.ExpFloat64() / requestRate * float64(time.Second)))
-			}
-		} else if pendingCount.Load() < fleetWindow {
-			count, progressTime = len(requests), time.Now()
-		} else if time.Since(progressTime) > 50*time.Millisecond { // The requests were lost.
-			pendingCount.Store(0)
+		for now := time.Now(); count < len(requests) && nextTime.Before(now); count++ {
+			nextTime = nextTime.Add(time.Duration(random.ExpFloat64() / requestRate * float64(time.Second)))
 		}
 		if count == 0 {
 			_ = unix.Nanosleep(&unix.Timespec{Nsec: 20_000}, nil)
@@ -69,14 +63,13 @@ func (l *fleetLoad) sendRequests(ctx context.Context, socket *net.UDPConn, seed 
 			binary.LittleEndian.PutUint16(payload[size-2:], uint16(rank))
 			requests[index].Addr, requests[index].Buffers[0] = &addresses[rank], payload
 		}
-		pendingCount.Add(int64(count))
 		l.requestCount.Add(int64(count))
 		_, _ = connection.WriteBatch(requests[:count], 0)
 	}
 }
 
 // checkReplies returns when socket is closed.
-func (l *fleetLoad) checkReplies(socket *net.UDPConn, roundTrips *[]time.Duration, pendingCount *atomic.Int64) {
+func (l *fleetLoad) checkReplies(socket *net.UDPConn, roundTrips *[]time.Duration) {
 	for connection, replies := ipv4.NewPacketConn(socket), newMessages(maxFleetPayloadSize); ; {
 		count, err := connection.ReadBatch(replies, 0)
 		if err != nil {
@@ -92,7 +85,6 @@ func (l *fleetLoad) checkReplies(socket *net.UDPConn, roundTrips *[]time.Duratio
 				*roundTrips = append(*roundTrips, now-time.Duration(binary.LittleEndian.Uint64(payload)))
 			}
 		}
-		pendingCount.Add(-int64(count))
 		l.replyCount.Add(int64(count))
 	}
 }
@@ -106,37 +98,65 @@ func (c *testCluster) readFleetCounters(process int) (outerCount uint64, cpuTime
 	return loopback.Attrs().Statistics.TxPackets, time.Duration(clock.Nano())
 }
 
-// reportFleetLoad measures at packetRate in both directions together, or without a rate at the peak.
-func (c *testCluster) reportFleetLoad(b *testing.B, process, vmCount int, packetRate float64) {
+type fleetResult struct {
+	packetRate, coreCount, outerPerPacket, loss float64
+	p50, p99                                    time.Duration
+}
+
+func (r fleetResult) reportMetrics(b *testing.B) {
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(r.packetRate, "packets/s")
+	b.ReportMetric(r.coreCount, "cores")
+	b.ReportMetric(r.outerPerPacket, "outer/packet")
+	b.ReportMetric(float64(r.p50.Microseconds()), "p50-us")
+	b.ReportMetric(float64(r.p99.Microseconds()), "p99-us")
+	b.ReportMetric(r.loss, "loss")
+}
+
+// measureFleetLoad offers packetRate in both directions together.
+func (c *testCluster) measureFleetLoad(process, vmCount int, packetRate float64, duration time.Duration) fleetResult {
 	load := &fleetLoad{testCluster: c, vmCount: vmCount, start: time.Now()}
 	ctx, cancel := context.WithCancel(c.Context())
 	var clients sync.WaitGroup
 	for index := range fleetClientCount {
-		socket, pendingCount := c.listenAsClient(), new(atomic.Int64)
-		clients.Go(func() { load.checkReplies(socket, &load.roundTrips[index], pendingCount) })
+		socket := c.listenAsClient()
+		clients.Go(func() { load.checkReplies(socket, &load.roundTrips[index]) })
 		clients.Go(func() {
-			load.sendRequests(ctx, socket, uint64(index), packetRate/2/fleetClientCount, pendingCount)
-			time.Sleep(loadDuration / 8)
+			load.sendRequests(ctx, socket, uint64(index), packetRate/2/fleetClientCount)
+			time.Sleep(duration / 8)
 			_ = socket.Close()
 		})
 	}
-	time.Sleep(loadDuration / 4)
+	time.Sleep(duration / 4)
 	initialOuterCount, initialCPUTime := c.readFleetCounters(process)
 	load.isMeasuring.Store(true)
-	time.Sleep(loadDuration)
+	time.Sleep(duration)
 	load.isMeasuring.Store(false)
 	outerCount, cpuTime := c.readFleetCounters(process)
 	cancel()
 	clients.Wait()
 	roundTrips := slices.Sorted(slices.Values(slices.Concat(load.roundTrips[:]...)))
 	packetCount := float64(2 * len(roundTrips))
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(packetCount/loadDuration.Seconds(), "packets/s")
-	b.ReportMetric((cpuTime-initialCPUTime).Seconds()/loadDuration.Seconds(), "cores")
-	b.ReportMetric(float64(outerCount-initialOuterCount)/packetCount, "outer/packet")
-	b.ReportMetric(float64(roundTrips[len(roundTrips)/2].Microseconds()), "p50-us")
-	b.ReportMetric(float64(roundTrips[len(roundTrips)*99/100].Microseconds()), "p99-us")
-	b.ReportMetric(float64(load.requestCount.Load()-load.replyCount.Load()), "lost")
+	if packetCount == 0 {
+		return fleetResult{loss: 1}
+	}
+	return fleetResult{
+		packetRate: packetCount / duration.Seconds(), coreCount: (cpuTime - initialCPUTime).Seconds() / duration.Seconds(),
+		outerPerPacket: float64(outerCount-initialOuterCount) / packetCount, loss: 1 - float64(load.replyCount.Load())/float64(load.requestCount.Load()),
+		p50: roundTrips[len(roundTrips)/2], p99: roundTrips[len(roundTrips)*99/100],
+	}
+}
+
+// findFleetPeak raises the rate in steps of 7% until three in a row fail.
+func (c *testCluster) findFleetPeak(process, vmCount int) (peak fleetResult) {
+	for rate, failureCount := 120_000.0, 0; failureCount < 3; rate *= 1.07 {
+		if result := c.measureFleetLoad(process, vmCount, rate, loadDuration/4); result.loss <= maxPeakLoss && result.p99 <= maxPeakRoundTrip {
+			peak, failureCount = result, 0
+		} else {
+			failureCount++
+		}
+	}
+	return peak
 }
 
 // BenchmarkFleet measures a gateway on one core in a fleet of 400 hosts and 6,000 VMs. Without address pools it reaches
@@ -154,9 +174,12 @@ func BenchmarkFleet(b *testing.B) {
 				for _, load := range []struct {
 					name       string
 					packetRate float64
-				}{{"quiet", 2000}, {"busy", 100_000}, {"peak", 0}} {
-					b.Run(fmt.Sprint("mtu=", mtu, "/", load.name), func(b *testing.B) { c.reportFleetLoad(b, process, layout.vmCount, load.packetRate) })
+				}{{"quiet", 2000}, {"busy", 100_000}} {
+					b.Run(fmt.Sprint("mtu=", mtu, "/", load.name), func(b *testing.B) {
+						c.measureFleetLoad(process, layout.vmCount, load.packetRate, loadDuration).reportMetrics(b)
+					})
 				}
+				b.Run(fmt.Sprint("mtu=", mtu, "/peak"), func(b *testing.B) { c.findFleetPeak(process, layout.vmCount).reportMetrics(b) })
 			}
 		})
 	}
