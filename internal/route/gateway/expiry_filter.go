@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/route/routelease"
-	"evac/internal/vm/driver"
 )
 
 // The expiry filter is a BPF program at the ingress of the TUN device. It drops a packet whose write begins after the
@@ -131,9 +130,9 @@ func (q *tunQueue) checkFilterClock() error {
 	const attemptCount, tolerance = 10, 5 * time.Millisecond
 	invalidPacket := []byte{0x45}
 	for range attemptCount {
-		q.writeWithTrailer(invalidPacket, readClock())
+		q.writeWithTrailer(nil, invalidPacket, readClock())
 		dropsExpired := q.pollFilterDrop()
-		q.writeWithTrailer(invalidPacket, readClock()+tolerance)
+		q.writeWithTrailer(nil, invalidPacket, readClock()+tolerance)
 		if dropsCurrent := q.pollFilterDrop(); dropsExpired && !dropsCurrent {
 			return nil
 		}
@@ -152,26 +151,42 @@ func (q *tunQueue) pollFilterDrop() bool {
 	return err == nil && q.dropCount != previousCount
 }
 
-// writeWithTrailer omits the trailer without the filter. The length of packet is at most driver.MTU.
-func (q *tunQueue) writeWithTrailer(packet []byte, expiry time.Duration) bool {
+// writeWithTrailer omits the trailer without the filter. It builds its output in buffer, which may be nil.
+func (q *tunQueue) writeWithTrailer(buffer, packet []byte, expiry time.Duration) bool {
 	if !q.hasExpiryFilter {
 		return q.writePacket(packet)
 	}
-	buffer := append(make([]byte, 0, driver.MTU+trailerSize), packet...)
-	return q.writePacket(binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint64(buffer, uint64(expiry)), q.index))
+	return q.writePacket(binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint64(append(buffer, packet...), uint64(expiry)), q.index))
+}
+
+// clockSample converts times for the filter, because readClock is a system call. The clock had the value clock
+// at some moment in the uncertainty before endTime.
+type clockSample struct {
+	clock, uncertainty  time.Duration
+	endTime, expiryTime time.Time
+}
+
+func takeClockSample() clockSample {
+	const lifetime = time.Millisecond
+	start, clock, end := time.Now(), readClock(), time.Now()
+	return clockSample{clock, end.Sub(start), end, start.Add(lifetime)}
 }
 
 // writePacketBefore writes packet unless expiry comes first. Only one goroutine at a time may call it.
-func (q *tunQueue) writePacketBefore(packet []byte, expiry time.Time) (isWritten, hasExpired bool) {
-	// In this order, a delay between two readings moves the filter's expiry and the check after the write earlier.
-	start := time.Now()
-	clock := readClock()
-	lifetime := time.Until(expiry)
-	if routelease.HasExpired(expiry) {
+func (q *tunQueue) writePacketBefore(packet []byte, expiry, now time.Time) (isWritten, hasExpired bool) {
+	if routelease.HasExpired(expiry, now) {
 		return false, true
+	} else if !q.hasExpiryFilter {
+		// Nothing checks again, so this check must immediately precede the write.
+		hasExpired = routelease.HasExpired(expiry, time.Now())
+		return !hasExpired && q.writePacket(packet), hasExpired
 	}
-	isWritten = q.writeWithTrailer(packet, clock+lifetime)
-	if q.hasExpiryFilter && routelease.HasExpired(start.Add(lifetime)) && q.pollFilterDrop() {
+	if routelease.HasExpired(q.clock.expiryTime, now) {
+		q.clock = takeClockSample()
+	}
+	// The filter's expiry is early by at most the uncertainty, and never late.
+	isWritten = q.writeWithTrailer(q.output[:0], packet, q.clock.clock+expiry.Sub(q.clock.endTime))
+	if routelease.HasExpired(expiry.Add(-q.clock.uncertainty), time.Now()) && q.pollFilterDrop() {
 		return false, true
 	}
 	return isWritten, false

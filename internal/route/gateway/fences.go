@@ -37,18 +37,31 @@ type fenceReader struct {
 	pending []tunnel.Message
 }
 
-// applyFences returns a deadline before which the table reflects every fence that has been in the
+// applyFences returns a reading of the clock at which the table reflects every fence that has been in the
 // kernel for fenceDelay + maxFenceLag.
 func (r *fenceReader) applyFences() time.Time {
-	if deadline, isRecent := r.getDeadline(); isRecent {
-		return deadline
+	now := time.Now()
+	for minRemainder := maxFenceLag / 2; r.getRemainder(now) <= minRemainder; now, minRemainder = time.Now(), 0 {
+		r.readFences()
 	}
+	return now
+}
+
+// getRemainder returns the time from now until the deadline.
+func (r *fenceReader) getRemainder(now time.Time) time.Duration {
+	if deadline := r.deadline.Load(); deadline != nil {
+		return deadline.Sub(now)
+	}
+	return 0
+}
+
+func (r *fenceReader) readFences() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if deadline, isRecent := r.getDeadline(); isRecent {
-		return deadline
-	}
 	start := time.Now()
+	if r.getRemainder(start) > maxFenceLag/2 {
+		return
+	}
 	for r.receiver.ReceiveBatch(r.queueFencesLocked) {
 	}
 	r.pending = slices.DeleteFunc(r.pending, func(fence tunnel.Message) bool {
@@ -60,14 +73,6 @@ func (r *fenceReader) applyFences() time.Time {
 	})
 	deadline := start.Add(maxFenceLag)
 	r.deadline.Store(&deadline)
-	return deadline
-}
-
-func (r *fenceReader) getDeadline() (deadline time.Time, isRecent bool) {
-	if stored := r.deadline.Load(); stored != nil {
-		deadline = *stored
-	}
-	return deadline, time.Until(deadline) > maxFenceLag/2
 }
 
 func (r *fenceReader) queueFencesLocked(messages []tunnel.Message) {
@@ -81,16 +86,6 @@ func (r *fenceReader) queueFencesLocked(messages []tunnel.Message) {
 		}
 		if message.Payload = nil; isFence {
 			r.pending = append(r.pending, message)
-		}
-	}
-}
-
-// judgePacket is Table.ObserveOwner for a guest's packet, after the fences that are due.
-func (r *fenceReader) judgePacket(routes *routelease.Cache, message tunnel.Message) (routelease.Route, routelease.Verdict) {
-	for {
-		deadline := r.applyFences()
-		if route, verdict := routes.ObserveOwner(message.VM, message.From, message.Epoch); time.Until(deadline) > 0 {
-			return route, verdict
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/netip"
+	"time"
 
 	"evac/internal/base/workqueue"
 	"evac/internal/route/overlay/tunnel"
@@ -10,7 +11,7 @@ import (
 
 // handleDeviceBatch applies the fences first, so a backlog in the socket does not keep packets on an old route.
 func (s *shard) handleDeviceBatch(packets [][]byte) {
-	s.fences.applyFences()
+	now := s.fences.applyFences()
 	defer s.writer.Flush()
 	s.inboundMu.Lock()
 	defer s.inboundMu.Unlock()
@@ -18,24 +19,24 @@ func (s *shard) handleDeviceBatch(packets [][]byte) {
 		// The kernel also sends IPv6 neighbor discovery to the device.
 		source, destination, isForVM := tunnel.ParseAddresses(packet)
 		if isForVM && !s.path.network.Contains(destination) {
-			destination, isForVM = s.path.public.admitInput(packet, source, destination)
+			destination, isForVM = s.path.public.admitInput(packet, source, destination, now)
 		}
 		if isForVM && s.path.recordInput(source, destination) {
-			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}})
+			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}}, now)
 		}
 	}
 }
 
-func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Message) {
-	if s.inboundHeld.hasPackets(destination) || !s.tryInboundLocked(destination, message) {
+func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Message, now time.Time) {
+	if s.inboundHeld.hasPackets(destination) || !s.tryInboundLocked(destination, message, now) {
 		s.inboundHeld.holdPacket(destination, message)
 		workqueue.Notify(s.packetHeld)
 	}
 }
 
 // tryInboundLocked returns false if destination has no valid route.
-func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
-	route, ok := s.inboundRoutes.GetRoute(destination)
+func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message, now time.Time) bool {
+	route, ok := s.inboundRoutes.GetRoute(destination, now)
 	if ok {
 		if message.Kind == tunnel.KindFromGuest {
 			tunnel.AddSenderTag(message.Payload, message.VM, message.Epoch)
@@ -50,20 +51,21 @@ func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message)
 // delay, so a packet from a guest is dropped unless its epoch is still accepted. Without a permit it returns to the
 // outbound hold queue. It requires outboundMu too.
 func (s *shard) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
+	now := s.fences.applyFences()
 	if message.Kind == tunnel.KindFromGuest {
-		if _, verdict := s.fences.judgePacket(s.inboundRoutes, message); verdict != routelease.VerdictAccepted {
+		if _, verdict := s.inboundRoutes.ObserveOwner(message.VM, message.From, message.Epoch, now); verdict != routelease.VerdictAccepted {
 			s.inboundHeld.droppedCount.Add(1)
 			return true
 		}
-		if _, hasRoute := s.inboundRoutes.GetRoute(destination); !hasRoute {
+		if _, hasRoute := s.inboundRoutes.GetRoute(destination, now); !hasRoute {
 			return false
 		}
-		if s.outboundHeld.hasPackets(message.VM) || !s.isPermittedLocked(message) {
+		if s.outboundHeld.hasPackets(message.VM) || routelease.HasExpired(s.permits.getExpiry(message), now) {
 			s.outboundHeld.holdPacket(message.VM, message)
 			return true
 		}
 	}
-	return s.tryInboundLocked(destination, message)
+	return s.tryInboundLocked(destination, message, now)
 }
 
 // waitForInbound returns when every packet whose route any shard has looked up is in the queue of its host.

@@ -154,7 +154,7 @@ func (p *kernelPath) checkPath() (hasRepaired bool, err error) {
 	} else if p.lostTestCount++; p.lostTestCount > maxLostTestCount && p.hasTestPassed.Load() {
 		err = fmt.Errorf("the kernel has stopped forwarding test packets from %s to %[1]s; check the firewall's forward chain", link.Attrs().Name)
 	}
-	p.queue.writeWithTrailer(buildTestPacket(p.network.Addr()), noExpiry)
+	p.queue.writeWithTrailer(nil, buildTestPacket(p.network.Addr()), noExpiry)
 	return hasRepaired, err
 }
 

@@ -78,7 +78,8 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	outputLock := &s.outputLocks[message.VM%ids.VMID(len(s.outputLocks))]
 	outputLock.Lock()
 	defer outputLock.Unlock()
-	route, verdict := s.fences.judgePacket(s.outboundRoutes, message)
+	now, permitExpiry := s.fences.applyFences(), s.permits.getExpiry(message)
+	route, verdict := s.outboundRoutes.ObserveOwner(message.VM, message.From, message.Epoch, now)
 	switch {
 	case verdict == routelease.VerdictNoLease:
 		return false
@@ -89,26 +90,26 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 		isForDNS && !guestfilter.IsForDNSPort(message.Payload),
 		!isForDNS && !isForGuest && !s.guestFilter.AllowsPacket(message.Payload):
 		s.invalidCount.Add(1)
-	case !s.isPermittedLocked(message):
+	case routelease.HasExpired(permitExpiry, now):
 		s.requestPermitLocked(message)
 		return false
 	case isForGuest:
 		s.inboundMu.Lock()
-		s.routeInboundLocked(destination, message)
+		s.routeInboundLocked(destination, message, now)
 		s.inboundMu.Unlock()
 	default:
-		return s.tryWriteLocked(message)
+		return s.tryWriteLocked(message, permitExpiry, now)
 	}
 	return true
 }
 
 // tryWriteLocked writes a permitted packet to the device, or returns false if its lease or its permit expires first.
-func (s *shard) tryWriteLocked(message tunnel.Message) bool {
-	expiry := s.outboundRoutes.GetExpiry(message.VM, message.Epoch)
-	if state := s.permits.states[instanceKey{message.VM, message.Epoch}]; state != nil && state.expiryTime.Before(expiry) {
-		expiry = state.expiryTime
+func (s *shard) tryWriteLocked(message tunnel.Message, permitExpiry, now time.Time) bool {
+	expiry := s.outboundRoutes.GetExpiry(message.VM, message.Epoch, now)
+	if permitExpiry.Before(expiry) {
+		expiry = permitExpiry
 	}
-	isWritten, hasExpired := s.queue.writePacketBefore(message.Payload, expiry)
+	isWritten, hasExpired := s.queue.writePacketBefore(message.Payload, expiry, now)
 	if isWritten {
 		s.countForwarded(message.Payload)
 	} else if !hasExpired {

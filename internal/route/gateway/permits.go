@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/route/overlay/tunnel"
-	"evac/internal/route/routelease"
 )
 
 // permitRequestInterval limits the requests for the permit of one instance.
@@ -70,10 +69,12 @@ func (s *permitState) acceptPermit(permit tunnel.Permit) bool {
 	return true
 }
 
-// isPermittedLocked requires outboundMu. The answer holds for the moment of the call.
-func (s *shard) isPermittedLocked(message tunnel.Message) bool {
-	state := s.permits.states[instanceKey{message.VM, message.Epoch}]
-	return state != nil && !routelease.HasExpired(state.expiryTime)
+// getExpiry returns the end of the permit of the sender of message, or the zero time.
+func (t *permitTable) getExpiry(message tunnel.Message) time.Time {
+	if state := t.states[instanceKey{message.VM, message.Epoch}]; state != nil {
+		return state.expiryTime
+	}
+	return time.Time{}
 }
 
 func (s *shard) requestPermitLocked(message tunnel.Message) {

@@ -62,7 +62,7 @@ func (p *publicAddresses) setPools(pools catalog.PoolCopy) {
 
 // admitInput returns the private address of the VM for a packet to a public address. A VM's replies to a private
 // network are not translated, so a packet from there is refused.
-func (p *publicAddresses) admitInput(data []byte, source, destination netip.Addr) (vmAddress netip.Addr, isAdmitted bool) {
+func (p *publicAddresses) admitInput(data []byte, source, destination netip.Addr, now time.Time) (vmAddress netip.Addr, isAdmitted bool) {
 	table := p.table.Load()
 	pool := table.byGatewayAddress[destination]
 	if pool == nil || table.PrivateNetworks.Contains(source) {
@@ -73,7 +73,7 @@ func (p *publicAddresses) admitInput(data []byte, source, destination netip.Addr
 	if block, _ := table.Pools.GetPortBlock(vmAddress); !ok || !packet.BelongsTo(block) {
 		return vmAddress, false
 	}
-	if !pool.limiters[vmAddress.As4()[3]%addresspool.AddressCount].AllowN(time.Now(), 1) {
+	if !pool.limiters[vmAddress.As4()[3]%addresspool.AddressCount].AllowN(now, 1) {
 		p.limitedCount.Add(1)
 		return vmAddress, false
 	}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -39,7 +40,7 @@ func TestPublicPortBelongsToOneVM(t *testing.T) {
 	}{
 		{playerAddress, 17 * 1024, true}, {playerAddress, 18*1024 - 1, true}, {playerAddress, 18 * 1024, false}, {playerAddress, 443, false}, {clientAddress, 17 * 1024, false},
 	} {
-		receiver, isAdmitted := public.admitInput(buildPublicPacket(test.remote, publicAddress, test.port), test.remote, publicAddress)
+		receiver, isAdmitted := public.admitInput(buildPublicPacket(test.remote, publicAddress, test.port), test.remote, publicAddress, time.Now())
 		isOutput := public.isOutputOf(vmAddress, buildPublicPacket(publicAddress, test.remote, test.port), test.remote)
 		if isInput := isAdmitted && receiver == vmAddress; isInput != test.expected || isOutput != test.expected {
 			t.Errorf("port %d with %s is input of the VM: %t, and output: %t, expected %t", test.port, test.remote, isInput, isOutput, test.expected)
@@ -52,7 +53,7 @@ func TestFloodOfOneVMLeavesTheOthersTheirRate(t *testing.T) {
 		public, admittedCounts := newTestPublicAddresses(1000), map[uint16]int{}
 		for port, packetCount := range map[uint16]int{1024: 10000, 2048: 100} {
 			for range packetCount {
-				if _, isAdmitted := public.admitInput(buildPublicPacket(playerAddress, publicAddress, port), playerAddress, publicAddress); isAdmitted {
+				if _, isAdmitted := public.admitInput(buildPublicPacket(playerAddress, publicAddress, port), playerAddress, publicAddress, time.Now()); isAdmitted {
 					admittedCounts[port]++
 				}
 			}

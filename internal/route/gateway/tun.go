@@ -29,6 +29,9 @@ type tunQueue struct {
 	index           uint32
 	dropCountsFD    int
 	dropCount       uint64
+	clock           clockSample
+	// output is the buffer of writePacketBefore.
+	output [driver.MTU + trailerSize]byte
 	// buffers and packets belong to the caller of readPackets. The extra byte distinguishes an oversized
 	// packet from a full one.
 	buffers [tunBatchSize][driver.MTU + 1]byte

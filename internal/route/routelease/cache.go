@@ -19,12 +19,14 @@ type grant struct {
 	isRevoked atomic.Bool
 }
 
-// HasExpired reports whether the monotonic or the wall clock has reached expiry.
-func HasExpired(expiry time.Time) bool { return getElapsed(expiry, time.Now()) >= 0 }
+// HasExpired reports whether the monotonic or the wall clock of now has reached expiry.
+func HasExpired(expiry, now time.Time) bool {
+	return !now.Before(expiry) || !now.Round(0).Before(expiry.Round(0))
+}
 
 // isValid accepts a nil g.
-func (g *grant) isValid() bool {
-	return g != nil && !g.isRevoked.Load() && !HasExpired(g.expiry)
+func (g *grant) isValid(now time.Time) bool {
+	return g != nil && !g.isRevoked.Load() && !HasExpired(g.expiry, now)
 }
 
 func (r *routeState) revokeGrant() {
@@ -42,10 +44,9 @@ func (t *Table) getGrant(vm ids.VMID) *grant {
 	if route == nil || route.Owner == 0 || t.routesByAddress[route.Address] != route || !t.isLeaseValidLocked(route) {
 		return nil
 	}
-	if !route.grant.isValid() {
+	if now := time.Now(); !route.grant.isValid(now) {
 		route.revokeGrant()
 		// A freeze voids leases only after freezeThreshold without a tick, so it needs no revocation.
-		now := time.Now()
 		duration := min(LeaseDuration-getElapsed(route.leaseStart, now), freezeThreshold-now.Sub(t.lastTick))
 		route.grant = &grant{Route: route.Route, expiry: now.Add(duration)}
 	}
@@ -53,7 +54,7 @@ func (t *Table) getGrant(vm ids.VMID) *grant {
 }
 
 // Cache gives the answers of a Table, but takes its lock only about once a second for each route that
-// does not change. It is not safe for concurrent use.
+// does not change. A cached answer holds for the time now, so that a packet needs only one reading of the clock. It is not safe for concurrent use.
 type Cache struct {
 	table           *Table
 	grantsByVM      map[ids.VMID]*grant
@@ -66,8 +67,8 @@ func (t *Table) NewCache() *Cache {
 }
 
 // GetRoute is Table.GetRoute for an IPv4 address.
-func (c *Cache) GetRoute(address netip.Addr) (Route, bool) {
-	if cached := c.grantsByAddress[address.As4()]; cached.isValid() {
+func (c *Cache) GetRoute(address netip.Addr, now time.Time) (Route, bool) {
+	if cached := c.grantsByAddress[address.As4()]; cached.isValid(now) {
 		return cached.Route, true
 	}
 	if route, ok := c.table.GetRoute(address); ok {
@@ -77,9 +78,9 @@ func (c *Cache) GetRoute(address netip.Addr) (Route, bool) {
 }
 
 // ObserveOwner is Table.ObserveOwner.
-func (c *Cache) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Route, Verdict) {
+func (c *Cache) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch, now time.Time) (Route, Verdict) {
 	cached := c.grantsByVM[vm]
-	if !cached.isValid() {
+	if !cached.isValid(now) {
 		c.loadGrant(vm)
 	} else if cached.Owner == owner && cached.Epoch == epoch {
 		return cached.Route, VerdictAccepted
@@ -88,8 +89,8 @@ func (c *Cache) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Ro
 }
 
 // GetExpiry returns a time until which the lease of vm covers epoch, or the zero time if it does not.
-func (c *Cache) GetExpiry(vm ids.VMID, epoch ids.Epoch) time.Time {
-	if !c.grantsByVM[vm].isValid() {
+func (c *Cache) GetExpiry(vm ids.VMID, epoch ids.Epoch, now time.Time) time.Time {
+	if !c.grantsByVM[vm].isValid(now) {
 		c.loadGrant(vm)
 	}
 	if cached := c.grantsByVM[vm]; cached != nil && !cached.isRevoked.Load() && cached.Epoch == epoch {

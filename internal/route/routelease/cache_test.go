@@ -37,12 +37,12 @@ func TestCacheAnswersLikeTable(t *testing.T) {
 					}
 				default:
 					expectedRoute, expected := reference.ObserveOwner(vm, max(owner, 1), epoch)
-					if route, verdict := cache.ObserveOwner(vm, max(owner, 1), epoch); route != expectedRoute || verdict != expected {
+					if route, verdict := cache.ObserveOwner(vm, max(owner, 1), epoch, time.Now()); route != expectedRoute || verdict != expected {
 						t.Fatalf("route %+v has verdict %d, expected %+v and %d", route, verdict, expectedRoute, expected)
 					}
 				}
 				expectedRoute, expected := reference.GetRoute(address)
-				if route, ok := cache.GetRoute(address); route != expectedRoute || ok != expected {
+				if route, ok := cache.GetRoute(address, time.Now()); route != expectedRoute || ok != expected {
 					t.Fatalf("address %s has route %+v, expected %+v", address, route, expectedRoute)
 				}
 			}
