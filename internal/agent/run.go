@@ -14,6 +14,7 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/base/poller"
 	"evac/internal/base/removal"
 	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/membership"
@@ -196,7 +197,11 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		FS:          files, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
 		Drivers: map[string]driver.Driver{"process": process.NewWithUser(config.GuestPath, config.GuestUser), "qemu": qemu.New(config.QEMU)}, NewRegion: memory.NewRegion,
 		StartNetwork: func(groups *multiraft.Node) (_ Network, err error) {
-			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip})
+			shared, err := poller.GetShared()
+			if err != nil {
+				return nil, err
+			}
+			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Poller: shared})
 			return overlayNetwork{endpoint}, err
 		},
 		Announce: func() (err error) {

@@ -69,7 +69,7 @@ func (m *machine) DiscardRange(ctx context.Context, offset, length int64) error 
 	return err
 }
 
-func (m *machine) receivePackets(packets [][]byte) {
+func (m *machine) receivePackets(packets [][]byte) func() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, packet := range packets {
@@ -77,6 +77,7 @@ func (m *machine) receivePackets(packets [][]byte) {
 			m.replyCounts[binary.BigEndian.Uint16(packet[28:])]++
 		}
 	}
+	return nil
 }
 
 // buildEchoRequest returns a UDP datagram for the dirtier. ICMP would not do: the guest drops

@@ -18,16 +18,6 @@ import (
 // unresponsiveTimeout is how long a guest process may leave its driver without an answer.
 const unresponsiveTimeout = 5 * time.Second
 
-// sendPackets passes on the guest's output, except for that to its router.
-func (i *instance) sendPackets(packets [][]byte) {
-	defer i.requests.EndRequest(i.requests.BeginRequest())
-	if packets = i.prober.FilterOutput(packets); i.waitForPacketShare(packets) {
-		i.firewall.RecordOutput(packets)
-		i.clients.RecordOutput(packets)
-		i.sendToOverlay(packets)
-	}
-}
-
 func (i *instance) areChecksSuspended() bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()

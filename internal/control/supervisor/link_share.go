@@ -15,11 +15,28 @@ func (i *instance) countWireBytes(packetCounter, byteCounter Counter, packets []
 	return wireBytes
 }
 
-// waitForPacketShare reports whether the guest's share of the link has room for packets. The output of a
-// guest that is parking is neither delayed nor dropped, because either would lengthen its pause.
-func (i *instance) waitForPacketShare(packets [][]byte) bool {
-	delay, isAdmitted := i.Transport.GetScheduler().AdmitPackets(i.key.VM, i.countWireBytes(CounterSentPackets, CounterSentBytes, packets))
-	return delay == 0 || i.getState().Guest != lifecycle.GuestRunning || isAdmitted && workqueue.Sleep(i.ctx, delay) == nil
+// sendPackets is driver.Config.SendPackets. It passes on the guest's output, except for that to its router.
+func (i *instance) sendPackets(packets [][]byte) (finish func()) {
+	request, output := i.requests.BeginRequest(), i.prober.FilterOutput(packets)
+	delay, isAdmitted := i.Transport.GetScheduler().AdmitPackets(i.key.VM, i.countWireBytes(CounterSentPackets, CounterSentBytes, output))
+	if delay == 0 {
+		i.sendAdmittedPackets(output)
+		i.requests.EndRequest(request)
+		return nil
+	}
+	return func() {
+		// The output of a guest that is parking is neither delayed nor dropped, because either would lengthen its pause.
+		if i.getState().Guest != lifecycle.GuestRunning || isAdmitted && workqueue.Sleep(i.ctx, delay) == nil {
+			i.sendAdmittedPackets(output)
+		}
+		i.requests.EndRequest(request)
+	}
+}
+
+func (i *instance) sendAdmittedPackets(packets [][]byte) {
+	i.firewall.RecordOutput(packets)
+	i.clients.RecordOutput(packets)
+	i.sendToOverlay(packets)
 }
 
 // updateLinkLimitLocked must precede a use of the state's interference.

@@ -24,7 +24,6 @@ package overlay
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -57,7 +56,9 @@ type Config struct {
 	Transport *transport.Transport
 	Groups    *multiraft.Node
 	Members   membership.Directory
-	Packing   tunnel.Packing
+	// Poller serves the socket. If it is nil, the endpoint has one of its own.
+	Poller  *poller.Poller
+	Packing tunnel.Packing
 }
 
 // Stats counts events since Start.
@@ -75,10 +76,11 @@ type Stats struct {
 
 // Endpoint is an agent's end of the overlay.
 type Endpoint struct {
-	socket  *tunnel.Socket
-	writer  *tunnel.Writer
-	poller  *poller.Poller
-	voucher *routelease.Voucher
+	socket *tunnel.Socket
+	writer *tunnel.Writer
+	// stopPolling returns when no handler of the endpoint runs.
+	stopPolling func()
+	voucher     *routelease.Voucher
 	// inheritedPermitExpiry is when the permits of a previous agent process have expired.
 	inheritedPermitExpiry time.Time
 	gateways              gatewaySet
@@ -111,7 +113,7 @@ func Start(config Config) (*Endpoint, error) {
 		socket: socket, writer: socket.GetWriter(0), ports: make(map[ids.VMID][]*Port),
 		inheritedPermitExpiry: time.Now().Add(addClockMargin(tunnel.MaxPermitLifetime)),
 	}
-	if err := e.startPoller(); err != nil {
+	if err := e.startPolling(config.Poller); err != nil {
 		_ = socket.Close()
 		return nil, err
 	}
@@ -134,32 +136,43 @@ func Start(config Config) (*Endpoint, error) {
 	return e, nil
 }
 
-func (e *Endpoint) startPoller() (err error) {
-	if e.poller, err = poller.Start(); err != nil {
-		return err
+func (e *Endpoint) startPolling(shared *poller.Poller) (err error) {
+	var stops []func()
+	e.stopPolling = func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+	if shared == nil {
+		if shared, err = poller.Start(); err != nil {
+			return err
+		}
+		stops = append(stops, shared.Close)
 	}
 	receiver, handleBatch := e.socket.NewReceiver(0), (&inputBatch{endpoint: e, indexes: map[ids.VMID]int{}}).handleMessages
-	_, receiverErr := e.poller.Watch(receiver.GetDescriptor(), func() bool {
-		receiver.ReceiveBatch(handleBatch)
-		return true
-	})
-	_, timerErr := e.poller.Watch(e.writer.GetTimerDescriptor(), func() bool {
-		e.writer.HandleTimer()
-		return true
-	})
-	if err = errors.Join(receiverErr, timerErr); err != nil {
-		e.poller.Close()
+	for descriptor, handle := range map[int]func(){
+		receiver.GetDescriptor(): func() { receiver.ReceiveBatch(handleBatch) }, e.writer.GetTimerDescriptor(): e.writer.HandleTimer,
+	} {
+		unwatch, err := shared.Watch(descriptor, func() bool {
+			handle()
+			return true
+		})
+		if err != nil {
+			e.stopPolling()
+			return err
+		}
+		stops = append(stops, unwatch)
 	}
-	return err
+	return nil
 }
 
 // Close closes all ports and the socket.
 func (e *Endpoint) Close() error {
 	e.voucher.Close()
 	e.cancel()
+	e.stopPolling()
 	e.writer.FlushAll()
 	err := e.socket.Close()
-	e.poller.Close()
 	for _, port := range e.listPorts() {
 		port.Close()
 	}

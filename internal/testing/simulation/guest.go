@@ -281,7 +281,9 @@ func (g *guest) runMemoryWorkload() {
 	for {
 		workload, isRunning := g.getWorkload()
 		if isRunning {
-			g.config.SendPackets([][]byte{make([]byte, workload.PacketBytes)})
+			if finish := g.config.SendPackets([][]byte{make([]byte, workload.PacketBytes)}); finish != nil {
+				finish()
+			}
 			for range workload.DirtyPageCount {
 				page := random.IntN(pageCount)
 				if g.verifyPage(page) {

@@ -63,8 +63,9 @@ type Config struct {
 	MemoryBytes int64
 	Disk        BlockDevice
 	DiskBytes   int64
-	// SendPackets receives the guest's IPv4 packets. It must not retain or block on them.
-	SendPackets func(packets [][]byte)
+	// SendPackets receives the guest's IPv4 packets, and does not block. If they must wait, it returns finish, which blocks
+	// until they are sent. The driver calls that before it reuses their memory or passes on more of the guest's output.
+	SendPackets func(packets [][]byte) (finish func())
 	Options     map[string]string
 	// HardwareRevision is equal for all instances of one boot.
 	HardwareRevision vmrecord.HardwareRevision

@@ -9,8 +9,8 @@ import (
 const (
 	// busyInterval is the longest packing interval without Packing.MaxDatagramRate. A round trip can wait for it twice.
 	busyInterval = 750 * time.Microsecond
-	// busyDatagramRate is the number of partial datagrams per second above which a node begins to delay packets.
-	busyDatagramRate = 4000
+	// The interval grows from zero to busyInterval between these numbers of sent records per second.
+	quietRecordRate, busyRecordRate = 10_000, 30_000
 	// MaxInterval is the longest packing interval. It is less than the period at which a port renews short permits.
 	MaxInterval = 15 * time.Millisecond
 	// minInterval is the shortest interval that is worth a timer.
@@ -24,32 +24,36 @@ type Packing struct {
 	// MaxDatagramRate, unless it is zero, is the number of datagrams per second, sent and received, that a gateway tries
 	// not to exceed. It raises its own interval and those of the agents up to MaxInterval for that, and drops nothing.
 	MaxDatagramRate int
-	// MinInterval is a lower bound of the interval. It saves datagrams on a node below busyDatagramRate, and is off because
+	// MinInterval is a lower bound of the interval. It saves datagrams on a node below quietRecordRate, and is off because
 	// it then delays packets for little gain (journal/packets/packing.md). Set it to measure or test a fixed interval.
 	MinInterval time.Duration
 }
 
+func getLoadInterval(recordRate float64) time.Duration {
+	return time.Duration(float64(busyInterval) * min(max(recordRate-quietRecordRate, 0)/(busyRecordRate-quietRecordRate), 1))
+}
+
 // adjustInterval returns the interval that would give targetRate if the rate were inversely proportional to the interval.
 // The rate falls more slowly than that, so repeated calls converge without overshoot. The result at most doubles.
-func adjustInterval(interval time.Duration, rate, targetRate float64, maxInterval time.Duration) time.Duration {
+func adjustInterval(interval time.Duration, rate, targetRate float64) time.Duration {
 	adjusted := time.Duration(float64(max(interval, minInterval)) * min(rate/targetRate, 2))
 	if adjusted < minInterval {
 		return 0
 	}
-	return min(adjusted, maxInterval)
+	return min(adjusted, MaxInterval)
 }
 
 // intervalController adapts the packing interval of a Socket to its datagram rate. It is safe for concurrent use.
 type intervalController struct {
 	packing Packing
-	// partialCount counts the datagrams that a longer interval could have filled further.
-	partialCount, sentCount, receivedCount atomic.Int64
+	// recordCount counts the sent records, and the other two count datagrams.
+	recordCount, sentCount, receivedCount atomic.Int64
 	// The next fields hold a time.Duration. limitInterval is what MaxDatagramRate requires, and adjustmentTime is on readClock.
 	loadInterval, limitInterval, adjustmentTime atomic.Int64
 
 	// mu guards the counts at adjustmentTime.
-	mu                               sync.Mutex
-	lastPartialCount, lastTotalCount int64
+	mu                              sync.Mutex
+	lastRecordCount, lastTotalCount int64
 }
 
 func (c *intervalController) getLimitInterval() time.Duration {
@@ -69,12 +73,12 @@ func (c *intervalController) updateInterval(now time.Duration) time.Duration {
 }
 
 func (c *intervalController) adjustIntervalsLocked(elapsed time.Duration) {
-	partialCount, totalCount := c.partialCount.Load(), c.sentCount.Load()+c.receivedCount.Load()
-	partialRate, totalRate := float64(partialCount-c.lastPartialCount)/elapsed.Seconds(), float64(totalCount-c.lastTotalCount)/elapsed.Seconds()
-	c.lastPartialCount, c.lastTotalCount = partialCount, totalCount
-	c.loadInterval.Store(int64(adjustInterval(time.Duration(c.loadInterval.Load()), partialRate, busyDatagramRate, busyInterval)))
+	recordCount, totalCount := c.recordCount.Load(), c.sentCount.Load()+c.receivedCount.Load()
+	recordRate, totalRate := float64(recordCount-c.lastRecordCount)/elapsed.Seconds(), float64(totalCount-c.lastTotalCount)/elapsed.Seconds()
+	c.lastRecordCount, c.lastTotalCount = recordCount, totalCount
+	c.loadInterval.Store(int64(getLoadInterval(recordRate)))
 	if limit := c.packing.MaxDatagramRate; limit > 0 {
-		c.limitInterval.Store(int64(adjustInterval(c.getLimitInterval(), totalRate, float64(limit), MaxInterval)))
+		c.limitInterval.Store(int64(adjustInterval(c.getLimitInterval(), totalRate, float64(limit))))
 	}
 }
 

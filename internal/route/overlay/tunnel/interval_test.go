@@ -16,11 +16,11 @@ func TestIntervalFollowsTheLoadWithinASecond(t *testing.T) {
 		maxRate                  float64
 	}{
 		{49, 2000, 0, 0, 2000},
-		{49, 20_000, busyInterval, busyInterval, 20_000},
+		{49, 20_000, 0, 0, 20_000},
 		{49, 40_000, 2 * time.Millisecond, 4 * time.Millisecond, 1.02 * limit},
 		{147, 80_000, 10 * time.Millisecond, 13 * time.Millisecond, 1.02 * limit},
 		{400, 80_000, MaxInterval, MaxInterval, 60_000},
-		{1, 100_000, 200 * time.Microsecond, 300 * time.Microsecond, 2.05 * busyDatagramRate},
+		{1, 100_000, busyInterval, busyInterval, 2700},
 		{49, 2000, 0, 0, 2000},
 	} {
 		var interval time.Duration
@@ -31,7 +31,7 @@ func TestIntervalFollowsTheLoadWithinASecond(t *testing.T) {
 				rate /= arrivals + math.Exp(-arrivals)
 			}
 			count := int64(rate / 2 * adjustmentPeriod.Seconds())
-			controller.partialCount.Add(count)
+			controller.recordCount.Add(int64(load.packetRate / 2 * adjustmentPeriod.Seconds()))
 			controller.sentCount.Add(count)
 			controller.receivedCount.Add(count)
 		}

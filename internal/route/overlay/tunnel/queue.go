@@ -11,12 +11,8 @@ import (
 	"evac/internal/base/ids"
 )
 
-const (
-	// queueRetention is how long a Socket keeps the queue of a peer to which it sends nothing.
-	queueRetention = time.Minute
-	// minPacketRecordSize is that of a TCP acknowledgement. A datagram without room for it is full.
-	minPacketRecordSize = recordHeaderSize + 40
-)
+// queueRetention is how long a Socket keeps the queue of a peer to which it sends nothing.
+const queueRetention = time.Minute
 
 // peerQueue holds the records of all VMs for one peer, as the plaintexts of datagrams. All writers of a Socket share it.
 type peerQueue struct {
@@ -34,13 +30,16 @@ type peerQueue struct {
 
 	mu sync.Mutex
 	// plaintexts holds the complete datagrams, which end at the offsets in ends, and then the partial one.
-	plaintexts []byte
-	ends       []int
-	// dueTime is the time on readClock from which a partial datagram may leave, and useTime that of the last send.
+	plaintexts  []byte
+	ends        []int
+	recordCount int
+	// dueTime is the time on readClock from which the records may leave, and useTime that of the last send.
 	dueTime, useTime time.Duration
+	// hasControl is set while the queue holds a control record.
+	hasControl bool
 	// hasTimer is set while a writer has the queue in its waiting list.
 	hasTimer bool
-	// needsLargeDatagrams is set if the records since the last send would have filled a datagram of PathMTU.
+	// needsLargeDatagrams is set if the records since the last send exceed a datagram of PathMTU.
 	needsLargeDatagrams bool
 	path                pathState
 }
@@ -60,32 +59,33 @@ func (q *peerQueue) completeDatagramLocked() {
 
 // appendRecordLocked keeps the datagram of a control record within PathMTU, so that no black hole can take it.
 func (q *peerQueue) appendRecordLocked(record Record, isControl bool) {
-	maxSize, size := getMaxPlaintextSize(q.path.getMTU()), q.getPartialSizeLocked()+recordHeaderSize+len(record.Payload)
-	if isControl {
+	maxSize, size := getMaxPlaintextSize(q.path.getMTU()), recordHeaderSize+len(record.Payload)
+	if isControl || q.hasControl {
 		maxSize = basePlaintextSize
-	} else if size+minPacketRecordSize > basePlaintextSize {
+	}
+	if !isControl && len(q.plaintexts)+size > basePlaintextSize {
 		q.needsLargeDatagrams = true
 	}
-	if size > maxSize {
+	if q.getPartialSizeLocked()+size > maxSize {
 		q.completeDatagramLocked()
 	}
+	q.hasControl = q.hasControl || isControl
 	if q.getPartialSizeLocked() == 0 {
 		q.plaintexts = appendDatagramHeader(q.plaintexts)
 	}
-	q.plaintexts = appendRecord(q.plaintexts, record)
-	if q.getPartialSizeLocked()+minPacketRecordSize > maxSize {
-		q.completeDatagramLocked()
-	}
+	q.plaintexts, q.recordCount = appendRecord(q.plaintexts, record), q.recordCount+1
 }
 
-// removeDatagramsLocked passes each complete datagram to consume.
-func (q *peerQueue) removeDatagramsLocked(consume func(plaintext []byte)) {
+// removeDatagramsLocked passes each datagram to consume, and returns the number of their records.
+func (q *peerQueue) removeDatagramsLocked(consume func(plaintext []byte)) (recordCount int) {
+	q.completeDatagramLocked()
 	start := 0
 	for _, end := range q.ends {
 		consume(q.plaintexts[start:end])
 		start = end
 	}
-	q.plaintexts, q.ends = append(q.plaintexts[:0], q.plaintexts[start:]...), q.ends[:0]
+	recordCount, q.recordCount, q.plaintexts, q.ends, q.hasControl = q.recordCount, 0, q.plaintexts[:0], q.ends[:0], false
+	return recordCount
 }
 
 func (q *peerQueue) retireIfIdle(now time.Duration) bool {

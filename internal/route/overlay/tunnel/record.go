@@ -11,9 +11,9 @@
 //
 // # Packing
 //
-// A node has one queue per peer, and sends at most one partial datagram from it per packing interval. The first
-// record after an idle interval, a full datagram and a control record leave at once. The interval is zero on a quiet node,
-// and grows with its datagram rate (see Packing). A gateway requests its interval from the agents if it has a limit.
+// A node has one queue per peer, and empties it once per packing interval. The first record after an idle interval leaves
+// at once, and so does a queue with a control record or with maxQueuedBytes. The interval is zero on a quiet node,
+// and grows with its packet rate (see Packing). A gateway requests its interval from the agents if it has a limit.
 //
 // A record with a payload of driver.MTU bytes fits PathMTU over IPv4 and IPv6. A queue that fills such
 // datagrams probes for a larger MTU, and keeps confirming it (see pathState).

@@ -66,7 +66,7 @@ func (w *Writer) appendRecord(to ids.HostID, record Record, isControl bool) {
 	}
 	peer.hasRecord, peer.hasControl = true, peer.hasControl || isControl
 	if isLong {
-		w.sendQueueLocked(peer.queue, readClock(), false)
+		w.sendQueueLocked(peer.queue, readClock(), true)
 	}
 }
 
@@ -129,31 +129,26 @@ func (w *Writer) HandleTimer() {
 	}
 }
 
-// sendQueueLocked sends the complete datagrams of q, and the partial one if it is due or isUrgent is set.
+// sendQueueLocked sends the records of q if they are due or isUrgent is set.
 func (w *Writer) sendQueueLocked(q *peerQueue, now time.Duration, isUrgent bool) {
-	if !isUrgent && w.postponeQueueLocked(q, now) {
+	if !w.claimQueueLocked(q, now, isUrgent) {
 		return
 	}
 	q.sendMu.Lock()
 	defer q.sendMu.Unlock()
 	q.mu.Lock()
-	if isUrgent {
-		q.completeDatagramLocked()
-	} else if q.getPartialSizeLocked() > 0 && now >= q.dueTime {
-		q.completeDatagramLocked()
-		w.socket.intervals.partialCount.Add(1)
-		q.dueTime = getNextSlot(now, max(w.socket.intervals.updateInterval(now), time.Duration(q.peerInterval.Load())))
-	}
 	var probedMTUs []int
-	if len(q.ends) > 0 {
-		if q.useTime = now; q.needsLargeDatagrams {
-			q.needsLargeDatagrams, probedMTUs = false, q.path.startRound(now)
-		}
+	if len(q.plaintexts) == 0 {
+		q.mu.Unlock()
+		return
+	}
+	if q.useTime = now; q.needsLargeDatagrams {
+		q.needsLargeDatagrams, probedMTUs = false, q.path.startRound(now)
 	}
 	round := q.path.round
-	q.removeDatagramsLocked(func(plaintext []byte) { w.sealDatagramLocked(q.host, plaintext) })
-	w.waitForQueueLocked(q)
+	recordCount := q.removeDatagramsLocked(func(plaintext []byte) { w.sealDatagramLocked(q.host, plaintext) })
 	q.mu.Unlock()
+	w.socket.intervals.recordCount.Add(int64(recordCount))
 	if now >= q.addressExpiry || !q.address.IsValid() {
 		q.address, q.addressExpiry = w.socket.resolveAddress(q.host, PortOffset), now+addressCacheDuration
 	}
@@ -163,27 +158,26 @@ func (w *Writer) sendQueueLocked(q *peerQueue, now time.Duration, isUrgent bool)
 	}
 }
 
-// postponeQueueLocked returns false if q has a datagram to send. It does not wait for another writer's system call.
-func (w *Writer) postponeQueueLocked(q *peerQueue, now time.Duration) bool {
+// claimQueueLocked reports whether the caller must send q now. Otherwise it makes sure that a timer covers the records. It
+// does not wait for another writer's system call.
+func (w *Writer) claimQueueLocked(q *peerQueue, now time.Duration, isUrgent bool) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.ends) > 0 || len(q.plaintexts) > 0 && now >= q.dueTime {
-		return false
+	switch {
+	case len(q.plaintexts) == 0 || isUrgent:
+		// An urgent caller also waits for the records that another writer is sending.
+		return isUrgent
+	case now >= q.dueTime:
+		q.dueTime = getNextSlot(now, max(w.socket.intervals.updateInterval(now), time.Duration(q.peerInterval.Load())))
+		return true
+	case !q.hasTimer:
+		q.hasTimer, w.waiting = true, append(w.waiting, q)
+		if w.timerTime == 0 || q.dueTime < w.timerTime {
+			w.timerTime = q.dueTime
+			w.timer.setDelay(q.dueTime - readClock())
+		}
 	}
-	w.waitForQueueLocked(q)
-	return true
-}
-
-// waitForQueueLocked makes sure that a timer covers the records in q. It requires q.mu too.
-func (w *Writer) waitForQueueLocked(q *peerQueue) {
-	if len(q.plaintexts) == 0 || q.hasTimer {
-		return
-	}
-	q.hasTimer, w.waiting = true, append(w.waiting, q)
-	if w.timerTime == 0 || q.dueTime < w.timerTime {
-		w.timerTime = q.dueTime
-		w.timer.setDelay(q.dueTime - readClock())
-	}
+	return false
 }
 
 func (w *Writer) sealDatagramLocked(to ids.HostID, plaintext []byte) {

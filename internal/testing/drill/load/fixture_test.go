@@ -109,7 +109,7 @@ func (f *fixture) readPackets() {
 	}
 }
 
-func (f *fixture) sendPackets(packets [][]byte) {
+func (f *fixture) sendPackets(packets [][]byte) func() {
 	f.mu.Lock()
 	filter := f.filterOutput
 	f.mu.Unlock()
@@ -118,6 +118,7 @@ func (f *fixture) sendPackets(packets [][]byte) {
 			_, _ = f.tun.Write(packet) // It fails after cleanup.
 		}
 	}
+	return nil
 }
 
 func (f *fixture) setOutputFilter(filter func(packet []byte, isRetransmission bool) bool) {

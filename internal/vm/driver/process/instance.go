@@ -40,8 +40,9 @@ type instance struct {
 	mapping        driver.Mapping
 	child          *child.Process
 	adoptionSocket *net.UnixConn
-	socket         *net.UnixConn
-	sender         *sender
+	// socket is closed when sender takes it over.
+	socket *net.UnixConn
+	sender *sender
 
 	pingAnswered workqueue.Signal
 
@@ -78,7 +79,7 @@ func (i *instance) startWorkers() (err error) {
 		case <-i.child.Exited:
 			i.cancel(i.child.WaitForExit(processName))
 		}
-		i.socket.Close()
+		i.sender.socket.Close()
 		<-i.child.Exited
 	}()
 	return nil

@@ -6,57 +6,83 @@ import (
 	"fmt"
 	"syscall"
 
+	"evac/internal/base/poller"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guest/protocol"
 )
 
-// runReceiver handles the guest's frames and terminates the instance when they end or are invalid.
+// receiver handles the guest's frames on the shared poller.
+type receiver struct {
+	*instance
+	decoder protocol.Decoder
+	packets [][]byte
+}
+
+// runReceiver terminates the instance when the guest's frames end or are invalid.
 func (i *instance) runReceiver() {
-	var decoder protocol.Decoder
-	var packets [][]byte
-	for {
-		count, err := i.socket.Read(decoder.GetBuffer())
+	i.cancel(i.sender.socket.Serve(i.ctx, (&receiver{instance: i}).readFrames))
+}
+
+func (r *receiver) readFrames(descriptor uintptr) (work func() error) {
+	count, err := poller.Receive(descriptor, r.decoder.GetBuffer())
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil
+	} else if count == 0 {
+		return func() error {
+			r.child.SendSignal(syscall.SIGKILL)
+			return r.child.WaitForExit(processName)
+		}
+	}
+	r.decoder.CommitBytes(count)
+	finish, err := r.handleFrames()
+	if finish == nil && err == nil {
+		return nil
+	}
+	return r.newContinuation(finish, err)
+}
+
+// newContinuation returns the work that follows a result of handleFrames.
+func (r *receiver) newContinuation(finish func(), err error) func() error {
+	return func() error {
+		for ; finish != nil; finish, err = r.handleFrames() {
+			finish()
+		}
 		if err != nil {
-			if i.ctx.Err() == nil {
-				i.child.SendSignal(syscall.SIGKILL)
-				i.cancel(i.child.WaitForExit(processName))
-			}
-			return
+			return fmt.Errorf("guest violated the protocol: %w", err)
 		}
-		decoder.CommitBytes(count)
-		if packets, err = i.handleFrames(&decoder, packets); err != nil {
-			i.cancel(fmt.Errorf("guest violated the protocol: %w", err))
-			return
-		}
+		return nil
 	}
 }
 
-// handleFrames passes runs of packets to SendPackets. It reuses and returns the empty slice packets.
-func (i *instance) handleFrames(decoder *protocol.Decoder, packets [][]byte) ([][]byte, error) {
+// handleFrames passes runs of packets to SendPackets. It stops early if that returns finish.
+func (r *receiver) handleFrames() (finish func(), err error) {
 	for {
-		kind, payload, err := decoder.DecodeFrame()
+		previous := r.decoder
+		kind, payload, err := r.decoder.DecodeFrame()
 		if kind == protocol.KindPacket && len(payload) > 0 && len(payload) <= driver.MTU {
-			packets = append(packets, payload)
+			r.packets = append(r.packets, payload)
 			continue
 		}
-		if len(packets) > 0 {
-			i.config.SendPackets(packets)
-			packets = packets[:0]
+		if len(r.packets) > 0 {
+			if finish, r.packets = r.config.SendPackets(r.packets), r.packets[:0]; finish != nil {
+				r.decoder = previous
+				return finish, nil
+			}
 		}
 		switch kind {
 		case 0:
-			return packets, err
+			return nil, err
 		case protocol.KindPing:
-			i.pingAnswered.Notify()
+			r.pingAnswered.Notify()
 		case protocol.KindPaused:
-			err = i.handlePaused(payload)
+			err = r.handlePaused(payload)
 		case protocol.KindDiskRead, protocol.KindDiskWrite:
-			err = i.handleDiskRequest(kind, payload)
+			err = r.handleDiskRequest(kind, payload)
 		default:
 			err = fmt.Errorf("frame of kind %d with %d bytes is invalid", kind, len(payload))
 		}
 		if err != nil {
-			return packets, err
+			return nil, err
 		}
 	}
 }

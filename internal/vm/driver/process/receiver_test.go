@@ -1,6 +1,7 @@
 package process
 
 import (
+	"slices"
 	"testing"
 
 	"evac/internal/vm/driver"
@@ -26,10 +27,26 @@ func TestInvalidGuestFramesAreErrors(t *testing.T) {
 	} {
 		i := &instance{config: driver.Config{DiskBytes: 10 * driver.BlockSize}}
 		i.busySlot[1].Store(true)
-		var decoder protocol.Decoder
-		decoder.CommitBytes(copy(decoder.GetBuffer(), frame))
-		if _, err := i.handleFrames(&decoder, nil); err == nil {
+		r := receiver{instance: i}
+		r.decoder.CommitBytes(copy(r.decoder.GetBuffer(), frame))
+		if _, err := r.handleFrames(); err == nil {
 			t.Errorf("%s was accepted", name)
 		}
+	}
+}
+
+func TestFramesBehindDelayedPacketsWaitForThem(t *testing.T) {
+	var sent []byte
+	i := &instance{pauseReplies: []chan protocol.DeviceState{make(chan protocol.DeviceState, 1)}}
+	i.config.SendPackets = func(packets [][]byte) func() {
+		return func() { sent = append(append(sent, slices.Concat(packets...)...), byte(len(i.pauseReplies))) }
+	}
+	frames := protocol.AppendFrame(nil, protocol.KindPacket, []byte{7})
+	frames = protocol.AppendFrame(frames, protocol.KindPaused, protocol.DeviceState{}.AppendTo(nil))
+	frames = protocol.AppendFrame(frames, protocol.KindPacket, []byte{8})
+	r := receiver{instance: i}
+	r.decoder.CommitBytes(copy(r.decoder.GetBuffer(), frames))
+	if err := r.newContinuation(r.handleFrames())(); err != nil || !slices.Equal(sent, []byte{7, 1, 8, 0}) {
+		t.Errorf("the packets, each with the number of unanswered pauses, are %v and the error is %v; expected [7 1 8 0]", sent, err)
 	}
 }

@@ -1,16 +1,17 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"net"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"evac/internal/base/poller"
 	"evac/internal/base/workqueue"
 	"evac/internal/vm/guest/protocol"
 )
@@ -28,9 +29,8 @@ const (
 // sender queues frames for the guest. No method blocks: the caller writes what the socket
 // accepts at once, and the goroutine in run writes the rest.
 type sender struct {
-	socket    *net.UnixConn
-	rawSocket syscall.RawConn
-	wakeup    chan struct{}
+	socket *poller.Socket
+	wakeup chan struct{}
 
 	mutex sync.Mutex
 	// queued is sent as soon as possible. held is input for a guest that is paused or throttled.
@@ -42,11 +42,15 @@ type sender struct {
 	stallTimer   *time.Timer
 }
 
-func newSender(socket *net.UnixConn) (*sender, error) {
-	rawSocket, err := socket.SyscallConn()
-	s := &sender{socket: socket, rawSocket: rawSocket, wakeup: make(chan struct{}, 1), isPaused: true}
+// newSender takes the socket from connection.
+func newSender(connection *net.UnixConn) (*sender, error) {
+	socket, err := poller.TakeSocket(connection)
+	if err != nil {
+		return nil, err
+	}
+	s := &sender{socket: socket, wakeup: make(chan struct{}, 1), isPaused: true}
 	s.stallTimer = time.NewTimer(math.MaxInt64)
-	return s, err
+	return s, nil
 }
 
 func (s *sender) sendPackets(packets [][]byte) {
@@ -159,14 +163,12 @@ func (s *sender) flushLocked() {
 	}
 	var count int
 	// run repeats a write that fails here, and handles the error.
-	_ = s.rawSocket.Control(func(descriptor uintptr) {
-		count, _ = unix.SendmsgN(int(descriptor), s.queued, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	})
+	_ = s.socket.Control(func(descriptor uintptr) { count, _ = poller.Send(descriptor, s.queued) })
 	if count == len(s.queued) {
 		s.queued = resetBuffer(s.queued)
 		return
 	}
-	s.queued = s.queued[max(count, 0):]
+	s.queued = s.queued[count:]
 	workqueue.Notify(s.wakeup)
 }
 
@@ -182,11 +184,23 @@ func (s *sender) run(ctx context.Context) {
 			s.endStall()
 		}
 		for data := s.takeQueued(); len(data) > 0; data = s.takeQueued() {
-			if _, err := s.socket.Write(data); err != nil {
+			if err := s.writeData(ctx, data); err != nil {
 				return
 			}
 		}
 	}
+}
+
+func (s *sender) writeData(ctx context.Context, data []byte) (err error) {
+	waitErr := s.socket.WriteWhenReady(ctx, func(descriptor uintptr) bool {
+		for err = nil; err == nil && len(data) > 0; {
+			var count int
+			count, err = poller.Send(descriptor, data)
+			data = data[count:]
+		}
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	return cmp.Or(waitErr, err)
 }
 
 func (s *sender) endStall() {

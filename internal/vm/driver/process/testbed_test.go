@@ -125,11 +125,12 @@ func (vm *testVM) impairPacket(packet []byte, deliver func([]byte)) {
 	deliver(packet)
 }
 
-func (vm *testVM) sendPackets(packets [][]byte) {
+func (vm *testVM) sendPackets(packets [][]byte) func() {
 	for _, packet := range packets {
 		vm.lastIdentification.Store(uint32(packet[4])<<8 | uint32(packet[5]))
 		vm.impairPacket(packet, func(packet []byte) { _, _ = vm.tun.Write(packet) }) // It fails after cleanup.
 	}
+	return nil
 }
 
 func (vm *testVM) deliverPacket(packet []byte) {

@@ -45,7 +45,7 @@ func (i *instance) GetHandle() ([]byte, map[string]syscall.Conn) {
 	return wire.Encode(state), i.process.AddFiles(map[string]syscall.Conn{
 		diskListenerName: i.diskListener, linkRemoteName: i.linkRemote, userfaultfdName: i.mapping.Userfaultfd, lastLineName: i.lastLine,
 		slotSenderName: i.slot.sender, slotReceiverName: i.slot.receiver,
-		socketNames[monitorDescriptor]: i.monitor.connection, socketNames[networkDescriptor]: i.link.connection, socketNames[consoleDescriptor]: i.connection,
+		socketNames[monitorDescriptor]: i.monitor.connection, socketNames[networkDescriptor]: i.link.socket, socketNames[consoleDescriptor]: i.connection,
 	})
 }
 

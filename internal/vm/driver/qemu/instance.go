@@ -106,7 +106,7 @@ func (i *instance) startWorkers() {
 // connectDevices starts to serve the guest's disk requests and output.
 func (i *instance) connectDevices() {
 	i.workers.Go(func() { i.failInstance(i.serveDisk()) })
-	i.workers.Go(func() { i.failInstance(i.link.readFrames()) })
+	i.workers.Go(func() { i.failInstance(i.link.readFrames(i.ctx)) })
 }
 
 // serveDisk serves QEMU's connections in turn. Any local process can connect to the listener.
@@ -188,6 +188,7 @@ func (i *instance) openDevices(connections map[int]*net.UnixConn, files driver.F
 	i.resources = append(i.resources, lastLine)
 	i.monitor = newMonitor(connections[monitorDescriptor])
 	if i.link, err = newLink(i.config, connections[networkDescriptor], i.linkRemote); err == nil {
+		i.resources = append(i.resources, i.link.socket)
 		i.console, err = newConsole(connections[consoleDescriptor], lastLine)
 	}
 	return err

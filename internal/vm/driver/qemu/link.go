@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"evac/internal/base/poller"
 	"evac/internal/base/workqueue"
 	"evac/internal/vm/driver"
 )
@@ -50,9 +51,8 @@ const (
 // provides that buffer between QEMU's last read and the stop.
 type link struct {
 	router      router
-	sendPackets func(packets [][]byte)
-	connection  *net.UnixConn
-	socket      syscall.RawConn
+	sendPackets func(packets [][]byte) (finish func())
+	socket      *poller.Socket
 	// remote is QEMU's end, through which the link takes back unread input and sends marker.
 	remote syscall.RawConn
 	// marker is a datagram that follows the last output of a stopped guest.
@@ -71,17 +71,15 @@ type link struct {
 	history [][]byte
 }
 
+// newLink takes the socket from connection.
 func newLink(config driver.Config, connection *net.UnixConn, remote *os.File) (*link, error) {
-	socket, err := connection.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	if err := connection.SetWriteBuffer(inputBufferBytes); err != nil {
-		return nil, err
-	}
 	remoteSocket, err := remote.SyscallConn()
+	if err := errors.Join(err, connection.SetWriteBuffer(inputBufferBytes)); err != nil {
+		return nil, err
+	}
+	socket, err := poller.TakeSocket(connection)
 	return &link{
-		router: newRouter(config.Name, config.Address, config.Boot.DNSServers...), sendPackets: config.SendPackets, connection: connection, socket: socket, remote: remoteSocket,
+		router: newRouter(config.Name, config.Address, config.Boot.DNSServers...), sendPackets: config.SendPackets, socket: socket, remote: remoteSocket,
 		marker: []byte(rand.Text()), markerSeen: make(chan struct{}, 1), queued: make(chan struct{}, 1),
 	}, err
 }
@@ -128,7 +126,7 @@ func (l *link) flushLocked(descriptor uintptr) bool {
 			return false
 		}
 		frame := queue.frames[0]
-		_, err := unix.Write(int(descriptor), frame)
+		_, err := poller.Send(descriptor, frame)
 		if errors.Is(err, unix.EAGAIN) {
 			return false
 		}
@@ -152,7 +150,7 @@ func (l *link) writeBacklog(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		err := l.socket.Write(func(descriptor uintptr) bool {
+		err := l.socket.WriteWhenReady(ctx, func(descriptor uintptr) bool {
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			return l.flushLocked(descriptor)
@@ -163,47 +161,60 @@ func (l *link) writeBacklog(ctx context.Context) error {
 	}
 }
 
-// readFrames returns when the connection is closed.
-func (l *link) readFrames() error {
+// readFrames returns when ctx ends.
+func (l *link) readFrames(ctx context.Context) error {
 	buffers := slices.Collect(slices.Chunk(make([]byte, receiveBatchSize*frameBufferBytes), frameBufferBytes))
-	var frames, packets [][]byte
-	for {
-		frames, packets = frames[:0], packets[:0]
-		err := l.socket.Read(func(descriptor uintptr) bool {
-			for _, buffer := range buffers {
-				length, err := unix.Read(int(descriptor), buffer)
-				if err != nil {
-					break
-				}
-				frames = append(frames, buffer[:length])
-			}
-			return len(frames) > 0
-		})
-		if err != nil {
-			return fmt.Errorf("read a frame from QEMU: %w", err)
-		}
-		l.hasOutput.Store(true)
+	var packets [][]byte
+	return l.socket.Serve(ctx, func(descriptor uintptr) (work func() error) {
+		packets = packets[:0]
 		hasMarker := false
-		for _, frame := range frames {
-			hasMarker = hasMarker || bytes.Equal(frame, l.marker)
-			if !l.hasUsedIPv4.Load() && isIPv4OrARP(frame) {
-				l.hasUsedIPv4.Store(true)
+		for _, buffer := range buffers {
+			length, err := poller.Receive(descriptor, buffer)
+			if err != nil {
+				break
 			}
-			if packet, reply := l.router.handleFrame(frame); packet != nil {
+			hasMarker = hasMarker || bytes.Equal(buffer[:length], l.marker)
+			if packet := l.handleFrame(buffer[:length]); packet != nil {
 				packets = append(packets, packet)
-			} else if reply != nil {
-				l.deliverFrame(reply)
 			}
 		}
 		if len(packets) > 0 {
 			l.mu.Lock()
 			l.queue.observeOutput(packets)
 			l.mu.Unlock()
-			l.sendPackets(packets)
+			if finish := l.sendPackets(packets); finish != nil {
+				return l.newContinuation(finish, hasMarker)
+			}
 		}
-		if hasMarker {
-			workqueue.Notify(l.markerSeen)
-		}
+		l.reportMarker(hasMarker)
+		return nil
+	})
+}
+
+// handleFrame returns the packet in frame if it is for the network.
+func (l *link) handleFrame(frame []byte) []byte {
+	l.hasOutput.Store(true)
+	if !l.hasUsedIPv4.Load() && isIPv4OrARP(frame) {
+		l.hasUsedIPv4.Store(true)
+	}
+	packet, reply := l.router.handleFrame(frame)
+	if packet == nil && reply != nil {
+		l.deliverFrame(reply)
+	}
+	return packet
+}
+
+func (l *link) newContinuation(finish func(), hasMarker bool) func() error {
+	return func() error {
+		finish()
+		l.reportMarker(hasMarker)
+		return nil
+	}
+}
+
+func (l *link) reportMarker(hasMarker bool) {
+	if hasMarker {
+		workqueue.Notify(l.markerSeen)
 	}
 }
 
