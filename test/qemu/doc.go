@@ -23,6 +23,9 @@
 //	sudo scripts/build-debian-image /var/tmp/debian
 //	sudo EVAC_TEST_DEBIAN_DIR=/var/tmp/debian go test -tags cluster ./test/qemu -run TestDebianFleet -v -timeout 1h
 //
+// TestDebianGuestKeepsItsPlayers needs the same image and the package postgresql-15. WebSockets behind nginx, a UDP echo and an
+// outbound psql session keep their connections through ten moves, an agent restart and the crash of their gateway.
+//
 // make known-bugs-test builds Debian 12 and 13 with their cloud settings, boots both from GRUB with a BIOS and with UEFI,
 // and migrates them. For Debian 13 it also checks the UUID, DNS, and the network in another VM. scripts/benchmark-qemu
 // compares evac with plain QEMU for a synthetic writer on a slow link, where pre-copy does not converge. The tests of

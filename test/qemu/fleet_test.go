@@ -213,10 +213,14 @@ func startDebianFleet(t *testing.T) debianFleet {
 	for _, name := range []string{apiHost, "a-1", "a-2", "b-1", "b-2", "c-1"} {
 		hosts = append(hosts, scenario.Host{Name: name, Zone: name[:1], MemoryBytes: 4 << 30, DiskBytes: 24 << 30, LinkBytesPerSecond: 10 * gigabit})
 	}
+	return importDebianImage(startHosts(t, testbed.ClusterConfig{Standby: true, ObjectStore: true, GatewayZones: map[string]string{gatewayName: "a"}}, hosts))
+}
+
+func importDebianImage(cluster *fixture) debianFleet {
 	_, key, _ := ed25519.GenerateKey(nil)
 	signer, err := ssh.NewSignerFromKey(key)
-	requireNoError(t, err)
-	f := debianFleet{startHosts(t, testbed.ClusterConfig{Standby: true, ObjectStore: true, GatewayZones: map[string]string{gatewayName: "a"}}, hosts), signer}
+	requireNoError(cluster.t, err)
+	f := debianFleet{cluster, signer}
 	f.runTimed(0, "image", "import", "debian", filepath.Join(debianDirectory, "debian.qcow2"))
 	return f
 }
@@ -230,8 +234,12 @@ func (f debianFleet) runTimed(expectedStatus int, arguments ...string) {
 
 // writeManifest appends extraKeys to the entry, and returns the path.
 func (f debianFleet) writeManifest(image string, memoryMiB, diskMiB, cpuCount int, extraKeys string) string {
+	return f.writeCountedManifest(debianCount, image, memoryMiB, diskMiB, cpuCount, extraKeys)
+}
+
+func (f debianFleet) writeCountedManifest(count int, image string, memoryMiB, diskMiB, cpuCount int, extraKeys string) string {
 	publicKey := strings.TrimSpace(string(ssh.MarshalAuthorizedKey(f.signer.PublicKey())))
-	return f.writeTestFile("data/fleet.yaml", fmt.Sprintf(debianManifest, debianCount, image, memoryMiB, diskMiB, cpuCount, publicKey)+extraKeys)
+	return f.writeTestFile("data/fleet.yaml", fmt.Sprintf(debianManifest, count, image, memoryMiB, diskMiB, cpuCount, publicKey)+extraKeys)
 }
 
 func (f debianFleet) waitForGuests(dialSSH func(*evacv1.VM) (net.Conn, error)) (guests []*debianGuest) {

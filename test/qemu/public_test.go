@@ -33,14 +33,38 @@ func formatEndpoint(endpoint *evacv1.Endpoint) string {
 	return net.JoinHostPort(endpoint.Address, fmt.Sprint(endpoint.Port))
 }
 
+// startPlayerCluster starts two gateways, and an address pool in the zone of the first.
+func startPlayerCluster(t *testing.T) *fixture {
+	var hosts []scenario.Host
+	for _, name := range []string{apiHost, "a-1", "b-1", "c-1"} {
+		hosts = append(hosts, scenario.Host{Name: name, Zone: name[:1], MemoryBytes: 4 << 30, DiskBytes: 8 << 30, LinkBytesPerSecond: 10 * gigabit})
+	}
+	f := startHosts(t, testbed.ClusterConfig{GatewayZones: map[string]string{gatewayName: "a", "gateway-2": "b"}}, hosts)
+	requireNoError(t, f.cluster.CreateAddressPools(t.Context(), []string{"a"}, 1))
+	return f
+}
+
+// disturbPlayers moves a VM, restarts its agent and fails its gateway. It calls requireConnections after each step.
+func (f *fixture) disturbPlayers(name string, moveCount int, failGateway func() error, requireConnections func()) {
+	for index := range moveCount {
+		f.runEvac(0, "vm", "migrate", name, "--to", []string{"b-1", "c-1"}[index%2])
+		requireConnections()
+	}
+	f.restartAgents(f.waitForVM(name, "runs", isRunning).Host)
+	requireConnections()
+	requireNoError(f.t, failGateway())
+	failureTime := time.Now()
+	requireConnections()
+	f.t.Logf("the connections were checked %v after the failure of their gateway", time.Since(failureTime))
+	waitUntil(f.t, "the other gateway lists the pool", func() error {
+		response, err := f.api.ListAddressPools(f.t.Context(), &evacv1.ListAddressPoolsRequest{})
+		return cmp.Or(err, expect(strings.Contains(response.String(), "gateway-2"), "the pools are %v", response))
+	})
+}
+
 func TestPlayersKeepTheirConnections(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
-		var hosts []scenario.Host
-		for _, name := range []string{apiHost, "a-1", "b-1", "c-1"} {
-			hosts = append(hosts, scenario.Host{Name: name, Zone: name[:1], MemoryBytes: 4 << 30, DiskBytes: 8 << 30, LinkBytesPerSecond: 10 * gigabit})
-		}
-		f := startHosts(t, testbed.ClusterConfig{GatewayZones: map[string]string{gatewayName: "a", "gateway-2": "b"}}, hosts)
-		requireNoError(t, f.cluster.CreateAddressPools(t.Context(), []string{"a"}, 1))
+		f := startPlayerCluster(t)
 		vm := f.createGuest("game", "", "--publish", "tcp/"+dirtierPort+",udp/"+dirtierPort+",tcp/"+redisPort, "--outbound", "nat",
 			"--ingress", "tcp/"+dirtierPort+" from "+testbed.PlayerAddress.String(), "--ingress", "udp/"+dirtierPort)
 		redisEndpoint, gameEndpoint := formatEndpoint(vm.Endpoints[0]), formatEndpoint(vm.Endpoints[1])
@@ -89,22 +113,11 @@ func TestPlayersKeepTheirConnections(t *testing.T) {
 		f.typeLine("game", watchWarnings)
 		f.waitForConsole("game", fmt.Sprintf(`"public_address":"(%s)".*"udp/%s":%d`, vm.PublicAddress, dirtierPort, vm.Endpoints[1].Port))
 
-		for index := range *publicMoveCount {
-			f.runEvac(0, "vm", "migrate", "game", "--to", []string{"b-1", "c-1"}[index%2])
-			requireConnections()
-		}
-		f.restartAgents(f.waitForVM("game", "runs", isRunning).Host)
-		requireConnections()
 		// A frozen gateway keeps its link, so only the other's hook can restore the route.
-		_, err = f.testbed.Pause(gatewayName)
-		requireNoError(t, err)
-		freezeTime := time.Now()
-		requireConnections()
-		t.Logf("the connections stalled for %v after the freeze of their gateway", time.Since(freezeTime))
-		waitUntil(t, "the other gateway lists the pool", func() error {
-			response, err := f.api.ListAddressPools(t.Context(), &evacv1.ListAddressPoolsRequest{})
-			return cmp.Or(err, expect(strings.Contains(response.String(), "gateway-2"), "the pools are %v", response))
-		})
+		f.disturbPlayers("game", *publicMoveCount, func() error {
+			_, err := f.testbed.Pause(gatewayName)
+			return err
+		}, requireConnections)
 	})
 }
 
