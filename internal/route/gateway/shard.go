@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +24,8 @@ const (
 	maxReadDuration = time.Millisecond
 	// spareThreadCount is the number of threads for heartbeats and gossip. A busy shard does not yield its own.
 	spareThreadCount = 2
+	// Between two rounds, a shard lets input collect for a part of the packing interval, up to maxBatchDelay.
+	batchDelayDivisor, maxBatchDelay = 8, 100 * time.Microsecond
 	// stopPollTimeoutMS is how soon an idle shard notices the end of its context.
 	stopPollTimeoutMS = 250
 )
@@ -44,6 +47,8 @@ type shard struct {
 	backlog  fairQueue
 	// isBusy is false while the shard waits for input.
 	isBusy atomic.Bool
+	// hasUnreadPackets is set if the last round has not emptied the TUN queue.
+	hasUnreadPackets bool
 
 	forwardedPacketCount, forwardedByteCount atomic.Int64
 
@@ -77,33 +82,58 @@ func (s *shard) forwardPackets(ctx context.Context) error {
 			return nil
 		default:
 		}
-		timeoutMS := 0
-		if s.backlog.isEmpty() {
-			timeoutMS = stopPollTimeoutMS
-			s.isBusy.Store(false)
-		}
-		if count, err := unix.Poll(descriptors, timeoutMS); err == unix.EINTR || count == 0 && timeoutMS > 0 {
-			continue
-		} else if err != nil {
+		if hasInput, err := s.waitForInput(descriptors); err != nil {
 			return fmt.Errorf("poll the overlay socket and the TUN device: %w", err)
+		} else if !hasInput && s.backlog.isEmpty() {
+			continue
 		}
-		s.isBusy.Store(true)
 		if descriptors[0].Revents != 0 {
 			for start := time.Now(); s.receiver.ReceiveBatch(pushMessages) && time.Since(start) < maxReadDuration; {
 			}
 		}
 		s.handleBacklog()
-		if descriptors[1].Revents != 0 {
+		if s.hasUnreadPackets = false; descriptors[1].Revents != 0 {
 			packets, err := s.queue.readPackets()
 			if err != nil {
 				return err
 			}
+			s.hasUnreadPackets = len(packets) == tunBatchSize
 			s.handleDeviceBatch(packets)
 		}
 		if descriptors[2].Revents != 0 {
 			s.writer.HandleTimer()
 		}
 	}
+}
+
+// waitForInput does not wait while the shard has a backlog. The last of descriptors is the writer's timer.
+func (s *shard) waitForInput(descriptors []unix.PollFd) (hasInput bool, err error) {
+	if !s.backlog.isEmpty() {
+		return pollBriefly(descriptors, 0)
+	}
+	if interval := s.socket.GetInterval(); interval > 0 && s.isBusy.Load() && !s.hasUnreadPackets {
+		// On a busy gateway, a wake-up for each packet would cost more than the packet.
+		_, _ = pollBriefly(descriptors[len(descriptors)-1:], min(interval/batchDelayDivisor, maxBatchDelay))
+		if hasInput, err = pollBriefly(descriptors, 0); hasInput || err != nil {
+			return hasInput, err
+		}
+	}
+	s.isBusy.Store(false)
+	count, err := unix.Poll(descriptors, stopPollTimeoutMS)
+	if s.isBusy.Store(count > 0); err == unix.EINTR {
+		return false, nil
+	}
+	return count > 0, err
+}
+
+// pollBriefly makes a raw system call, so the thread keeps its processor and does not wake the runtime's monitor thread.
+func pollBriefly(descriptors []unix.PollFd, timeout time.Duration) (hasInput bool, err error) {
+	timespec := unix.NsecToTimespec(timeout.Nanoseconds())
+	count, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timespec)), 0, 0, 0)
+	if errno != 0 && errno != unix.EINTR {
+		return false, errno
+	}
+	return int(count) > 0, nil
 }
 
 func (s *shard) countForwarded(packet []byte) {
