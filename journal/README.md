@@ -433,6 +433,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Address pools and home zones](packets/home-zones.md)
 - [A VM received its peer's old packet after a new one](packets/old-packets-between-vms.md)
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
+- [Packing by host pair](packets/packing.md)
 - [Failover of an address pool](packets/pool-failover.md)
 - [Published ports and outbound NAT](packets/public-endpoints.md)
 - [A refused adoption left the old instance's permits valid](packets/refused-adoption-permits.md)

@@ -151,7 +151,7 @@ func TestDebianGuestKeepsItsPlayers(t *testing.T) {
 	}
 	sandboxtest.RunLongTest(t, 20*time.Minute, func() {
 		t.Setenv("EVAC_QEMU_IMAGE_DIR", debianDirectory)
-		f := importDebianImage(startPlayerCluster(t))
+		f := importDebianImage(startPlayerCluster(t, true))
 		f.startPlayerDatabase()
 		f.runTimed(0, "apply", "-f", f.writeCountedManifest(1, "debian", 512, 1024, 2, "    publish: [tcp/22, tcp/80, udp/7777]\n    outbound: nat\n"))
 		vm := f.waitForVM("db-1", "runs", isRunning)

@@ -34,12 +34,12 @@ func formatEndpoint(endpoint *evacv1.Endpoint) string {
 }
 
 // startPlayerCluster starts two gateways, and an address pool in the zone of the first.
-func startPlayerCluster(t *testing.T) *fixture {
+func startPlayerCluster(t *testing.T, hasObjectStore bool) *fixture {
 	var hosts []scenario.Host
 	for _, name := range []string{apiHost, "a-1", "b-1", "c-1"} {
 		hosts = append(hosts, scenario.Host{Name: name, Zone: name[:1], MemoryBytes: 4 << 30, DiskBytes: 8 << 30, LinkBytesPerSecond: 10 * gigabit})
 	}
-	f := startHosts(t, testbed.ClusterConfig{GatewayZones: map[string]string{gatewayName: "a", "gateway-2": "b"}}, hosts)
+	f := startHosts(t, testbed.ClusterConfig{ObjectStore: hasObjectStore, GatewayZones: map[string]string{gatewayName: "a", "gateway-2": "b"}}, hosts)
 	requireNoError(t, f.cluster.CreateAddressPools(t.Context(), []string{"a"}, 1))
 	return f
 }
@@ -64,7 +64,7 @@ func (f *fixture) disturbPlayers(name string, moveCount int, failGateway func() 
 
 func TestPlayersKeepTheirConnections(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
-		f := startPlayerCluster(t)
+		f := startPlayerCluster(t, false)
 		vm := f.createGuest("game", "", "--publish", "tcp/"+dirtierPort+",udp/"+dirtierPort+",tcp/"+redisPort, "--outbound", "nat",
 			"--ingress", "tcp/"+dirtierPort+" from "+testbed.PlayerAddress.String(), "--ingress", "udp/"+dirtierPort)
 		redisEndpoint, gameEndpoint := formatEndpoint(vm.Endpoints[0]), formatEndpoint(vm.Endpoints[1])

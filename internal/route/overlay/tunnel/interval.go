@@ -43,7 +43,7 @@ func adjustInterval(interval time.Duration, rate, targetRate float64) time.Durat
 	return min(adjusted, MaxInterval)
 }
 
-// intervalController adapts the packing interval of a Socket to its datagram rate. It is safe for concurrent use.
+// intervalController adapts the packing interval of a Socket to its load. It is safe for concurrent use.
 type intervalController struct {
 	packing Packing
 	// recordCount counts the sent records, and the other two count datagrams.
@@ -56,8 +56,8 @@ type intervalController struct {
 	lastRecordCount, lastTotalCount int64
 }
 
-func (c *intervalController) getLimitInterval() time.Duration {
-	return time.Duration(c.limitInterval.Load())
+func (c *intervalController) getInterval() time.Duration {
+	return max(c.packing.MinInterval, time.Duration(c.loadInterval.Load()), time.Duration(c.limitInterval.Load()))
 }
 
 // updateInterval returns the interval at now.
@@ -69,7 +69,7 @@ func (c *intervalController) updateInterval(now time.Duration) time.Duration {
 		}
 		c.mu.Unlock()
 	}
-	return max(c.packing.MinInterval, time.Duration(c.loadInterval.Load()), c.getLimitInterval())
+	return c.getInterval()
 }
 
 func (c *intervalController) adjustIntervalsLocked(elapsed time.Duration) {
@@ -78,7 +78,7 @@ func (c *intervalController) adjustIntervalsLocked(elapsed time.Duration) {
 	c.lastRecordCount, c.lastTotalCount = recordCount, totalCount
 	c.loadInterval.Store(int64(getLoadInterval(recordRate)))
 	if limit := c.packing.MaxDatagramRate; limit > 0 {
-		c.limitInterval.Store(int64(adjustInterval(c.getLimitInterval(), totalRate, float64(limit))))
+		c.limitInterval.Store(int64(adjustInterval(time.Duration(c.limitInterval.Load()), totalRate, float64(limit))))
 	}
 }
 

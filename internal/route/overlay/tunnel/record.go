@@ -13,7 +13,7 @@
 //
 // A node has one queue per peer, and empties it once per packing interval. The first record after an idle interval leaves
 // at once, and so does a queue with a control record or with maxQueuedBytes. The interval is zero on a quiet node,
-// and grows with its packet rate (see Packing). A gateway requests its interval from the agents if it has a limit.
+// and grows with its packet rate (see Packing). An agent also keeps to its gateway's interval.
 //
 // A record with a payload of driver.MTU bytes fits PathMTU over IPv4 and IPv6. A queue that fills such
 // datagrams probes for a larger MTU, and keeps confirming it (see pathState).
@@ -119,7 +119,7 @@ func (r Record) GetRedirectOwner() (ids.HostID, bool) {
 func appendDatagramHeader(plaintext []byte) []byte { return append(plaintext, formatVersion, 0, 0) }
 
 func setRequestedInterval(plaintext []byte, interval time.Duration) {
-	binary.LittleEndian.PutUint16(plaintext[1:], uint16(interval.Microseconds()))
+	binary.LittleEndian.PutUint16(plaintext[1:], uint16(min(interval, MaxInterval).Microseconds()))
 }
 
 // getRequestedInterval takes a plaintext that decodeMessages accepts.

@@ -181,7 +181,7 @@ func (w *Writer) claimQueueLocked(q *peerQueue, now time.Duration, isUrgent bool
 }
 
 func (w *Writer) sealDatagramLocked(to ids.HostID, plaintext []byte) {
-	setRequestedInterval(plaintext, w.socket.intervals.getLimitInterval())
+	setRequestedInterval(plaintext, w.socket.intervals.getInterval())
 	w.batch.data = w.socket.sealer.Seal(append(w.batch.data, byte(GetChannel(w.socket.config.Host))), plaintext, to)
 	w.batch.ends = append(w.batch.ends, len(w.batch.data))
 }
