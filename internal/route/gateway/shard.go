@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -120,7 +121,7 @@ func (s *shard) waitForInput(descriptors []unix.PollFd) (hasInput bool, err erro
 	}
 	s.isBusy.Store(false)
 	count, err := unix.Poll(descriptors, stopPollTimeoutMS)
-	if s.isBusy.Store(count > 0); err == unix.EINTR {
+	if s.isBusy.Store(count > 0); errors.Is(err, unix.EINTR) {
 		return false, nil
 	}
 	return count > 0, err
