@@ -23,10 +23,12 @@ REAL_TIME_PACKAGES = $(filter-out %/simulation $(SOURCE_TEST_PACKAGES) $(REPLAYA
 SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(REAL_TIME_PACKAGES) | awk '/ .*racetest/ { print $$1 }')
 # Under the race detector a simulation takes ten times as long, so only one test of each kind runs that way.
 RACE_SIMULATIONS := CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown
+# These tests of the disk protocol are too slow for the race detector, and are in files with the constraint !race.
+DISK_SCENARIOS = $(shell grep -l '^//go:build !race' internal/disk/diskservice/*.go | xargs sed -n 's/^func \(Test\w*\).*/^\1$$/p' | paste -sd '|')
 SHARED_JOBS := --jobs $(shell echo $$((2 + $$(nproc) / 4))) --output-sync
 
 .PHONY: build demo check test shared-cpu-test lint source-test unit-test replayable-unit-test real-time-unit-test simulation-test \
-	scripted-simulation-test race-simulation-test random-simulation-test model-test cluster-test known-bugs-test aws-test pause-benchmark \
+	disk-scenario-test scripted-simulation-test race-simulation-test random-simulation-test model-test cluster-test known-bugs-test aws-test pause-benchmark \
 	test-packages cluster-test-programs real-time-test-builds generate release clean
 
 build:
@@ -69,7 +71,7 @@ real-time-test-builds: test-packages
 	go list -tags cluster -test -export ./test/... >/dev/null
 	CGO_ENABLED=0 go list -export ./cmd/... >/dev/null
 
-simulation-test: scripted-simulation-test random-simulation-test race-simulation-test
+simulation-test: disk-scenario-test scripted-simulation-test random-simulation-test race-simulation-test
 
 .tools/simulation: test-packages
 	scripts/build-replayable-simulation $@
@@ -82,6 +84,9 @@ random-simulation-test: .tools/simulation
 	scripts/run-simulation $< .tools/failed-seeds 1 200 >.tools/seeds.txt || { grep -v ' passed: ' .tools/seeds.txt; exit 1; }
 	@echo "200 seeds passed; each repeated seed must have the same log"
 	! scripts/run-simulation $< .tools/failed-seeds 1 16 | grep -vxFf .tools/seeds.txt
+
+disk-scenario-test: test-packages
+	CGO_ENABLED=0 scripts/run-replayable-race-tests '$(DISK_SCENARIOS)' -race=false ./internal/disk/diskservice
 
 race-simulation-test: test-packages
 	scripts/run-replayable-race-tests '$(RACE_SIMULATIONS)' ./internal/testing/simulation
