@@ -116,7 +116,7 @@ func TestPlans(t *testing.T) {
 		",late-notice,notice":                    {complete: hosts{1, 2, 3}, leaving: hosts{3}, missingCount: 2},
 		",late-notice,notice leaving outside":    {deleted: hosts{3}, missingCount: 2},
 		",notice,notice":                         {missingCount: 2},
-		",backed,notice leaving outside":         {deleted: hosts{3}, missingCount: 1},
+		",backed,notice leaving outside":         {missingCount: 1},
 		"backed,backed,notice leaving outside":   {missingCount: 1},
 		"backed,backed,deadline leaving outside": {deleted: hosts{3}, missingCount: 1},
 		"backed,backed unconfirmed,deadline leaving outside":                      {missingCount: 1},

@@ -45,15 +45,15 @@ func (s Status) HasBackedHistory(record diskrecord.Record) bool {
 
 // MustAwaitFullCopy reports whether a replica on a host with the remaining lifetime stays although each of successors has the
 // history of record, some of them only with the checkpoint. Only a read finds the bytes that the store has damaged, so the
-// replica stays until a successor is full, unless that takes long and the deadline is near.
+// replica stays until two successors are full. Near the deadline one suffices, and so does none if its fetch takes long.
 func MustAwaitFullCopy(record diskrecord.Record, lifetime time.Duration, successors []Status) bool {
-	mustWait := lifetime > ReleaseTime
+	fullCount, isAwaited := 0, false
 	for _, successor := range successors {
 		if successor.HasFullHistory(record) {
-			return false
+			fullCount++
 		}
 		isFetchShort := successor.HasBackedHistory(record) && successor.Backing.FetchTime <= MaxAwaitedFetchTime
-		mustWait = mustWait || isFetchShort || successor.Backing.IsVerifying && lifetime > copyrank.DeadlineMargin
+		isAwaited = isAwaited || isFetchShort || successor.Backing.IsVerifying && lifetime > copyrank.DeadlineMargin
 	}
-	return mustWait
+	return lifetime > ReleaseTime && fullCount < diskrecord.MinCopyCount || fullCount == 0 && isAwaited
 }

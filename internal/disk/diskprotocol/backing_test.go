@@ -42,7 +42,8 @@ func TestLastFullReplicaStaysWhileItCanReplaceADamagedObject(t *testing.T) {
 		successor Status
 		expected  bool
 	}{
-		"full successor":               {time.Minute, full, false},
+		"one full successor":           {time.Minute, full, true},
+		"one near the deadline":        {10 * time.Second, full, false},
 		"drain":                        {hoststate.DrainLifetime, backed, true},
 		"far deadline":                 {time.Minute, backed, true},
 		"near deadline":                {10 * time.Second, backed, false},

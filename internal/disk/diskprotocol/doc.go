@@ -72,7 +72,7 @@
 // Applied, and only while it has no hole after the previous checkpoint and no block after Applied.
 //
 // A replica that lacks only writes of the latest checkpoint is backed. It counts for invariant 7 while it has lately found every
-// object in the store, and the record knows of no lost one. MustAwaitFullCopy delays the deletion of the last full replica.
+// object in the store, and the record knows of no lost one. MustAwaitFullCopy delays the deletion of the last two full replicas.
 //
 // # Forced recoveries
 //
