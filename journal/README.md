@@ -531,11 +531,13 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [The independent check on twelve small machines](testing/independent-check-on-small-machines.md)
 - [The independent check](testing/independent-check.md)
 - [A large, noisy fleet on one machine](testing/large-drill-on-one-machine.md)
+- [A lost object of a snapshot was repaired in one run of 24](testing/lost-snapshot-object.md)
 - [A drill that waited for a post-copy in vain](testing/missed-postcopy-failpoint.md)
 - [Model checking of the handoff, route leases and the replica set](testing/model-checking.md)
 - [A VM left before its host was erased](testing/move-before-the-erasure.md)
 - [The drill on several machines](testing/multi-machine-drill.md)
 - [Probing every cutover](testing/probing-every-cutover.md)
+- [Tests whose results depend only on the code](testing/replay-in-ci.md)
 - [Two tests that passed without their fixes](testing/replica-test-sensitivity.md)
 - [The simulation rejected a restart after a lost disk](testing/restart-check-at-lost-disk.md)
 - [A restarting VM that was no Prometheus target](testing/restarting-prometheus-target.md)

@@ -19,9 +19,9 @@ Each was found by comparing the logs of two runs, and the last ones by printing 
 
 | Source | Remedy |
 |---|---|
-| Identifiers and TLS | `cryptotest.SetGlobalRandom` |
+| Identifiers and TLS | At first `cryptotest.SetGlobalRandom`, which a parallel test cannot call; now the runtime's generator |
 | Map order, `select`, equal timers, `math/rand` | One seeded generator for all threads |
-| Preemption, mutex starvation, garbage collection | No monitor thread, a constant clock for mutexes, `GOGC=off`. A seed then needs about 1 GB. One that reaches the limit of 5 GiB collects, and repeats only up to there. |
+| Preemption, mutex starvation, garbage collection | No monitor thread, a constant clock for mutexes, and at first `GOGC=off`, with 1 GB per seed. [Collections now repeat too](replay-in-ci.md). |
 | The phase of memory scans, which comes from the process ID | A constant ID |
 | Maps with pointer keys, whose order follows heap addresses | Addresses depend on every earlier allocation: the caches of type switches, new threads, the environment and the arguments are all fixed. |
 | The checkout's directory, whose paths in the binary shift its addresses. Only 9 of 20 seeds had equal logs in two checkouts, so CI in effect drew new seeds | `-trimpath`. Two checkouts now build the same bytes. |
