@@ -24,7 +24,7 @@ The cost: a simulation never runs on two threads, and a rare failure still appea
 | Unit tests have no log to compare | The binary prints the next random number at its end. Every lock draws one, so two runs that differ almost always show it. |
 
 The same runtime works under the race detector. It was tried on 857 tests of the packages that use `testing/synctest`. Four that resolve page faults hung, since
-they need a second thread, and two failed at once in the reduced environment. Packages with such tests, or with sockets, keep the standard runtime; the Makefile lists the others.
+they need a second thread, and one failed to configure its network namespace, which needs a locked thread. Packages with such tests, or with sockets, keep the standard runtime; the Makefile lists the others.
 
 One comparison of the suite differed in nearly every log. The runner had lost an empty argument between the two runs, which moved heap addresses. The runner's arguments are thus part of the code that a result depends on.
 
