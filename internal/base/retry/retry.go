@@ -41,3 +41,8 @@ func NewBudget(requestsPerSecond float64, burstCount int) Budget {
 
 // TrySpend reports whether one more request may be sent now. It never waits, so that no queue builds up.
 func (b Budget) TrySpend() bool { return b.limiter.Allow() }
+
+// TrySpendMany is TrySpend for all of requestCount requests, or none.
+func (b Budget) TrySpendMany(requestCount int) bool {
+	return b.limiter.AllowN(time.Now(), requestCount)
+}

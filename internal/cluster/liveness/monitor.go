@@ -294,6 +294,7 @@ func (m *Monitor) handleTimer() {
 	isTick := !m.clock.lastReading.Before(m.nextTick)
 	if isTick {
 		m.judgeTickLocked(&pending, m.clock.lastReading.Sub(m.nextTick))
+		defer m.transport.SetLossy(m.slowness.isLossy())
 		// The offset prevents a second tick if the wall clock is slightly behind the timer.
 		m.nextTick = workqueue.GetNextTick(m.clock.lastReading.Add(time.Millisecond))
 		pending.heartbeats = make([]outgoingHeartbeat, 0, len(m.peers))

@@ -21,6 +21,8 @@ const (
 	pathMemory = 4 * heartbeatInterval
 	// minImpairedPeerCount paths are needed to tell the local host's fault from that of a peer.
 	minImpairedPeerCount = 2
+	// minLossyTickCount lossy ticks in a row outlast the pathMemory of one outage, such as that before a relay is found.
+	minLossyTickCount = 6
 	// MaxTimeoutFactor bounds GetTimeoutFactor.
 	MaxTimeoutFactor = 8
 )
@@ -61,6 +63,8 @@ type slowness struct {
 	isSlow bool
 	// isLate describes the latest tick.
 	isLate bool
+	// lossyTickCount counts the consecutive ticks with losses on most paths.
+	lossyTickCount int
 	// cause describes the latest tick that raised the score.
 	cause string
 	// slowReplicaExpiry is when, on the activeClock, the latest flagSlowReplica from a peer stops to count.
@@ -68,6 +72,9 @@ type slowness struct {
 }
 
 func (s *slowness) recordTick(sample tickSample) {
+	if s.lossyTickCount++; !sample.isMajority(sample.lossyCount) {
+		s.lossyTickCount = 0
+	}
 	switch s.isLate = sample.lateness >= minTickLateness; {
 	case s.isLate:
 		s.score, s.cause = s.score+lateTickPoints, "its timers fire late, for lack of CPU time"
@@ -79,6 +86,8 @@ func (s *slowness) recordTick(sample tickSample) {
 	s.score = min(max(s.score, 0), maxScore)
 	s.isSlow = s.score >= slowScore || s.isSlow && s.score > 0
 }
+
+func (s *slowness) isLossy() bool { return s.lossyTickCount >= minLossyTickCount }
 
 // getTimeoutFactor is also high while most peers hear the host late or not at all. That alone is a partition, and no slowness.
 // Losses with a third of the peers count at once, because the first suspicion can precede the first point.

@@ -8,6 +8,7 @@
 // No network check has a timeout, because a saturated link or a starved process would exceed it. A
 // round of probes counts against a path only if control probes that were sent behind it have returned.
 // An idle host sends one probe to a gateway and one to an agent per second, whatever the size of the fleet.
+// The probes that follow a failure share one budget, so a host with many failed paths takes longer to examine them.
 //
 // The storage check syncs one block every 4 s. A symptom is confirmed if most of the answers of up to comparedHostCount hosts
 // lack it. Some kinds have further rules:

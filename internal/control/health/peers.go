@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -82,6 +83,7 @@ type peerCheck struct {
 	probingPeers map[ids.HostID]bool
 	// witnessTick is when the witnesses were last asked, and exchangeTick when an exchange last succeeded.
 	witnessTick, exchangeTick int
+	probes                    probeBudget
 }
 
 func newPeerCheck() peerCheck {
@@ -139,7 +141,9 @@ func (m *Monitor) haveWitnessesAnsweredLocked() bool {
 // advancePeersLocked ends one round and starts the next.
 func (m *Monitor) advancePeersLocked(needsWitnesses bool) {
 	var unreachable []ids.HostID
-	for peer, path := range m.peerPaths {
+	m.probes.startTick()
+	for _, peer := range m.orderPathsLocked() {
+		path := m.peerPaths[peer]
 		member, _ := m.Members.GetMember(peer)
 		if !member.Alive || path.hasExchanged && (!path.isLimited || path.hasFullSizeReply) {
 			m.removePathLocked(peer, path)
@@ -170,22 +174,20 @@ func (m *Monitor) advancePeersLocked(needsWitnesses bool) {
 
 // listDuePeersLocked returns the agents with which an exchange should start.
 func (m *Monitor) listDuePeersLocked(needsWitnesses bool) (due []ids.HostID) {
-	for peer := range m.probingPeers {
-		due = append(due, peer)
-	}
+	optional := slices.Collect(maps.Keys(m.probingPeers))
 	clear(m.probingPeers)
 	if needsWitnesses {
 		m.witnessTick, due = m.tickCount, append(due, m.witnesses...)
 	}
 	if m.tickCount%routineTickCount != 0 {
-		return due
+		return append(due, m.drawIdlePeersLocked(optional)...)
 	}
 	responsive, suspects := m.Liveness.ListWatchedHosts()
 	if peers := slices.Compact(slices.Sorted(slices.Values(append(responsive, m.witnesses...)))); len(peers) > 0 {
 		// The offset keeps hosts that started together from choosing the same peer.
 		due = append(due, peers[(uint64(m.tickCount/routineTickCount)+uint64(m.Transport.GetHost())>>1)%uint64(len(peers))])
 	}
-	return append(due, suspects...)
+	return append(due, m.drawIdlePeersLocked(append(optional, suspects...))...)
 }
 
 func (m *Monitor) advancePathLocked(peer ids.HostID, path *peerPath) {
@@ -196,7 +198,11 @@ func (m *Monitor) advancePathLocked(peer ids.HostID, path *peerPath) {
 		}
 		return
 	}
-	stall := &path.stall
+	// The replies of a path that is not admitted wait for its next turn.
+	if !slices.Contains(m.witnesses, peer) && !m.probes.tryAdmitPath() {
+		return
+	}
+	stall, fullSizeBytes := &path.stall, m.Transport.GetFullProbeBytes()
 	stall.roundCount++
 	stall.silentCount = countStreak(stall.silentCount, path.replyCount == 0)
 	stall.uncongestedCount = countStreak(stall.uncongestedCount, path.isUncongested())
@@ -205,10 +211,12 @@ func (m *Monitor) advancePathLocked(peer ids.HostID, path *peerPath) {
 		path.isLimited, stall.uncongestedCount = true, 0
 		m.Transport.LimitSegmentsTo(peer, true)
 	}
-	if path.startRound(); stall.isSilent() {
-		path.sendMinimalProbe(send)
+	// A path that has delivered a whole round can carry another, so only the others cost credit.
+	maySendAll := path.isUncongested() || !stall.isSilent() && m.probes.trySpend(countControlProbes(fullSizeBytes))
+	if path.startRound(); maySendAll {
+		path.sendAllProbes(fullSizeBytes, send)
 	} else {
-		path.sendAllProbes(m.Transport.GetFullProbeBytes(), send)
+		path.sendMinimalProbe(send)
 	}
 	m.startExchangeLocked(peer)
 }
@@ -221,8 +229,13 @@ func (m *Monitor) removePathLocked(peer ids.HostID, path *peerPath) {
 	delete(m.peerPaths, peer)
 }
 
+func (m *Monitor) canStartExchangeLocked(peer ids.HostID) bool {
+	member, _ := m.Members.GetMember(peer)
+	return member.Alive && m.getPeerPathLocked(peer).cancelExchange == nil
+}
+
 func (m *Monitor) startExchangeLocked(peer ids.HostID) {
-	if member, _ := m.Members.GetMember(peer); !member.Alive || m.getPeerPathLocked(peer).cancelExchange != nil {
+	if !m.canStartExchangeLocked(peer) {
 		return
 	}
 	if m.peerPaths[peer] == nil {

@@ -67,10 +67,12 @@ func (r *probeRound) sendFullSizeProbe(sizeBytes int, send func([]byte)) {
 	send(probeHeader{flagFullSize, r.round}.encodeProbe(sizeBytes))
 }
 
+func countControlProbes(fullSizeBytes int) int { return fullSizeBytes/controlProbeBytes + 1 }
+
 func (r *probeRound) sendAllProbes(fullSizeBytes int, send func([]byte)) {
 	r.sendMinimalProbe(send)
 	r.sendFullSizeProbe(fullSizeBytes, send)
-	r.sentControlCount = fullSizeBytes/controlProbeBytes + 1
+	r.sentControlCount = countControlProbes(fullSizeBytes)
 	for range r.sentControlCount {
 		send(probeHeader{flagControl, r.round}.encodeProbe(controlProbeBytes))
 	}

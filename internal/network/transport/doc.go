@@ -25,6 +25,9 @@
 // return about 1 s after it works again. A relay spends its own link, and its path may cross a further zone. Guest packets and
 // route leases are not relayed.
 //
+// All peers share one budget for probes and one for copies, because loss that an overload causes makes every peer late at once.
+// When those are spent, or many peers are relayed, paths change later.
+//
 // # Guarantees
 //
 // A call runs at most once and is never retried. Messages to one peer are handled in the order of

@@ -25,8 +25,16 @@ const (
 	searchLifetime = 2 * time.Second
 	// maxDrainRoundCount bounds the wait for a relayed connection to become idle after the direct path has returned.
 	maxDrainRoundCount = 50
-	// These limit the rounds of all searches of a host. The burst covers a zone's share of 100 peers.
-	searchRoundsPerSecond, searchRoundBurstCount = 50, 250
+	// These limit the probes of all searches of a host, and the copies of its datagrams over paths that have not moved to a
+	// relay. The bursts cover a zone's share of 200 peers. See journal/hosts/control-traffic-budgets.md.
+	searchProbesPerSecond, searchProbeBurstCount = 50, 2000
+	copiesPerSecond, copyBurstCount              = 50, 800
+	// Slow rounds have a budget of their own, so that crashed peers leave the burst to the next cut.
+	slowProbesPerSecond, slowProbeBurstCount = 30, 120
+	// lossyCostFactor divides the budgets while the host loses packets with most peers, which no relay can repair.
+	lossyCostFactor = 8
+	// maxFastRouteCount settled routes are tested in every round. More of them share that number of tests.
+	maxFastRouteCount = 5
 )
 
 // routeRound is what the probes of one round have shown.
@@ -75,6 +83,12 @@ func (s routeState) getConnectionRelay() ids.HostID {
 	return 0
 }
 
+// isSettled reports whether connections use a relay, and some path has answered in the latest round.
+func (s routeState) isSettled() bool { return s.isRelayed && s.silentCount == 0 }
+
+// isSlow reports whether slowRouteRoundTime applies.
+func (s routeState) isSlow() bool { return s.silentCount >= fastRoundCount && s.relay == 0 }
+
 // route exists while the direct path to a peer is in doubt.
 type route struct {
 	routeState
@@ -82,14 +96,60 @@ type route struct {
 	// candidates are tried in the current round, and untried in later ones.
 	candidates, untried []ids.HostID
 	searchTime, useTime time.Time
+	// probeTime is the start of the latest round that has sent probes.
+	probeTime time.Time
 }
 
 type routeTable struct {
-	rounds retry.Budget
+	searchProbes, slowProbes, copies retry.Budget
 
 	mu         sync.Mutex
+	isLossy    bool
 	listRelays func(peer ids.HostID) []ids.HostID
 	routes     map[ids.HostID]*route
+}
+
+func newRouteTable() routeTable {
+	return routeTable{
+		searchProbes: retry.NewBudget(searchProbesPerSecond, searchProbeBurstCount),
+		slowProbes:   retry.NewBudget(slowProbesPerSecond, slowProbeBurstCount),
+		copies:       retry.NewBudget(copiesPerSecond, copyBurstCount),
+		routes:       map[ids.HostID]*route{},
+	}
+}
+
+// SetLossy says whether the host has lately lost packets with most of its peers.
+func (t *Transport) SetLossy(isLossy bool) {
+	t.routes.mu.Lock()
+	defer t.routes.mu.Unlock()
+	t.routes.isLossy = isLossy
+}
+
+func (table *routeTable) trySpendLocked(budget retry.Budget, packetCount int) bool {
+	if table.isLossy {
+		packetCount *= lossyCostFactor
+	}
+	return budget.TrySpendMany(packetCount)
+}
+
+// admitRoundLocked reports whether r may send the probes of a round now.
+func (table *routeTable) admitRoundLocked(r *route) bool {
+	budget := table.searchProbes
+	switch isLate := r.searchTime.After(r.probeTime); {
+	case r.isSettled():
+		// This is no search, and must not depend on their budget: it ends with the cut.
+		if time.Since(r.probeTime) >= routeRoundTime*time.Duration(len(table.routes))/maxFastRouteCount {
+			return true
+		}
+		if !isLate {
+			return false
+		}
+	case !r.isRelayed && r.directCount > 0 && !isLate:
+		return false
+	case r.isSlow():
+		budget = table.slowProbes
+	}
+	return table.trySpendLocked(budget, directProbeCount+len(r.candidates))
 }
 
 // EnableRelays lets the Transport reach a peer through another host while the direct path is cut. listRelays returns
@@ -152,7 +212,7 @@ func (table *routeTable) drawCandidatesLocked(peer ids.HostID, r *route) {
 
 // selectDatagramRelays returns the hosts that get a copy of a datagram to peer. During the first round those are all
 // candidates, so that a heartbeat arrives before the peer is suspect.
-func (t *Transport) selectDatagramRelays(peer ids.HostID) []ids.HostID {
+func (t *Transport) selectDatagramRelays(peer ids.HostID) (relays []ids.HostID) {
 	t.routes.mu.Lock()
 	defer t.routes.mu.Unlock()
 	r := t.routes.routes[peer]
@@ -162,11 +222,14 @@ func (t *Transport) selectDatagramRelays(peer ids.HostID) []ids.HostID {
 	r.useTime = time.Now()
 	switch {
 	case r.relay != 0:
-		return []ids.HostID{r.relay}
+		relays = []ids.HostID{r.relay}
 	case r.silentCount == 0:
-		return r.candidates
+		relays = r.candidates
 	}
-	return nil
+	if !r.isRelayed && !t.routes.trySpendLocked(t.routes.copies, len(relays)) {
+		return nil
+	}
+	return relays
 }
 
 // selectConnectionRelay returns 0 for the direct path.
@@ -208,14 +271,16 @@ func (t *Transport) maintainRoute(peer ids.HostID, r *route) {
 	for isNeeded := true; isNeeded; {
 		table.mu.Lock()
 		previous, candidates := r.routeState, r.candidates
+		isProbed := table.admitRoundLocked(r)
+		if isProbed {
+			r.probeTime = time.Now()
+		}
 		table.mu.Unlock()
-		// The test of a relay that works is no search: it ends with the cut, and its failure would end the route.
-		isProbed := previous.relay != 0 || table.rounds.TrySpend()
 		if isProbed {
 			t.sendRouteProbes(peer, candidates)
 		}
 		delay := routeRoundTime
-		if previous.silentCount >= fastRoundCount && previous.relay == 0 {
+		if previous.isSlow() {
 			delay = retry.AddJitter(slowRouteRoundTime)
 		}
 		if workqueue.Sleep(t.ctx, delay) != nil {
@@ -227,7 +292,8 @@ func (t *Transport) maintainRoute(peer ids.HostID, r *route) {
 			table.drawCandidatesLocked(peer, r)
 		}
 		hasRelayedConnection := t.rerouteConnections(peer, r.routeState)
-		isInUse := r.relay != 0 && r.directCount == 0 && time.Since(r.useTime) < idleTimeout
+		// A search that its budget has stopped does not outlive its cause.
+		isInUse := r.relay != 0 && r.directCount == 0 && (isProbed || r.isRelayed) && time.Since(r.useTime) < idleTimeout
 		if isNeeded = hasRelayedConnection || isInUse || time.Since(r.searchTime) < searchLifetime; !isNeeded {
 			delete(table.routes, peer)
 		}

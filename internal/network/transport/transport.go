@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/retry"
 	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/datagram"
@@ -156,7 +155,7 @@ func New(config Config) (*Transport, error) {
 		localMessages:    newFrameQueue(),
 		connections:      map[connectionKey]*clientConnection{},
 		learnedAddresses: map[ids.HostID]netip.AddrPort{},
-		routes:           routeTable{routes: map[ids.HostID]*route{}, rounds: retry.NewBudget(searchRoundsPerSecond, searchRoundBurstCount)},
+		routes:           newRouteTable(),
 		fullPacketBytes:  findFullPacketBytes(config),
 		segmentLimits:    segmentLimits{limitedPeers: map[ids.HostID]bool{}},
 	}

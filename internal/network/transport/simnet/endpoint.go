@@ -53,7 +53,11 @@ func (e *endpoint) DialLimited(ctx context.Context, address netip.AddrPort) (net
 	return e.dialAddress(ctx, address, true)
 }
 
-func (e *endpoint) GetMTU(netip.Addr) int { return 0 }
+func (e *endpoint) GetMTU(netip.Addr) int {
+	e.network.mu.Lock()
+	defer e.network.mu.Unlock()
+	return e.network.mtu
+}
 
 func (e *endpoint) LimitListener(_ net.Listener, isLimited bool) {
 	e.network.mu.Lock()
@@ -161,6 +165,7 @@ func (p *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
 	n := p.endpoint.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.countDatagramLocked(p.endpoint.host)
 	if target := n.endpoints[destination.AddrPort()]; n.canDeliverLocked(p.endpoint, target) && !n.exceedsSizeLimitLocked(p.endpoint.host, target.host, len(data)) {
 		sent := packet{p.endpoint.address, bytes.Clone(data)}
 		delay, isLost := n.drawDatagramDelayLocked(p.endpoint.host, target.host)

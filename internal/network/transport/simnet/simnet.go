@@ -42,8 +42,11 @@ type Network struct {
 	isolated     map[ids.HostID]bool
 	disconnected map[ids.HostID]bool
 	slowdowns    map[ids.HostID]Slowdown
-	connections  map[*connection]struct{}
-	transports   []*transport.Transport
+	meters       map[ids.HostID]datagramMeter
+	// mtu is zero for the transport's default.
+	mtu         int
+	connections map[*connection]struct{}
+	transports  []*transport.Transport
 }
 
 // New returns a network whose one-way latency is between 100 and 500 microseconds.
@@ -67,6 +70,7 @@ func NewWithGroupSize(seed uint64, groupSize int) *Network {
 		isolated:     map[ids.HostID]bool{},
 		disconnected: map[ids.HostID]bool{},
 		slowdowns:    map[ids.HostID]Slowdown{},
+		meters:       map[ids.HostID]datagramMeter{},
 		connections:  map[*connection]struct{}{},
 	}
 }
@@ -185,6 +189,13 @@ func (n *Network) Crash(host ids.HostID) {
 			c.updateLocked()
 		}
 	}
+}
+
+// SetMTU sets the MTU that the interfaces of later transports report.
+func (n *Network) SetMTU(mtu int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.mtu = mtu
 }
 
 // SetLatency sets the range of the one-way latency of later packets.

@@ -16,6 +16,9 @@ const (
 type Slowdown struct {
 	// LossFraction, below 1, of the packets from and to the host are lost.
 	LossFraction float64
+	// DatagramsPerSecond, unless zero, is the capacity of the host's link. Its packets are lost in the proportion by which
+	// the host has exceeded that in the previous second.
+	DatagramsPerSecond int
 	// DatagramDelay is added to the datagrams that the host sends.
 	DatagramDelay time.Duration
 	// StallPeriod, unless zero, starves the host's process: it reads its packets only for StallRunTime at the start of each period.
@@ -50,8 +53,48 @@ func (n *Network) GetSlowdown(host ids.HostID) Slowdown {
 	return n.slowdowns[host]
 }
 
+// datagramMeter counts the datagrams that a host sends.
+type datagramMeter struct {
+	second                                  int64
+	totalCount, currentCount, previousCount int
+}
+
+func (m datagramMeter) advanceTime() datagramMeter {
+	switch second := time.Now().Unix(); second {
+	case m.second:
+		return m
+	case m.second + 1:
+		return datagramMeter{second: second, totalCount: m.totalCount, previousCount: m.currentCount}
+	default:
+		return datagramMeter{second: second, totalCount: m.totalCount}
+	}
+}
+
+func (n *Network) countDatagramLocked(from ids.HostID) {
+	meter := n.meters[from].advanceTime()
+	meter.totalCount++
+	meter.currentCount++
+	n.meters[from] = meter
+}
+
+// GetDatagramCount returns the number of datagrams that host has sent, lost ones included.
+func (n *Network) GetDatagramCount(host ids.HostID) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.meters[host].totalCount
+}
+
+func (n *Network) getLossFractionLocked(host ids.HostID) float64 {
+	slowdown := n.slowdowns[host]
+	if slowdown.DatagramsPerSecond == 0 {
+		return slowdown.LossFraction
+	}
+	offeredCount := max(n.meters[host].advanceTime().previousCount, 1)
+	return max(slowdown.LossFraction, 1-float64(slowdown.DatagramsPerSecond)/float64(offeredCount))
+}
+
 func (n *Network) drawLossLocked(from, to ids.HostID) bool {
-	fraction := max(n.slowdowns[from].LossFraction, n.slowdowns[to].LossFraction)
+	fraction := max(n.getLossFractionLocked(from), n.getLossFractionLocked(to))
 	return fraction > 0 && n.random.Float64() < fraction
 }
 
