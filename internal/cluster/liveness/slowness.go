@@ -21,8 +21,8 @@ const (
 	pathMemory = 4 * heartbeatInterval
 	// minImpairedPeerCount paths are needed to tell the local host's fault from that of a peer.
 	minImpairedPeerCount = 2
-	// minLossyTickCount lossy ticks in a row outlast the pathMemory of one outage, such as that before a relay is found.
-	minLossyTickCount = 6
+	// minLossyTickCount lossy ticks outlast the pathMemory of one outage, such as that before a relay is found.
+	minLossyTickCount, maxLossyTickCount = 6, 10
 	// MaxTimeoutFactor bounds GetTimeoutFactor.
 	MaxTimeoutFactor = 8
 )
@@ -63,7 +63,7 @@ type slowness struct {
 	isSlow bool
 	// isLate describes the latest tick.
 	isLate bool
-	// lossyTickCount counts the consecutive ticks with losses on most paths.
+	// lossyTickCount rises with each tick that has losses on most paths, and falls with each other one.
 	lossyTickCount int
 	// cause describes the latest tick that raised the score.
 	cause string
@@ -72,8 +72,10 @@ type slowness struct {
 }
 
 func (s *slowness) recordTick(sample tickSample) {
-	if s.lossyTickCount++; !sample.isMajority(sample.lossyCount) {
-		s.lossyTickCount = 0
+	if sample.isMajority(sample.lossyCount) {
+		s.lossyTickCount = min(s.lossyTickCount+1, maxLossyTickCount)
+	} else {
+		s.lossyTickCount = max(s.lossyTickCount-1, 0)
 	}
 	switch s.isLate = sample.lateness >= minTickLateness; {
 	case s.isLate:
@@ -145,6 +147,13 @@ func (m *Monitor) GetTimeoutFactor() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.slowness.getTimeoutFactor(m.samplePathsLocked())
+}
+
+// IsLossy reports whether the local host has lost heartbeats with most of its peers for some seconds.
+func (m *Monitor) IsLossy() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.slowness.isLossy()
 }
 
 // IsSilent reports whether the watched host has been suspect for longer than the local host's own slowness explains. It can

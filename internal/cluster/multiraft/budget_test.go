@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/network/transport/simnet"
 )
 
 // delayRequests makes the hosts serve each request after delay, and counts their requests.
@@ -64,5 +65,42 @@ func TestRequestsFindTheNextLeaderBeyondTheBudget(t *testing.T) {
 			_, err := caller.GetGroupInfo(ctx, testGroup)
 			return err
 		}))
+	})
+}
+
+func TestHostThatLosesPacketsTicksManyGroupsLessOften(t *testing.T) {
+	t.Parallel()
+	const groupCount, lossSeconds = 2 * maxLossyAwakeCount, 4
+	runCluster(t, 5, 1, func(c *testCluster) {
+		voters := listIndexes(5)
+		forEachGroup := func(timeout time.Duration, call func(context.Context, ids.VMID) error) {
+			ctx := c.newContext(timeout)
+			c.requireSuccess(workqueue.RunForEach(listIndexes(groupCount), func(index int) error { return call(ctx, ids.VMID(index+1)) }))
+		}
+		forEachGroup(requestTimeout, func(ctx context.Context, vm ids.VMID) error {
+			return register.Create(ctx, c.getNode(0), vm, c.getIDs(voters...), 0)
+		})
+		// Connections fail altogether in an overload, so that no group can quiesce.
+		for _, h := range c.hosts {
+			c.network.SetSlowdown(h.id, simnet.Slowdown{LossFraction: 0.4})
+			c.network.BlockConnections(h.id)
+			h.node.postTask(func() {
+				for _, r := range h.node.replicas {
+					h.node.queueWake(r)
+				}
+			})
+		}
+		time.Sleep(15 * time.Second)
+		initialCount := c.countMessages()
+		time.Sleep(lossSeconds * time.Second)
+		// The rate is about 16 at the normal tick interval.
+		if rate := (c.countMessages() - initialCount) / lossSeconds / groupCount / 5; rate > 10 {
+			t.Errorf("a replica sends %d messages per second, expected at most 10", rate)
+		}
+		c.network.Heal()
+		forEachGroup(5*time.Second, func(ctx context.Context, vm ids.VMID) error {
+			_, err := register.Read(ctx, c.getNode(0), vm)
+			return err
+		})
 	})
 }

@@ -37,7 +37,18 @@ func (s *Scheduler) addPreemption(peer ids.HostID, delta int) {
 	}
 }
 
+// SetLossy suspends ClassStandby while the host loses packets with most of its peers. The estimator needs replies to
+// its probes, and so misses heavy loss. Waiting flows resume within floorInterval.
+func (s *Scheduler) SetLossy(isLossy bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isLossy = isLossy
+}
+
 func (f *Flow) isSuspendedLocked() bool {
+	if f.scheduler.isLossy && f.priority.class == ClassStandby {
+		return true
+	}
 	preemptionCounts := f.scheduler.preemptionCounts
 	return len(preemptionCounts) > 0 && f.priority.class >= ClassMigration && preemptionCounts[f.peer] == 0
 }

@@ -120,6 +120,7 @@ func newRouteTable() routeTable {
 
 // SetLossy says whether the host has lately lost packets with most of its peers.
 func (t *Transport) SetLossy(isLossy bool) {
+	t.config.Scheduler.SetLossy(isLossy)
 	t.routes.mu.Lock()
 	defer t.routes.mu.Unlock()
 	t.routes.isLossy = isLossy
