@@ -269,6 +269,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 ## Hosts
 
 - [A restart ends the cloud's drain](hosts/cloud-drain-across-restart.md)
+- [Budgets per agent for the packets that follow a loss](hosts/control-traffic-budgets.md)
 - [Identity of data directories, and evidence for removals](hosts/data-directory-identity.md)
 - [A stored deadline follows the wall clock](hosts/deadline-and-clock-step.md)
 - [Two deadlines that came too late](hosts/deadlines-from-the-cloud.md)

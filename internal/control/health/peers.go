@@ -163,7 +163,8 @@ func (m *Monitor) advancePeersLocked(needsWitnesses bool) {
 	}
 	m.replaceWitnessesLocked()
 	m.judgeWitnessesLocked()
-	if m.symptoms[KindLargePacketsLost] != nil || m.symptoms[KindPeersUnreachable] != nil {
+	// These faults are on the local side of all paths.
+	if m.symptoms[KindLargePacketsLost] != nil || m.symptoms[KindPeersUnreachable] != nil || m.Liveness.IsLossy() {
 		unreachable = nil
 	}
 	m.symptoms[KindPeerUnreachable] = m.describeUnreachable(unreachable)
