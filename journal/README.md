@@ -376,6 +376,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Streamed guests that paused behind other moves](migration/streamed-postcopy-behind-others.md)
 - [A post-copy that could not end, in place of a warning](migration/streamed-postcopy-past-the-deadline.md)
 - [A broken connection that restarted a streamed guest](migration/streamed-postcopy-reconnection.md)
+- [Suspension instead of a restart](migration/suspension.md)
 - [The order of transfers when targets are slower](migration/transfer-order.md)
 - [Two coordinators for one group's turns](migration/turn-coordinator.md)
 - [A guest that obeyed a restart warning stayed stopped](migration/warning-across-agent-restart.md)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -30,6 +31,7 @@ const (
 	outcomeMigrated             guestOutcome = "migrated live"
 	outcomeMigratedAfterWarning guestOutcome = "migrated live after a warning, which restart if they still obey it"
 	outcomeStopped              guestOutcome = "stopped meanwhile"
+	outcomeSuspended            guestOutcome = "that were suspended with their memory"
 	outcomeMemoryLost           guestOutcome = "that lost their memory"
 )
 
@@ -80,9 +82,11 @@ func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
 			continue
 		}
 		switch eventType := vmrecord.EventType(event.Type); {
-		case eventType == vmrecord.EventEvicted, eventType == vmrecord.EventRecovered:
+		case eventType == vmrecord.EventEvicted && (outcome != outcomeSuspended || event.Cause != string(vmrecord.CauseStartFailure)), eventType == vmrecord.EventRecovered:
 			return outcomeMemoryLost
-		case eventType == vmrecord.EventMigrated:
+		case eventType == vmrecord.EventSuspended:
+			outcome = outcomeSuspended
+		case eventType == vmrecord.EventMigrated && outcome != outcomeSuspended:
 			outcome = outcomeMigrated
 		case eventType == vmrecord.EventStopped && outcome == outcomeUnknown:
 			return outcomeStopped
@@ -189,8 +193,14 @@ func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, track
 	if len(neededHosts) > 0 {
 		printLine(s.messages, "Disk replicas or Raft members remain on %s; --wait released waits for them.", strings.Join(neededHosts, ", "))
 	}
-	if names := namesByOutcome[outcomeMemoryLost]; len(names) > 0 {
-		return newExitError(exitAtRisk, "VMs %s: %s; see evac events", outcomeMemoryLost, formatCountedNames(names))
+	var failures []string
+	for _, outcome := range []guestOutcome{outcomeMemoryLost, outcomeSuspended} {
+		if names := namesByOutcome[outcome]; len(names) > 0 {
+			failures = append(failures, fmt.Sprintf("VMs %s: %s", outcome, formatCountedNames(names)))
+		}
+	}
+	if len(failures) > 0 {
+		return newExitError(exitAtRisk, "%s; see evac events", strings.Join(failures, "; "))
 	}
 	if names := namesByOutcome[outcomeUnknown]; len(names) > 0 {
 		return cmp.Or(ctx.Err(), newExitError(exitUnavailable, "the hosts have no VMs left, but no event shows whether %s kept their memory; see evac status and evac events", formatNames(names)))

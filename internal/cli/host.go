@@ -119,6 +119,7 @@ func printHostDetail(table io.Writer, host *evacv1.Host, detail *evacv1.HostDeta
 	printRow(table, "Raft replicas:", fmt.Sprintf("%d, of which %d lead", host.RaftReplicaCount, host.RaftLeaderCount))
 	printRow(table, "Disk replicas:", formatCountedNames(detail.GetDiskReplicas()))
 	printRow(table, "Standby copies:", formatCountedNames(detail.GetStandbyCopies()))
+	printRow(table, "Saved states:", formatCountedNames(host.SavedStates))
 	printRow(table, "Standby memory:", units.FormatBytes(host.MemoryStandbyBytes))
 	for _, instance := range detail.GetInstances() {
 		state := "paused or arriving"
@@ -159,17 +160,18 @@ func newHostPlanCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use: "plan [NAME...]", Short: "Show what would happen if hosts got a notice now", ValidArgsFunction: completeHosts,
 		Long: `Project a notice for the named hosts and zones, without changing anything. The exit status is 8 if a
-VM would be restarted, would fit on no other host, or has no complete disk copy outside those hosts.`,
+VM would not move live, would fit on no other host, or has no complete disk copy outside those hosts.`,
 		Example: "  evac host plan --zone us-east-1a --notice 120s",
 	}, func(ctx context.Context, s *session, names []string) error {
 		plan, err := s.PlanEvacuation(ctx, &evacv1.PlanEvacuationRequest{Hosts: names, Zones: zones, Notice: durationpb.New(notice)})
 		if err != nil {
 			return err
 		}
-		var vmsAtRisk []string
+		var vmsAtRisk, vmsToSuspend []string
 		for _, host := range plan.Hosts {
-			vmsAtRisk = append(vmsAtRisk, host.VmsAtRisk...)
+			vmsAtRisk, vmsToSuspend = append(vmsAtRisk, host.VmsAtRisk...), append(vmsToSuspend, host.VmsToSuspend...)
 		}
+		vmsToRestart := slices.DeleteFunc(slices.Clone(vmsAtRisk), func(vm string) bool { return slices.Contains(vmsToSuspend, vm) })
 		vmsAtRisk = slices.DeleteFunc(vmsAtRisk, func(vm string) bool { return slices.Contains(plan.VmsWithoutCapacity, vm) })
 		err = s.printResult(plan, func(table io.Writer) {
 			printRow(table, "HOST", "VMS", "TRANSFER", "EVACUATION", "SLACK", "VMS AT RISK")
@@ -180,6 +182,8 @@ VM would be restarted, would fit on no other host, or has no complete disk copy 
 			printRow(table)
 			printRow(table, "VMs short of time:", formatCountedNames(vmsAtRisk))
 			printRow(table, "VMs short of capacity:", formatCountedNames(plan.VmsWithoutCapacity))
+			printRow(table, "VMs to be suspended:", formatCountedNames(vmsToSuspend))
+			printRow(table, "VMs to be restarted:", formatCountedNames(vmsToRestart))
 			printRow(table, "Memory missing:", units.FormatBytes(plan.MissingMemoryBytes))
 			printRow(table, "Disks at risk:", formatCountedNames(plan.DisksAtRisk))
 			printRow(table, "Disks short of time:", formatCountedNames(plan.DisksShortOfTime))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/liveness"
@@ -21,11 +22,16 @@ func addFailureFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) {
 	addDurationFlag(command, &given.StartTimeout, "probe-start-timeout", vmrecord.DefaultProbeStartTimeout, "how long the probe may fail before it has passed once")
 	var failoverTimeout time.Duration
 	addDurationFlag(command, &failoverTimeout, "failover-timeout", liveness.FailureTimeout, "how long the VM's host may be silent before the VM restarts elsewhere")
+	var suspendTimeout time.Duration
+	addDurationFlag(command, &suspendTimeout, "suspend-timeout", vmrecord.DefaultSuspendTimeout, "how long the VM may stay suspended before it restarts; 0 never suspends it")
 	applyNetworkFlags := addNetworkFlags(command)
 	return func(spec *evacv1.VMSpec) {
 		applyNetworkFlags(spec)
 		if flags.Changed("failover-timeout") {
 			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(failoverTimeout)
+		}
+		if flags.Changed("suspend-timeout") {
+			spec.SuspendTimeout = durationpb.New(suspendTimeout)
 		}
 		probe := apiserver.ParseProbe(spec.Probe)
 		if given.Port != 0 {

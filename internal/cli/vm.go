@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -116,7 +117,7 @@ func (s *session) waitWhileStarting(ctx context.Context, vm *evacv1.VM) (*evacv1
 // waitUntilRunning fails unless listed, which may be waiting for a host or a restart, runs by deadline.
 func (s *session) waitUntilRunning(ctx context.Context, listed *evacv1.VM, deadline time.Time) error {
 	vm, err := s.waitForStart(ctx, listed, deadline, func(vm *evacv1.VM) bool {
-		return vm != listed && lacksCapacity(vm) || vm.State != evacv1.VMState_VM_STATE_PENDING && vm.State != evacv1.VMState_VM_STATE_STARTING && !vm.Restarting
+		return vm != listed && lacksCapacity(vm) || !slices.Contains(startingStates, vm.State) && !vm.Restarting
 	})
 	return cmp.Or(err, checkRunning(vm))
 }
@@ -157,7 +158,7 @@ func checkRunning(vm *evacv1.VM) error {
 
 // lacksCapacity reports whether the placement of vm has found no host.
 func lacksCapacity(vm *evacv1.VM) bool {
-	return vm.State == evacv1.VMState_VM_STATE_PENDING && strings.Contains(vm.StateReason, placement.ErrNoCapacity.Error())
+	return (vm.State == evacv1.VMState_VM_STATE_PENDING || vm.State == evacv1.VMState_VM_STATE_SUSPENDED) && strings.Contains(vm.StateReason, placement.ErrNoCapacity.Error())
 }
 
 // getStartFailureStatus returns the exit status for a vm that should run and does not.
@@ -242,6 +243,7 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Ingress:", cmp.Or(strings.Join(vm.Spec.Ingress, "; "), "all"))
 	printRow(table, "Probe:", apiserver.ParseProbe(vm.Spec.Probe).String())
 	printRow(table, "Failover timeout:", vmrecord.Spec{FailoverTimeout: vm.Spec.FailoverTimeout.AsDuration()}.GetFailoverTimeout())
+	printRow(table, "Suspend timeout:", vmrecord.Spec{SuspendTimeout: apiserver.ParseSuspendTimeout(vm.Spec.SuspendTimeout)}.GetSuspendTimeout())
 	printRow(table, "Image:", vm.Spec.Image)
 	if vm.Rollout != nil {
 		printRow(table, "Rollout:", rollout.DescribePhase(vm.Rollout))
@@ -360,3 +362,6 @@ func (s *session) startVM(ctx context.Context, vm *evacv1.VM) error {
 	}
 	return checkRunning(response.Vm)
 }
+
+// startingStates are those of a VM that should run, and whose guest does not run yet.
+var startingStates = []evacv1.VMState{evacv1.VMState_VM_STATE_PENDING, evacv1.VMState_VM_STATE_SUSPENDED, evacv1.VMState_VM_STATE_STARTING}

@@ -46,6 +46,8 @@ const (
 	VMState_VM_STATE_DELETING  VMState = 7
 	// Every current copy of the disk is gone. The VM stays down.
 	VMState_VM_STATE_DISK_LOST VMState = 8
+	// The guest's memory is stored on a host's disk, and continues when a host has room.
+	VMState_VM_STATE_SUSPENDED VMState = 9
 )
 
 // Enum value maps for VMState.
@@ -60,6 +62,7 @@ var (
 		6: "VM_STATE_STOPPED",
 		7: "VM_STATE_DELETING",
 		8: "VM_STATE_DISK_LOST",
+		9: "VM_STATE_SUSPENDED",
 	}
 	VMState_value = map[string]int32{
 		"VM_STATE_UNSPECIFIED": 0,
@@ -71,6 +74,7 @@ var (
 		"VM_STATE_STOPPED":     6,
 		"VM_STATE_DELETING":    7,
 		"VM_STATE_DISK_LOST":   8,
+		"VM_STATE_SUSPENDED":   9,
 	}
 )
 
@@ -534,6 +538,9 @@ type VMSpec struct {
 	Probe         *Probe            `protobuf:"bytes,9,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How long the VM's host may be silent before the VM restarts elsewhere: 4 s to 24 h. Zero selects 4 s.
 	FailoverTimeout *durationpb.Duration `protobuf:"bytes,260,opt,name=failover_timeout,json=failoverTimeout,proto3" json:"failover_timeout,omitempty"`
+	// How long the VM may stay suspended before it restarts instead: 1 s to 7 days. Unset selects 1 h.
+	// A VM with a timeout of zero is never suspended.
+	SuspendTimeout *durationpb.Duration `protobuf:"bytes,500,opt,name=suspend_timeout,json=suspendTimeout,proto3" json:"suspend_timeout,omitempty"`
 	// Up to 512 rules such as "tcp/80", "udp/7000-7100 from 10.0.0.0/8" or "tcp/2379 from app=etcd".
 	// Without any, every packet is admitted; "none" admits nothing.
 	Ingress []string `protobuf:"bytes,261,rep,name=ingress,proto3" json:"ingress,omitempty"`
@@ -656,6 +663,13 @@ func (x *VMSpec) GetProbe() *Probe {
 func (x *VMSpec) GetFailoverTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.FailoverTimeout
+	}
+	return nil
+}
+
+func (x *VMSpec) GetSuspendTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.SuspendTimeout
 	}
 	return nil
 }
@@ -1846,9 +1860,13 @@ type Host struct {
 	// Set while the host is down.
 	DownTime *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=down_time,json=downTime,proto3" json:"down_time,omitempty"`
 	// Under notice: the VMs that will not leave in time, and those that the deadline has stopped.
-	VmsAtRisk  []string         `protobuf:"bytes,81,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
-	StoppedVms []string         `protobuf:"bytes,82,rep,name=stopped_vms,json=stoppedVms,proto3" json:"stopped_vms,omitempty"`
-	Conditions []*HostCondition `protobuf:"bytes,70,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	VmsAtRisk  []string `protobuf:"bytes,81,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
+	StoppedVms []string `protobuf:"bytes,82,rep,name=stopped_vms,json=stoppedVms,proto3" json:"stopped_vms,omitempty"`
+	// Those of vms_at_risk that will be suspended. The others will restart.
+	VmsToSuspend []string `protobuf:"bytes,500,rep,name=vms_to_suspend,json=vmsToSuspend,proto3" json:"vms_to_suspend,omitempty"`
+	// The suspended VMs whose memory the host stores. A leaving host is not released while it has any.
+	SavedStates []string         `protobuf:"bytes,501,rep,name=saved_states,json=savedStates,proto3" json:"saved_states,omitempty"`
+	Conditions  []*HostCondition `protobuf:"bytes,70,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// The virtual CPUs of qemu guests: how many new VMs may fill, and how many are in use.
 	CpuCapacity  int32 `protobuf:"varint,200,opt,name=cpu_capacity,json=cpuCapacity,proto3" json:"cpu_capacity,omitempty"`
 	CpuUsedCount int32 `protobuf:"varint,201,opt,name=cpu_used_count,json=cpuUsedCount,proto3" json:"cpu_used_count,omitempty"`
@@ -2103,6 +2121,20 @@ func (x *Host) GetVmsAtRisk() []string {
 func (x *Host) GetStoppedVms() []string {
 	if x != nil {
 		return x.StoppedVms
+	}
+	return nil
+}
+
+func (x *Host) GetVmsToSuspend() []string {
+	if x != nil {
+		return x.VmsToSuspend
+	}
+	return nil
+}
+
+func (x *Host) GetSavedStates() []string {
+	if x != nil {
+		return x.SavedStates
 	}
 	return nil
 }
@@ -2676,6 +2708,7 @@ type Event struct {
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// VM events: created, started, restarted, migrated (live), migration_aborted, evicted, stopped,
 	// deleted, capacity_needed, disk_lost, recovered, conflict, move_coming, restart_expected,
+	// suspend_expected, suspended, resumed,
 	// draining, rollout.
 	// Host events: host_revoked,
 	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down, host_degraded,
@@ -2686,6 +2719,7 @@ type Event struct {
 	Host         string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	PreviousHost string `protobuf:"bytes,5,opt,name=previous_host,json=previousHost,proto3" json:"previous_host,omitempty"`
 	// For evicted and restarted: host_failure, agent_restart, missed_deadline, guest_exit,
+	// saved_state_lost, suspend_timeout,
 	// guest_panic, guest_watchdog, guest_unresponsive, probe_failure, postcopy_failure, start_failure,
 	// disk_failure, recovery or requested. For capacity_needed: create_refused if the VM was not created.
 	// For host_down: host_failure if an agent was not leaving.
@@ -7487,8 +7521,10 @@ type HostPlan struct {
 	TransferBytes           int64                  `protobuf:"varint,3,opt,name=transfer_bytes,json=transferBytes,proto3" json:"transfer_bytes,omitempty"`
 	ProjectedEvacuationTime *durationpb.Duration   `protobuf:"bytes,4,opt,name=projected_evacuation_time,json=projectedEvacuationTime,proto3" json:"projected_evacuation_time,omitempty"`
 	Slack                   *durationpb.Duration   `protobuf:"bytes,5,opt,name=slack,proto3" json:"slack,omitempty"`
-	// VMs that would be restarted instead of migrated, for lack of time or of capacity.
-	VmsAtRisk     []string `protobuf:"bytes,6,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
+	// VMs that would not be migrated, for lack of time or of capacity.
+	VmsAtRisk []string `protobuf:"bytes,6,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
+	// Those of vms_at_risk that would be suspended. The others would restart.
+	VmsToSuspend  []string `protobuf:"bytes,500,rep,name=vms_to_suspend,json=vmsToSuspend,proto3" json:"vms_to_suspend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7561,6 +7597,13 @@ func (x *HostPlan) GetSlack() *durationpb.Duration {
 func (x *HostPlan) GetVmsAtRisk() []string {
 	if x != nil {
 		return x.VmsAtRisk
+	}
+	return nil
+}
+
+func (x *HostPlan) GetVmsToSuspend() []string {
+	if x != nil {
+		return x.VmsToSuspend
 	}
 	return nil
 }
@@ -11394,7 +11437,7 @@ var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
-	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xeb\x06\n" +
+	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\a\n" +
 	"\x06VMSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
@@ -11406,7 +11449,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x06driver\x18\a \x01(\tR\x06driver\x12I\n" +
 	"\x0edriver_options\x18\b \x03(\v2\".evac.v1.VMSpec.DriverOptionsEntryR\rdriverOptions\x12$\n" +
 	"\x05probe\x18\t \x01(\v2\x0e.evac.v1.ProbeR\x05probe\x12E\n" +
-	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x12\x19\n" +
+	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x12C\n" +
+	"\x0fsuspend_timeout\x18\xf4\x03 \x01(\v2\x19.google.protobuf.DurationR\x0esuspendTimeout\x12\x19\n" +
 	"\aingress\x18\x85\x02 \x03(\tR\aingress\x12\x19\n" +
 	"\aaddress\x18\x86\x02 \x01(\tR\aaddress\x12\x13\n" +
 	"\x04zone\x18\xa4\x03 \x01(\tR\x04zone\x12\x19\n" +
@@ -11516,7 +11560,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x03 \x01(\tR\bseverity\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xb3\v\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xfe\v\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -11553,7 +11597,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\tdown_time\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bdownTime\x12\x1e\n" +
 	"\vvms_at_risk\x18Q \x03(\tR\tvmsAtRisk\x12\x1f\n" +
 	"\vstopped_vms\x18R \x03(\tR\n" +
-	"stoppedVms\x126\n" +
+	"stoppedVms\x12%\n" +
+	"\x0evms_to_suspend\x18\xf4\x03 \x03(\tR\fvmsToSuspend\x12\"\n" +
+	"\fsaved_states\x18\xf5\x03 \x03(\tR\vsavedStates\x126\n" +
 	"\n" +
 	"conditions\x18F \x03(\v2\x16.evac.v1.HostConditionR\n" +
 	"conditions\x12\"\n" +
@@ -11948,14 +11994,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x14missing_memory_bytes\x18\x03 \x01(\x03R\x12missingMemoryBytes\x120\n" +
 	"\x14vms_without_capacity\x18\x04 \x03(\tR\x12vmsWithoutCapacity\x125\n" +
 	"\x16groups_losing_majority\x18\x84\x02 \x03(\tR\x14groupsLosingMajority\x12.\n" +
-	"\x13disks_short_of_time\x18\x86\x03 \x03(\tR\x10disksShortOfTime\"\x88\x02\n" +
+	"\x13disks_short_of_time\x18\x86\x03 \x03(\tR\x10disksShortOfTime\"\xaf\x02\n" +
 	"\bHostPlan\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
 	"\bvm_count\x18\x02 \x01(\x05R\avmCount\x12%\n" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\xe1\x02\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\x12%\n" +
+	"\x0evms_to_suspend\x18\xf4\x03 \x03(\tR\fvmsToSuspend\"\xe1\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05R\tgroupSize\x12(\n" +
@@ -12280,7 +12327,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x16DeleteHostPoolResponse\".\n" +
 	"\x1cTerminatePoolInstanceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x1f\n" +
-	"\x1dTerminatePoolInstanceResponse*\xda\x01\n" +
+	"\x1dTerminatePoolInstanceResponse*\xf2\x01\n" +
 	"\aVMState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VM_STATE_PENDING\x10\x01\x12\x15\n" +
@@ -12290,7 +12337,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11VM_STATE_STOPPING\x10\x05\x12\x14\n" +
 	"\x10VM_STATE_STOPPED\x10\x06\x12\x15\n" +
 	"\x11VM_STATE_DELETING\x10\a\x12\x16\n" +
-	"\x12VM_STATE_DISK_LOST\x10\b*}\n" +
+	"\x12VM_STATE_DISK_LOST\x10\b\x12\x16\n" +
+	"\x12VM_STATE_SUSPENDED\x10\t*}\n" +
 	"\vImportState\x12\x1c\n" +
 	"\x18IMPORT_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14IMPORT_STATE_AWAITED\x10\x01\x12\x1b\n" +
@@ -12616,283 +12664,284 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	168, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	9,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
 	181, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	123, // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	181, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	181, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
-	8,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
-	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
-	19,  // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	20,  // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	182, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
-	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	8,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	182, // 14: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
-	18,  // 15: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
-	48,  // 16: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
-	182, // 17: evac.v1.VM.drain_end_time:type_name -> google.protobuf.Timestamp
-	11,  // 18: evac.v1.VM.rollout:type_name -> evac.v1.Rollout
-	2,   // 19: evac.v1.Rollout.phase:type_name -> evac.v1.RolloutPhase
-	182, // 20: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
-	181, // 21: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
-	10,  // 22: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 23: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
-	181, // 24: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
-	10,  // 25: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
-	181, // 26: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
-	10,  // 27: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
-	3,   // 28: evac.v1.Host.state:type_name -> evac.v1.HostState
-	181, // 29: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	181, // 30: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	181, // 31: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	24,  // 32: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	182, // 33: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	21,  // 34: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	23,  // 35: evac.v1.Host.platform:type_name -> evac.v1.Platform
-	4,   // 36: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	26,  // 37: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	181, // 38: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	169, // 39: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	182, // 40: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	170, // 41: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	182, // 42: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	182, // 43: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	182, // 44: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	182, // 45: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	181, // 46: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	28,  // 47: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	28,  // 48: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	182, // 49: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	35,  // 50: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	35,  // 51: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	35,  // 52: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	8,   // 53: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 54: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	171, // 55: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
-	181, // 56: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
-	48,  // 57: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
-	49,  // 58: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
-	49,  // 59: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
-	181, // 60: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
-	5,   // 61: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
-	181, // 62: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
-	181, // 63: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
-	10,  // 64: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	172, // 65: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 66: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	10,  // 67: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	8,   // 68: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 69: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 70: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 71: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	62,  // 72: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	8,   // 73: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	62,  // 74: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	182, // 75: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
-	10,  // 76: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	181, // 77: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	10,  // 78: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	181, // 79: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	10,  // 80: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	10,  // 81: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	181, // 82: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	181, // 83: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	75,  // 84: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
-	76,  // 85: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
-	89,  // 86: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	89,  // 87: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	89,  // 88: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	22,  // 89: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	22,  // 90: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	25,  // 91: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	181, // 92: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	22,  // 93: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	22,  // 94: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	22,  // 95: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	181, // 96: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	108, // 97: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	181, // 98: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	181, // 99: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	109, // 100: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	110, // 101: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	109, // 102: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	173, // 103: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	174, // 104: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	175, // 105: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	118, // 106: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	117, // 107: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	176, // 108: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	21,  // 109: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	182, // 110: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	27,  // 111: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	181, // 112: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	181, // 113: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	182, // 114: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	6,   // 115: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	124, // 116: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	124, // 117: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	10,  // 118: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	182, // 119: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	133, // 120: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	133, // 121: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	110, // 122: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	10,  // 123: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	133, // 124: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	177, // 125: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	10,  // 126: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	10,  // 127: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	10,  // 128: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	7,   // 129: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	182, // 130: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	142, // 131: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	110, // 132: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	10,  // 133: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	182, // 134: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	182, // 135: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	181, // 136: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	151, // 137: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	178, // 138: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	179, // 139: evac.v1.HostPoolSpec.options:type_name -> evac.v1.HostPoolSpec.OptionsEntry
-	181, // 140: evac.v1.HostPoolSpec.fallback_after:type_name -> google.protobuf.Duration
-	181, // 141: evac.v1.HostPoolSpec.return_to_spot_after:type_name -> google.protobuf.Duration
-	181, // 142: evac.v1.HostPoolSpec.consolidate_after:type_name -> google.protobuf.Duration
-	181, // 143: evac.v1.HostPoolSpec.join_timeout:type_name -> google.protobuf.Duration
-	181, // 144: evac.v1.HostPoolSpec.skip_failed_for:type_name -> google.protobuf.Duration
-	180, // 145: evac.v1.HostPoolSpec.prices:type_name -> evac.v1.HostPoolSpec.PricesEntry
-	152, // 146: evac.v1.HostPool.spec:type_name -> evac.v1.HostPoolSpec
-	155, // 147: evac.v1.HostPool.instances:type_name -> evac.v1.PoolInstance
-	156, // 148: evac.v1.HostPool.launches:type_name -> evac.v1.PoolLaunch
-	182, // 149: evac.v1.PoolInstance.launch_time:type_name -> google.protobuf.Timestamp
-	182, // 150: evac.v1.PoolLaunch.time:type_name -> google.protobuf.Timestamp
-	152, // 151: evac.v1.PutHostPoolRequest.pool:type_name -> evac.v1.HostPoolSpec
-	154, // 152: evac.v1.ListHostPoolsResponse.pools:type_name -> evac.v1.HostPool
-	153, // 153: evac.v1.HostPoolSpec.PricesEntry.value:type_name -> evac.v1.InstancePrice
-	44,  // 154: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	50,  // 155: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	46,  // 156: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
-	52,  // 157: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	54,  // 158: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	56,  // 159: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	58,  // 160: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	60,  // 161: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	63,  // 162: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	65,  // 163: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	67,  // 164: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	12,  // 165: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
-	14,  // 166: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
-	16,  // 167: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
-	69,  // 168: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	71,  // 169: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	73,  // 170: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	77,  // 171: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
-	79,  // 172: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
-	81,  // 173: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	83,  // 174: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	85,  // 175: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	87,  // 176: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	125, // 177: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	127, // 178: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	129, // 179: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	131, // 180: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	134, // 181: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	136, // 182: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	138, // 183: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	140, // 184: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	147, // 185: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	143, // 186: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	145, // 187: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	90,  // 188: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	92,  // 189: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	94,  // 190: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	157, // 191: evac.v1.EvacService.PutHostPool:input_type -> evac.v1.PutHostPoolRequest
-	159, // 192: evac.v1.EvacService.ListHostPools:input_type -> evac.v1.ListHostPoolsRequest
-	161, // 193: evac.v1.EvacService.PauseHostPool:input_type -> evac.v1.PauseHostPoolRequest
-	163, // 194: evac.v1.EvacService.DeleteHostPool:input_type -> evac.v1.DeleteHostPoolRequest
-	165, // 195: evac.v1.EvacService.TerminatePoolInstance:input_type -> evac.v1.TerminatePoolInstanceRequest
-	96,  // 196: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	98,  // 197: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	100, // 198: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	102, // 199: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	104, // 200: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	106, // 201: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	115, // 202: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	149, // 203: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	111, // 204: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	113, // 205: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	119, // 206: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	29,  // 207: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	31,  // 208: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	33,  // 209: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	36,  // 210: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	38,  // 211: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	40,  // 212: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	42,  // 213: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	121, // 214: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	45,  // 215: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	51,  // 216: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	47,  // 217: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
-	53,  // 218: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	55,  // 219: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	57,  // 220: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	59,  // 221: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	61,  // 222: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	64,  // 223: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	66,  // 224: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	68,  // 225: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	13,  // 226: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
-	15,  // 227: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
-	17,  // 228: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
-	70,  // 229: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	72,  // 230: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	74,  // 231: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	78,  // 232: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
-	80,  // 233: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
-	82,  // 234: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	84,  // 235: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	86,  // 236: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	88,  // 237: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	126, // 238: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	128, // 239: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	130, // 240: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	132, // 241: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	135, // 242: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	137, // 243: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	139, // 244: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	141, // 245: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	148, // 246: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	144, // 247: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	146, // 248: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	91,  // 249: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	93,  // 250: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	95,  // 251: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	158, // 252: evac.v1.EvacService.PutHostPool:output_type -> evac.v1.PutHostPoolResponse
-	160, // 253: evac.v1.EvacService.ListHostPools:output_type -> evac.v1.ListHostPoolsResponse
-	162, // 254: evac.v1.EvacService.PauseHostPool:output_type -> evac.v1.PauseHostPoolResponse
-	164, // 255: evac.v1.EvacService.DeleteHostPool:output_type -> evac.v1.DeleteHostPoolResponse
-	166, // 256: evac.v1.EvacService.TerminatePoolInstance:output_type -> evac.v1.TerminatePoolInstanceResponse
-	97,  // 257: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	99,  // 258: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	101, // 259: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	103, // 260: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	105, // 261: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	107, // 262: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	116, // 263: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	150, // 264: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	112, // 265: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	114, // 266: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	120, // 267: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	30,  // 268: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	32,  // 269: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	34,  // 270: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	37,  // 271: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	39,  // 272: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	41,  // 273: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	43,  // 274: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	122, // 275: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	215, // [215:276] is the sub-list for method output_type
-	154, // [154:215] is the sub-list for method input_type
-	154, // [154:154] is the sub-list for extension type_name
-	154, // [154:154] is the sub-list for extension extendee
-	0,   // [0:154] is the sub-list for field type_name
+	181, // 4: evac.v1.VMSpec.suspend_timeout:type_name -> google.protobuf.Duration
+	123, // 5: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	181, // 6: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	181, // 7: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	8,   // 8: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	0,   // 9: evac.v1.VM.state:type_name -> evac.v1.VMState
+	19,  // 10: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	20,  // 11: evac.v1.VM.groups:type_name -> evac.v1.Group
+	182, // 12: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	1,   // 13: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
+	8,   // 14: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
+	182, // 15: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
+	18,  // 16: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
+	48,  // 17: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
+	182, // 18: evac.v1.VM.drain_end_time:type_name -> google.protobuf.Timestamp
+	11,  // 19: evac.v1.VM.rollout:type_name -> evac.v1.Rollout
+	2,   // 20: evac.v1.Rollout.phase:type_name -> evac.v1.RolloutPhase
+	182, // 21: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
+	181, // 22: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
+	10,  // 23: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 24: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
+	181, // 25: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 26: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
+	181, // 27: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 28: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
+	3,   // 29: evac.v1.Host.state:type_name -> evac.v1.HostState
+	181, // 30: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	181, // 31: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	181, // 32: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	24,  // 33: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	182, // 34: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	21,  // 35: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	23,  // 36: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	4,   // 37: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	26,  // 38: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	181, // 39: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	169, // 40: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	182, // 41: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	170, // 42: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	182, // 43: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	182, // 44: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	182, // 45: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	182, // 46: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	181, // 47: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	28,  // 48: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	28,  // 49: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	182, // 50: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	35,  // 51: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	35,  // 52: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	35,  // 53: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	8,   // 54: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 55: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	171, // 56: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
+	181, // 57: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
+	48,  // 58: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
+	49,  // 59: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
+	49,  // 60: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
+	181, // 61: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
+	5,   // 62: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
+	181, // 63: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
+	181, // 64: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
+	10,  // 65: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	172, // 66: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 67: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	10,  // 68: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	8,   // 69: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 70: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 71: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 72: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	62,  // 73: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	8,   // 74: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	62,  // 75: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	182, // 76: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	10,  // 77: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	181, // 78: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 79: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	181, // 80: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 81: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	10,  // 82: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	181, // 83: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	181, // 84: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	75,  // 85: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
+	76,  // 86: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
+	89,  // 87: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	89,  // 88: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	89,  // 89: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	22,  // 90: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	22,  // 91: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	25,  // 92: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	181, // 93: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	22,  // 94: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	22,  // 95: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	22,  // 96: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	181, // 97: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	108, // 98: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	181, // 99: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	181, // 100: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	109, // 101: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	110, // 102: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	109, // 103: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	173, // 104: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	174, // 105: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	175, // 106: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	118, // 107: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	117, // 108: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	176, // 109: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	21,  // 110: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	182, // 111: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	27,  // 112: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	181, // 113: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	181, // 114: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	182, // 115: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	6,   // 116: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	124, // 117: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	124, // 118: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	10,  // 119: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	182, // 120: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	133, // 121: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	133, // 122: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	110, // 123: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 124: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	133, // 125: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	177, // 126: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	10,  // 127: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	10,  // 128: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	10,  // 129: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	7,   // 130: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	182, // 131: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	142, // 132: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	110, // 133: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 134: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	182, // 135: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	182, // 136: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	181, // 137: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	151, // 138: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	178, // 139: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	179, // 140: evac.v1.HostPoolSpec.options:type_name -> evac.v1.HostPoolSpec.OptionsEntry
+	181, // 141: evac.v1.HostPoolSpec.fallback_after:type_name -> google.protobuf.Duration
+	181, // 142: evac.v1.HostPoolSpec.return_to_spot_after:type_name -> google.protobuf.Duration
+	181, // 143: evac.v1.HostPoolSpec.consolidate_after:type_name -> google.protobuf.Duration
+	181, // 144: evac.v1.HostPoolSpec.join_timeout:type_name -> google.protobuf.Duration
+	181, // 145: evac.v1.HostPoolSpec.skip_failed_for:type_name -> google.protobuf.Duration
+	180, // 146: evac.v1.HostPoolSpec.prices:type_name -> evac.v1.HostPoolSpec.PricesEntry
+	152, // 147: evac.v1.HostPool.spec:type_name -> evac.v1.HostPoolSpec
+	155, // 148: evac.v1.HostPool.instances:type_name -> evac.v1.PoolInstance
+	156, // 149: evac.v1.HostPool.launches:type_name -> evac.v1.PoolLaunch
+	182, // 150: evac.v1.PoolInstance.launch_time:type_name -> google.protobuf.Timestamp
+	182, // 151: evac.v1.PoolLaunch.time:type_name -> google.protobuf.Timestamp
+	152, // 152: evac.v1.PutHostPoolRequest.pool:type_name -> evac.v1.HostPoolSpec
+	154, // 153: evac.v1.ListHostPoolsResponse.pools:type_name -> evac.v1.HostPool
+	153, // 154: evac.v1.HostPoolSpec.PricesEntry.value:type_name -> evac.v1.InstancePrice
+	44,  // 155: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	50,  // 156: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	46,  // 157: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
+	52,  // 158: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	54,  // 159: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	56,  // 160: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	58,  // 161: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	60,  // 162: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	63,  // 163: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	65,  // 164: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	67,  // 165: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	12,  // 166: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
+	14,  // 167: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
+	16,  // 168: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
+	69,  // 169: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	71,  // 170: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	73,  // 171: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	77,  // 172: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
+	79,  // 173: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
+	81,  // 174: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	83,  // 175: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	85,  // 176: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	87,  // 177: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	125, // 178: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	127, // 179: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	129, // 180: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	131, // 181: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	134, // 182: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	136, // 183: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	138, // 184: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	140, // 185: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	147, // 186: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	143, // 187: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	145, // 188: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	90,  // 189: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	92,  // 190: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	94,  // 191: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	157, // 192: evac.v1.EvacService.PutHostPool:input_type -> evac.v1.PutHostPoolRequest
+	159, // 193: evac.v1.EvacService.ListHostPools:input_type -> evac.v1.ListHostPoolsRequest
+	161, // 194: evac.v1.EvacService.PauseHostPool:input_type -> evac.v1.PauseHostPoolRequest
+	163, // 195: evac.v1.EvacService.DeleteHostPool:input_type -> evac.v1.DeleteHostPoolRequest
+	165, // 196: evac.v1.EvacService.TerminatePoolInstance:input_type -> evac.v1.TerminatePoolInstanceRequest
+	96,  // 197: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	98,  // 198: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	100, // 199: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	102, // 200: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	104, // 201: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	106, // 202: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	115, // 203: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	149, // 204: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	111, // 205: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	113, // 206: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	119, // 207: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	29,  // 208: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	31,  // 209: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	33,  // 210: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	36,  // 211: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	38,  // 212: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	40,  // 213: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	42,  // 214: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	121, // 215: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	45,  // 216: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	51,  // 217: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	47,  // 218: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
+	53,  // 219: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	55,  // 220: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	57,  // 221: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	59,  // 222: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	61,  // 223: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	64,  // 224: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	66,  // 225: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	68,  // 226: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	13,  // 227: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
+	15,  // 228: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
+	17,  // 229: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
+	70,  // 230: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	72,  // 231: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	74,  // 232: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	78,  // 233: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
+	80,  // 234: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
+	82,  // 235: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	84,  // 236: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	86,  // 237: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	88,  // 238: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	126, // 239: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	128, // 240: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	130, // 241: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	132, // 242: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	135, // 243: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	137, // 244: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	139, // 245: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	141, // 246: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	148, // 247: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	144, // 248: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	146, // 249: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	91,  // 250: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	93,  // 251: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	95,  // 252: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	158, // 253: evac.v1.EvacService.PutHostPool:output_type -> evac.v1.PutHostPoolResponse
+	160, // 254: evac.v1.EvacService.ListHostPools:output_type -> evac.v1.ListHostPoolsResponse
+	162, // 255: evac.v1.EvacService.PauseHostPool:output_type -> evac.v1.PauseHostPoolResponse
+	164, // 256: evac.v1.EvacService.DeleteHostPool:output_type -> evac.v1.DeleteHostPoolResponse
+	166, // 257: evac.v1.EvacService.TerminatePoolInstance:output_type -> evac.v1.TerminatePoolInstanceResponse
+	97,  // 258: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	99,  // 259: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	101, // 260: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	103, // 261: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	105, // 262: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	107, // 263: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	116, // 264: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	150, // 265: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	112, // 266: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	114, // 267: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	120, // 268: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	30,  // 269: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	32,  // 270: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	34,  // 271: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	37,  // 272: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	39,  // 273: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	41,  // 274: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	43,  // 275: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	122, // 276: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	216, // [216:277] is the sub-list for method output_type
+	155, // [155:216] is the sub-list for method input_type
+	155, // [155:155] is the sub-list for extension type_name
+	155, // [155:155] is the sub-list for extension extendee
+	0,   // [0:155] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

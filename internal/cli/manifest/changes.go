@@ -6,12 +6,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/apiserver"
 	"evac/internal/operator/clusterstate"
 	"evac/internal/operator/rollout"
@@ -81,7 +83,7 @@ func ListWarnings(desired []VM, existing []*evacv1.VM, pruneLabels map[string]st
 		name := vm.Spec.Name
 		switch isExpectedToRun, isListed := shouldRun[name]; {
 		case rollout.IsActive(vm.Rollout):
-		case isExpectedToRun && (vm.State == evacv1.VMState_VM_STATE_PENDING || vm.State == evacv1.VMState_VM_STATE_DISK_LOST):
+		case isExpectedToRun && (vm.State == evacv1.VMState_VM_STATE_PENDING || vm.State == evacv1.VMState_VM_STATE_SUSPENDED || vm.State == evacv1.VMState_VM_STATE_DISK_LOST):
 			warnings = append(warnings, fmt.Sprintf("VM %s is not running: %s", name, vm.StateReason))
 		case !isListed && len(pruneLabels) > 0 && hasLabels(vm.Spec, pruneLabels) && catalog.IsConflictName(name):
 			warnings = append(warnings, fmt.Sprintf("VM %s is not pruned, because its name is that of a VM that evac renamed after a conflict; save its disk, and run evac vm delete %[1]s", name))
@@ -142,6 +144,8 @@ func CompareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("probe", oldProbe == probe, oldProbe, probe)
 	oldTimeout, timeout := old.FailoverTimeout.AsDuration(), spec.FailoverTimeout.AsDuration()
 	found.compareField("failover_timeout", oldTimeout == timeout, oldTimeout, timeout)
+	oldTimeout, timeout = getSuspendTimeout(old), getSuspendTimeout(spec)
+	found.compareField("suspend_timeout", oldTimeout == timeout, oldTimeout, timeout)
 	oldSchedule, schedule := apiserver.ParseSnapshotSchedule(old.SnapshotSchedule), apiserver.ParseSnapshotSchedule(spec.SnapshotSchedule)
 	found.compareField("snapshot_schedule", oldSchedule == schedule, oldSchedule, schedule)
 	found.compareField("ingress", slices.Equal(old.Ingress, spec.Ingress), fmt.Sprintf("%q", old.Ingress), fmt.Sprintf("%q", spec.Ingress))
@@ -260,4 +264,8 @@ func formatPairs(pairs map[string]string) string {
 		parts = append(parts, key+": "+pairs[key])
 	}
 	return "{" + strings.Join(parts, ", ") + "}"
+}
+
+func getSuspendTimeout(spec *evacv1.VMSpec) time.Duration {
+	return vmrecord.Spec{SuspendTimeout: apiserver.ParseSuspendTimeout(spec.SuspendTimeout)}.GetSuspendTimeout()
 }

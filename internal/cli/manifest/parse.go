@@ -9,6 +9,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/yamlfile"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -113,6 +115,7 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) *Group {
 		"failover_timeout": func(v yamlfile.Value) {
 			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(parser.ParseDuration(v))
 		},
+		"suspend_timeout":   func(v yamlfile.Value) { spec.SuspendTimeout = durationpb.New(parser.ParseDuration(v)) },
 		"image":             func(v yamlfile.Value) { spec.Image = parseName(parser, v) },
 		"snapshot_schedule": func(v yamlfile.Value) { spec.SnapshotSchedule = parseSchedule(parser, v) },
 		"count":             func(v yamlfile.Value) { count = parser.ParseInteger(v, 0, maxVMCount) },
@@ -133,6 +136,7 @@ func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) *Group {
 	spec.Driver = apiserver.ParseDriverName(spec.Driver)
 	spec.MemoryBytes, spec.DiskBytes = apiserver.RoundUpSizes(spec.Driver, spec.MemoryBytes, spec.DiskBytes)
 	record := vmrecord.Spec{Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Labels: spec.Labels, DriverOptions: spec.DriverOptions}
+	record.SuspendTimeout = apiserver.ParseSuspendTimeout(spec.SuspendTimeout)
 	record.FailoverTimeout, record.Ingress, record.Address = spec.FailoverTimeout.AsDuration(), spec.Ingress, spec.Address
 	if record.Boot = apiserver.ParseBootData(spec); count > 0 {
 		record.Name += fmt.Sprint("-", count)

@@ -46,6 +46,8 @@ type Demand struct {
 	// PreemptsMigrations lets a search cancel evacuations of lower priorities if a relocation is impossible
 	// too. Only the searching host uses it.
 	PreemptsMigrations bool `cbor:"-"`
+	// SuspendsVMs extends that to the suspension of running VMs of lower priorities.
+	SuspendsVMs bool `cbor:"500,keyasint,omitempty"`
 	// LinkDeadline is when the host's downlink must be free for the VM to arrive in time, or zero. Only the
 	// searching host uses it.
 	LinkDeadline time.Time `cbor:"-"`

@@ -72,6 +72,15 @@ func (l MemoryLoad) hasReservation(vm ids.VMID) bool {
 	return slices.ContainsFunc(l.Reservations, func(reserved Demand) bool { return reserved.VM == vm })
 }
 
+func (l MemoryLoad) hasLowerPriority(priority int32) bool {
+	for other := range l.BytesByPriority {
+		if other < priority {
+			return true
+		}
+	}
+	return false
+}
+
 // hasGroupConflict reports whether another VM of the anti-affinity group of demand is on the host.
 func (l MemoryLoad) hasGroupConflict(demand Demand) bool {
 	return slices.ContainsFunc(l.AntiAffinityGroups[demand.AntiAffinityGroup], func(vm ids.VMID) bool { return vm != demand.VM })

@@ -10,7 +10,8 @@ import (
 	"evac/internal/network/transport"
 )
 
-// PreemptionRequest asks a host for the memory of its incoming evacuations that have a lower priority than Demand.
+// PreemptionRequest asks a host for the memory of its incoming evacuations that have a lower priority than Demand and,
+// with Demand.SuspendsVMs, for that of its running VMs.
 type PreemptionRequest struct {
 	Demand   Demand `cbor:"1,keyasint"`
 	IsDryRun bool   `cbor:"2,keyasint,omitempty"`
@@ -25,7 +26,9 @@ var PreemptionMethod = transport.Method[PreemptionRequest, int32]{Name: "placeme
 func (s *memorySearch) requestPreemption(ctx context.Context) bool {
 	var hosts []membership.Member
 	for _, host := range s.asked {
-		if host.Load.IncomingMigrationCount > 0 && host.Load.Memory.ClosedReason == "" && host.Load.CanRun(s.demand) {
+		load := host.Load.Memory
+		mayYield := host.Load.IncomingMigrationCount > 0 || s.demand.SuspendsVMs && (load.isAwaiting(s.demand.VM) || load.hasLowerPriority(s.demand.Priority))
+		if mayYield && load.ClosedReason == "" && !load.isAwaitingOther(s.demand) && host.Load.CanRun(s.demand) {
 			hosts = append(hosts, host.Member)
 		}
 	}

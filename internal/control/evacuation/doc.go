@@ -63,9 +63,15 @@
 // A waiting transfer keeps its pages and its memory on the target, and its guest is neither throttled nor post-copied. A
 // relocation for a displaced VM never waits.
 //
+// # Suspensions
+//
+// A VM that has no target or is late is suspended if that fits the deadline (suspension_plan.go, suspensions.go). A leaving
+// host also gives away the saved states that it holds (saved_states.go).
+//
 // # Other rules
 //
-//   - Preemption cancels only evacuations that have not reached their pause, lowest priority first, from any source.
+//   - Preemption cancels only evacuations that have not reached their pause, lowest priority first, from any source. Late in
+//     a notice, and for a suspended VM, it also suspends running VMs.
 //   - A rebalancing move for a VM at risk needs a target that would take a quarter less time to evacuate its memory.
 //   - A host with two VMs of one anti-affinity group moves the one of lower priority, to a host with free capacity beside
 //     its evacuation reserve. Each zoneCheckInterval one member of every uneven group moves, unless an evacuation runs or

@@ -67,6 +67,7 @@ type Evacuator struct {
 	// announcedMoves holds VM names.
 	announcedMoves []string
 	attempts       map[migration.Key]Attempts
+	suspensions    suspensions
 	// loadRetryTimes holds the targets that have refused a load under the current notice.
 	loadRetryTimes map[ids.HostID]time.Time
 	// pendingWarnings holds the events that warningEvents has yet to store.
@@ -82,6 +83,7 @@ type Evacuator struct {
 func Start(config Config) *Evacuator {
 	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, attempts: map[migration.Key]Attempts{}}
 	e.loadRetryTimes, e.claims.byVM = map[ids.HostID]time.Time{}, map[ids.VMID]receivedClaim{}
+	e.suspensions = newSuspensions()
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1), awaitingRelocation: map[ids.VMID]bool{},
@@ -99,6 +101,7 @@ func Start(config Config) *Evacuator {
 	e.group.Go(e.watchTargets)
 	e.group.Go(e.repairAntiAffinity)
 	e.group.Go(e.rebalanceVMs)
+	e.group.Go(e.watchSavedStates)
 	e.group.Go(func() { e.reservations.run(e.ctx) })
 	return e
 }
@@ -127,6 +130,9 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	e.mu.Lock()
 	if !deadline.Equal(e.deadline) {
 		e.noticeTime, e.goalTime = time.Now(), time.Now().Add(computeTimeToGoal(time.Until(deadline)))
+	}
+	if deadline.IsZero() || deadline.After(e.deadline.Add(maxShutdownTime)) {
+		e.suspensions.abortForDeadline()
 	}
 	e.leaving, e.deadline = leaving, deadline
 	clear(e.attempts)
@@ -230,6 +236,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	}
 	snapshot := e.takeSnapshot(instances, timeToDeadline)
 	e.measureLink(snapshot)
+	e.measureSearchTimes(snapshot)
 	decision, members := Decide(snapshot), e.Placer.Members.ListMembers()
 	lateVMs := snapshot.findLateVMs(decision.Plan, members)
 	if decision.Plan.markBlockingVMs(lateVMs) {
@@ -237,10 +244,13 @@ func (e *Evacuator) advanceEvacuation() bool {
 		lateVMs = snapshot.findLateVMs(decision.Plan, members)
 	}
 	decision.retainLateGuests(lateVMs)
-	e.warnGuests(snapshot, lateVMs, deadline, noticeTime)
+	planned := snapshot.planSuspensions(decision.Plan, lateVMs, snapshot.getFleetRates(members), computeShutdownTime(deadline, noticeTime))
+	decision.yieldToSuspensions(planned)
+	e.warnGuests(snapshot, lateVMs, planned.expected, deadline, noticeTime)
 	e.executeDecision(snapshot, decision, deadline)
-	e.Liveness.SetMigrating(slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))
-	return len(snapshot.VMs) > 0
+	e.executeSuspensions(snapshot, planned, decision.ReservedRate)
+	e.Liveness.SetMigrating(len(snapshot.Suspending) > 0 || slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))
+	return len(instances) > 0
 }
 
 // getSearchDemand returns the demand with which to search a target for record's VM.

@@ -155,7 +155,7 @@ func (e *Evacuator) adoptMigrations(instances []supervisor.InstanceStatus) {
 		if outgoing != nil && instance.OutgoingDeadline.IsZero() {
 			e.Supervisor.SetDeadline(getTransferDeadline(e.deadline))
 		}
-		if outgoing == nil || e.migrations[instance.Key] != nil {
+		if outgoing == nil || outgoing.IsSuspension || e.migrations[instance.Key] != nil {
 			continue
 		}
 		m := &managedMigration{startTime: time.Now(), startPacketCount: instance.SentPacketCount}
@@ -195,7 +195,7 @@ func (e *Evacuator) recordOutcome(vm ids.VMID, target ids.HostID, err error) {
 	switch {
 	case err == nil:
 		e.reservations.clearFailures(target)
-	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted):
+	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errSuspensionDue):
 	case errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
 	case !errors.Is(err, supervisor.ErrAborted): // The guest has ended, for example by a stop, or the migration did not begin.
 	case errors.Is(err, supervisor.ErrStartFailed), errors.Is(err, supervisor.ErrCanceled):

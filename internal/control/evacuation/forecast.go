@@ -18,14 +18,16 @@ type Forecast struct {
 	Duration time.Duration
 	// VMsAtRisk holds the names of the VMs that will not leave in time.
 	VMsAtRisk []string
+	// SuspendableVMs holds the names of the VMs that would be suspended instead of restarted if they were at risk.
+	SuspendableVMs []string
 	// UnplacedVMs holds, by name, the memory of the VMs for which a search has found no room.
 	UnplacedVMs map[string]int64
 }
 
 // ForecastEvacuation returns the expected outcome with timeToDeadline left. cpuRate is the CPU seconds per second
-// that the agent obtains, or zero if that was not measured.
-func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration, cpuRate float64) Forecast {
-	snapshot := e.takeSnapshot(instances, timeToDeadline)
+// that the agent obtains, or zero if that was not measured. revokedHosts are assumed to leave too.
+func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration, cpuRate float64, revokedHosts ...ids.HostID) Forecast {
+	snapshot := e.takeSnapshot(instances, timeToDeadline, revokedHosts...)
 	snapshot.PeakCapacity = snapshot.Capacity
 	return snapshot.buildForecast(e.Placer.Members.ListMembers(), cpuRate, func(vm *VM) ids.HostID { return e.predictTarget(vm.InstanceStatus) })
 }
@@ -45,6 +47,14 @@ func (s *Snapshot) buildForecast(members []membership.Member, cpuRate float64, g
 		if !hasLeft && predictions[index].Outcome != completion.OutcomeLive {
 			forecast.VMsAtRisk = append(forecast.VMsAtRisk, spec.Name)
 		}
+	}
+	// A VM sends about the same pages in either case, so it does not matter which of the others move.
+	suspendable, _ := s.predictSuspensions(s.VMs, nil, s.getFleetRates(members))
+	for _, vm := range slices.Concat(s.Suspending, slices.DeleteFunc(suspendable, func(vm *VM) bool { return vm.Save.IsUnlikely })) {
+		forecast.SuspendableVMs = append(forecast.SuspendableVMs, vm.Record.Spec.Name)
+	}
+	for _, vm := range s.Suspending {
+		forecast.VMsAtRisk = append(forecast.VMsAtRisk, vm.Record.Spec.Name)
 	}
 	return forecast
 }

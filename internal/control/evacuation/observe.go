@@ -41,17 +41,29 @@ func (m *managedMigration) addReply(reply leaseReply, roundTrip time.Duration) {
 	m.reply, m.roundTrip, m.peakLoadBytes = reply, (3*cmp.Or(m.roundTrip, roundTrip)+roundTrip)/4, max(m.peakLoadBytes, reply.Offer.LoadBytes)
 }
 
-// takeSnapshot leaves the fields unset that only the planning goroutine knows.
-func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) *Snapshot {
+// takeSnapshot leaves the fields unset that only the planning goroutine knows. revokedHosts are assumed to leave.
+func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDeadline time.Duration, revokedHosts ...ids.HostID) *Snapshot {
 	s := &Snapshot{
 		TimeToDeadline: timeToDeadline, TimeToGoal: computeTimeToGoal(timeToDeadline),
 		LinkRate: e.Link.GetAverageRate(), Budget: e.Link.GetBudget(linksched.Egress), IsShortOfCPU: e.Link.IsShortOfCPU(),
 	}
+	excludedHolders := append(e.listExcludedHolders(), revokedHosts...)
+	var vms []*VM
 	for _, instance := range instances {
-		s.VMs = append(s.VMs, &VM{InstanceStatus: instance, Target: e.describeTarget(instance), IsUnplaced: e.isUnplaced(instance.Key)})
+		vms = append(vms, &VM{
+			InstanceStatus: instance, Target: e.describeTarget(instance), IsUnplaced: e.isUnplaced(instance.Key),
+			Save: e.Supervisor.GetSaveOption(instance.Key, excludedHolders),
+		})
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	for _, vm := range vms {
+		if e.describeSuspensionLocked(vm) {
+			s.Suspending = append(s.Suspending, vm)
+		} else {
+			s.VMs = append(s.VMs, vm)
+		}
+	}
 	if !e.deadline.IsZero() {
 		s.TimeToGoal = min(s.TimeToGoal, time.Until(e.goalTime))
 	}

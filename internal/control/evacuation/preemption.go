@@ -19,7 +19,8 @@ import (
 )
 
 // A ledger can preempt only reservations. If a VM needs a target after VMs of a lower priority have
-// begun to move into the remaining room, the target has their sources cancel those migrations.
+// begun to move into the remaining room, the target has their sources cancel those migrations. If the VM is
+// suspended or about to be, the target also suspends VMs of a lower priority that it runs.
 
 var errMemoryPreempted = errors.New("the target's memory is needed for a VM of a higher priority")
 
@@ -87,13 +88,22 @@ func (e *Evacuator) handlePreemption(ctx context.Context, _ ids.HostID, request 
 	// The ledger itself preempts these.
 	load.Reservations = slices.DeleteFunc(load.Reservations, func(reserved placement.Demand) bool { return reserved.Priority < demand.Priority })
 	_, missingBytes := computeMissingBytes(demand, load, instances)
-	selected := selectPreempted(e.listPreemptible(instances, demand.Priority), missingBytes)
+	preemptible := e.listPreemptible(instances, demand.Priority)
+	if demand.SuspendsVMs {
+		preemptible = append(preemptible, e.listVictims(instances, demand.Priority)...)
+	}
+	selected := selectPreempted(preemptible, missingBytes)
 	if missingBytes > 0 && len(selected) == 0 || !request.IsDryRun && !ledger.AwaitDemand(demand) {
-		return 0, fmt.Errorf("%w: the host cannot free the memory by canceling migrations", placement.ErrNoCapacity)
+		return 0, fmt.Errorf("%w: the host cannot free the memory from VMs of lower priorities", placement.ErrNoCapacity)
 	}
 	highestPriority := int32(drainPriority)
 	for _, instance := range selected {
 		if highestPriority = instance.Record.Spec.Priority; request.IsDryRun {
+			continue
+		}
+		if instance.Incoming == nil {
+			reason := fmt.Sprintf("a VM of priority %d needs its memory on host %s", demand.Priority, e.Supervisor.Local.Name)
+			e.startSuspension(supervisor.SuspensionRequest{Key: instance.Key, Reason: reason}, false)
 			continue
 		}
 		// After an error the migration has reached its cutover, or the next request repeats the call.
@@ -118,11 +128,14 @@ func (e *Evacuator) handleYieldMemory(_ context.Context, _ ids.HostID, request y
 	return true, nil
 }
 
-// selectPreempted returns instances that free missingBytes, lowest priority and then largest first, or
-// nil if all of them do not.
+// selectPreempted returns instances that free missingBytes, or nil if all of them do not. It takes them by priority,
+// arriving before running ones, and then largest first. It spares the running ones that later choices make unnecessary.
 func selectPreempted(instances []supervisor.InstanceStatus, missingBytes int64) []supervisor.InstanceStatus {
 	slices.SortFunc(instances, func(a, b supervisor.InstanceStatus) int {
-		return cmp.Or(cmp.Compare(a.Record.Spec.Priority, b.Record.Spec.Priority), cmp.Compare(b.Record.Spec.MemoryBytes, a.Record.Spec.MemoryBytes), cmp.Compare(a.Key.VM, b.Key.VM))
+		return cmp.Or(
+			cmp.Compare(a.Record.Spec.Priority, b.Record.Spec.Priority), compareFlags(a.Running, b.Running),
+			cmp.Compare(b.Record.Spec.MemoryBytes, a.Record.Spec.MemoryBytes), cmp.Compare(a.Key.VM, b.Key.VM),
+		)
 	})
 	count := 0
 	for ; missingBytes > 0; count++ {
@@ -131,5 +144,11 @@ func selectPreempted(instances []supervisor.InstanceStatus, missingBytes int64) 
 		}
 		missingBytes -= instances[count].Record.Spec.MemoryBytes
 	}
-	return instances[:count]
+	selected := instances[:count]
+	for index := count - 1; index >= 0; index-- {
+		if sizeBytes := selected[index].Record.Spec.MemoryBytes; selected[index].Running && missingBytes+sizeBytes <= 0 {
+			selected, missingBytes = slices.Delete(selected, index, index+1), missingBytes+sizeBytes
+		}
+	}
+	return selected
 }

@@ -6,6 +6,7 @@ import (
 
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
+	"evac/internal/memory/standby"
 	"evac/internal/network/linksched"
 )
 
@@ -28,7 +29,8 @@ type Snapshot struct {
 	// HasRefusedLoad is set once any target has refused a load.
 	HasRefusedLoad bool
 	IsShortOfCPU   bool
-	VMs            []*VM
+	// VMs omits those of Suspending, whose suspensions have begun.
+	VMs, Suspending []*VM
 }
 
 // VM is an instance and what has been measured about its way out.
@@ -47,6 +49,12 @@ type VM struct {
 	// PacketRate is the guest's output in packets per second.
 	PacketRate float64
 	Attempts
+
+	Save standby.SaveOption
+	// SearchTime is how long the VM has had no Target.
+	SearchTime time.Duration
+	// IsSuspensionDelayed is set just after a failed suspension.
+	IsSuspensionDelayed bool
 }
 
 // Attempts summarizes the aborted migrations of a VM under the current notice.

@@ -40,10 +40,10 @@ type guestWarning struct {
 }
 
 type warningEvent struct {
-	key               migration.Key
-	name              string
-	time, restartTime time.Time
-	isArriving        bool
+	key                      migration.Key
+	name                     string
+	time, restartTime        time.Time
+	isArriving, isSuspension bool
 }
 
 // retainLateGuests keeps the guests of lateVMs on the host that can shut them down, until they fit after all.
@@ -59,8 +59,13 @@ func (d *Decision) retainLateGuests(lateVMs map[*VM]bool) {
 	}
 }
 
-// warnGuests tells the guests what to expect, and shuts down those that cannot be saved.
-func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadline, noticeTime time.Time) {
+// computeShutdownTime returns how long before its stop a guest that cannot be saved is shut down.
+func computeShutdownTime(deadline, noticeTime time.Time) time.Duration {
+	return min(maxShutdownTime, getTransferDeadline(deadline).Sub(noticeTime)/shutdownDivisor)
+}
+
+// warnGuests tells the guests what to expect, and shuts down those that can neither move nor be suspended.
+func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs, suspendableVMs map[*VM]bool, deadline, noticeTime time.Time) {
 	now, stopTime := time.Now(), getTransferDeadline(deadline)
 	isFirstHalf := now.Sub(noticeTime) < stopTime.Sub(now)
 	for _, vm := range snapshot.VMs {
@@ -68,9 +73,11 @@ func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadlin
 			continue
 		}
 		expected, told := supervisor.Warning{IsMoveComing: true}, e.warnings[vm.Key]
-		mayFindTarget := isFirstHalf && told.RestartTime.IsZero() && e.reservations.mayFindTarget(vm.Key.VM)
+		mayFindTarget := isFirstHalf && told.RestartTime.IsZero() && !told.IsSuspensionExpected && e.reservations.mayFindTarget(vm.Key.VM)
 		isLate := vm.IsUnplaced && !mayFindTarget || lateVMs[vm]
-		if isLate || told.isShuttingDown {
+		if expected.IsSuspensionExpected = isLate && suspendableVMs[vm] && !told.isShuttingDown; expected.IsSuspensionExpected {
+			isLate = false
+		} else if isLate || told.isShuttingDown {
 			expected.RestartTime = stopTime
 		}
 		if !told.IsMoveComing {
@@ -83,7 +90,7 @@ func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadlin
 			told.Warning, told.agreementTime = expected, now
 			e.warnGuest(vm.InstanceStatus, expected)
 		}
-		isDue := stopTime.Sub(now) <= min(maxShutdownTime, stopTime.Sub(noticeTime)/shutdownDivisor)
+		isDue := stopTime.Sub(now) <= computeShutdownTime(deadline, noticeTime)
 		told.isPressing = told.isPressing && (isLate || vm.Outgoing == nil)
 		if isDue && isLate && !told.isPressing && !expected.RestartTime.IsZero() && expected == told.Warning && e.Supervisor.ShutDownForRestart(vm.Key) {
 			told.isShuttingDown, told.isPressing = true, true
@@ -107,7 +114,7 @@ func (e *Evacuator) warnGuest(instance supervisor.InstanceStatus, warning superv
 	e.Supervisor.WarnGuest(instance.Key, warning)
 	vm := instance.Key.VM
 	e.mu.Lock()
-	e.pendingWarnings[vm] = append(e.pendingWarnings[vm], warningEvent{instance.Key, instance.Record.Spec.Name, time.Now(), warning.RestartTime, instance.Incoming != nil})
+	e.pendingWarnings[vm] = append(e.pendingWarnings[vm], warningEvent{instance.Key, instance.Record.Spec.Name, time.Now(), warning.RestartTime, instance.Incoming != nil, warning.IsSuspensionExpected})
 	e.mu.Unlock()
 	e.warningEvents.Add(vm)
 }
@@ -136,6 +143,8 @@ func (e *Evacuator) storeWarningEvent(ctx context.Context, warning warningEvent)
 	}}
 	if event.ID = catalog.DeriveEventID(fmt.Sprint(warning.key, warning.time.UnixNano())); !warning.restartTime.IsZero() {
 		event.Type, event.Message = vmrecord.EventRestartExpected, "cannot leave before "+warning.restartTime.UTC().Format(time.RFC3339)
+	} else if warning.isSuspension {
+		event.Type, event.Message = vmrecord.EventSuspendExpected, "cannot move before the deadline, and will keep its memory until a host has room"
 	}
 	e.waitUntilArrivalListed(ctx, warning)
 	if err := e.Catalog.AppendEvent(ctx, event); !multiraft.IsRejected(err) && time.Since(warning.time) < warningEventLifetime {

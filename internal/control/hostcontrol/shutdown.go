@@ -71,6 +71,7 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 			lateGuestCount = guestCount + c.Supervisor.CountDeadlineShutdowns() - earlierShutdownCount
 		}
 		voterCount, diskCount := c.countVoters(), c.countRecordedReplicas(ctx, releasedDisks)
+		guestCount += len(c.Standby.ListPinnedCopies()) // A saved state ends with the agent too.
 		if guestCount+voterCount+diskCount == 0 && lateGuestCount > 0 {
 			return fmt.Errorf("%d guests had not left within the drain timeout of %v; those that were stopped restart elsewhere", lateGuestCount, timeout)
 		} else if guestCount+voterCount+diskCount == 0 {

@@ -70,7 +70,10 @@ type Status struct {
 	UnreadyGuests     []UnreadyGuest     `cbor:"450,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
-	Detail    *Detail  `cbor:",omitempty"`
+	// SuspendableVMs is that of evacuation.Forecast. SavedStates holds the VMs whose saved states the host has or receives.
+	SuspendableVMs []string `cbor:"500,keyasint,omitempty"`
+	SavedStates    []string `cbor:"501,keyasint,omitempty"`
+	Detail         *Detail  `cbor:",omitempty"`
 }
 
 // Migration is a migration from or to the host.
@@ -138,6 +141,11 @@ func (c *Controller) GetLoad() placement.Load {
 	}
 }
 
+// SelectSuspendable returns those of the host's VMs that would be suspended, and not restarted, if they could not move.
+func (s Status) SelectSuspendable(vms []string) []string {
+	return slices.DeleteFunc(slices.Clone(vms), func(vm string) bool { return !slices.Contains(s.SuspendableVMs, vm) })
+}
+
 func (c *Controller) buildStatus(request StatusRequest) Status {
 	// The state is read first: a host that was leaving then has admitted no instance since.
 	state := c.GetState()
@@ -153,7 +161,10 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	}
 	// No evidence can ever free the files of an unknown disk.
 	hasQuarantinedReplica := slices.ContainsFunc(usage.Quarantined, func(disk ids.VMID) bool { return disk != 0 })
-	status.Released = status.VMsEvacuated && !hasQuarantinedReplica && !c.IsForwarding() && !c.isNeeded(state, usage.Replicas)
+	for _, pinned := range c.Standby.ListPinnedCopies() {
+		status.SavedStates = append(status.SavedStates, pinned.Name)
+	}
+	status.Released = status.VMsEvacuated && len(status.SavedStates) == 0 && !hasQuarantinedReplica && !c.IsForwarding() && !c.isNeeded(state, usage.Replicas)
 	notice := c.ExpectedNotice
 	if status.Revoked {
 		status.TimeToDeadline = time.Until(state.Deadline)
@@ -164,7 +175,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	}
 	lastCopies := c.Disks.ListLastCopies(request.RevokedHosts)
 	copyTime, copyCompletionTime := c.Disks.EstimateLastCopyTime(lastCopies)
-	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime, request.CPURates[c.Transport.GetHost()])
+	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime, request.CPURates[c.Transport.GetHost()], request.RevokedHosts...)
 	if forecast.Bytes > 0 {
 		forecast.Duration += copyTime
 	}
@@ -175,6 +186,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 		forecast.Duration = max(forecast.Duration, copyCompletionTime)
 	}
 	status.TransferBytes, status.ProjectedTime, status.Slack = forecast.Bytes, forecast.Duration, notice-forecast.Duration
+	status.SuspendableVMs = forecast.SuspendableVMs
 	status.AnnouncedMoves = c.Evacuator.ListAnnouncedMoves()
 	status.UnplacedVMs, status.StoppedVMs = forecast.UnplacedVMs, c.Evacuator.ListStoppedVMs()
 	if len(forecast.VMsAtRisk) > 0 {

@@ -61,7 +61,7 @@ func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error 
 	}()
 	var err error
 	if record.Intent == vmrecord.IntentRunning && record.RecoveryBlock == nil {
-		err = r.placeVM(ctx, record, fenceTimes)
+		err = r.placeVM(ctx, record, info, fenceTimes)
 	}
 	return errors.Join(err, r.reportRecoveryBlock(ctx, record), <-released)
 }
@@ -181,7 +181,13 @@ func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Recor
 
 // placeVM returns an error while the VM has to wait, so that the queue tries again. fenceTimes
 // receives the result of releaseAddress.
-func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceTimes <-chan time.Time) error {
+func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, fenceTimes <-chan time.Time) error {
+	if record.IsSuspended() {
+		defer r.scheduleStep(r.ownershipQueue, record.ID, resumeRetryDelay)
+		if isDiscarded, err := r.discardUnusableState(ctx, record); isDiscarded {
+			return err
+		}
+	}
 	if disk, _, _ := diskrecord.Type.GetLocal(r.Groups, record.ID); disk.Lost {
 		const reason = "every current copy of the disk is gone; bring back a host that held one, and run evac vm recover if the VM stays down"
 		return r.reportWait(ctx, record, vmrecord.EventDiskLost, reason)
@@ -198,7 +204,7 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
 	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
 	demand.AvoidedHost, demand.AllowsRelocation = findFailedHost(record), demand.Displaced
-	owner, err := r.Placer.ReserveMemory(ctx, demand)
+	owner, err := r.reserveMemory(ctx, record, info, demand)
 	if errors.Is(err, placement.ErrNoCapacity) && record.CanDeferResources() {
 		return r.proposeCommand(ctx, record.ID, vmrecord.DeferResources(record.Epoch, err.Error()))
 	}
@@ -216,6 +222,13 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 		r.Placer.CancelReservation(ctx, owner.Host, record.ID)
 	}
 	return ignoreRejection(err)
+}
+
+func (r *Reconciler) reserveMemory(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, demand placement.Demand) (vmrecord.Owner, error) {
+	if record.IsSuspended() {
+		return r.reserveForResumption(ctx, record, info, demand)
+	}
+	return r.Placer.ReserveMemory(ctx, demand)
 }
 
 // findFailedHost returns the host whose silence or restart caused the VM's latest eviction, or "". That

@@ -252,6 +252,9 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	record, info, exists := vmrecord.Type.GetLocal(r.Groups, vm)
 	address, _, hasAddress := addressrecord.Type.GetLocal(r.Groups, vm)
 	hosts := []ids.HostID{record.Owner.Host, record.PageSource.Host, address.Owner}
+	if record.IsSuspended() {
+		hosts = append(hosts, record.SavedState.Copy.Holder)
+	}
 	if info.IsLeader {
 		hosts = slices.Concat(hosts, info.Voters, info.OutgoingVoters, info.Learners)
 	}

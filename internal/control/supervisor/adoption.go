@@ -118,7 +118,7 @@ func (i *instance) keepGuest() (err error) {
 	// These can be large. The adopting agent reads the labels from the group, and the guest has its cloud-init drive.
 	record.Spec.Labels, record.Spec.Boot.SSHKeys, record.Spec.Boot.UserData, record.Spec.Ingress = nil, nil, "", nil
 	description := guestDescription{
-		Version: descriptionVersion, Owner: i.Local, Key: i.key, IsMigrationTarget: i.incoming != nil, Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM)),
+		Version: descriptionVersion, Owner: i.Local, Key: i.key, IsMigrationTarget: i.continuesGuest(), Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM)),
 		Record: vmrecord.Record{ID: record.ID, Spec: record.Spec, Address: record.Address},
 	}
 	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), getTrailingOffset(record)+trailingWordCount, i.guest, i.region)

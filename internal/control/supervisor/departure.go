@@ -21,6 +21,13 @@ const pollInterval = 500 * time.Millisecond
 func (o *outgoingMigration) startForwardingLocked() {
 	o.result.Pause, o.hasMigrated = time.Since(o.pauseTime), true
 	o.cancelHandoff(lifecycle.ErrMigrated)
+	if o.isSuspension() {
+		o.operations.Go(func() {
+			o.disk.close()
+			o.forwarded <- nil
+		})
+		return
+	}
 	o.operations.Go(func() {
 		o.disk.close()
 		if err := o.waitUntilVMLost(); o.migrationCtx.Err() == nil {

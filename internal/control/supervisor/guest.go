@@ -89,7 +89,7 @@ func (i *instance) buildDriverConfig(record vmrecord.Record) driver.Config {
 	config := driver.Config{
 		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch, MemoryBytes: record.Spec.MemoryBytes,
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
-		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil, Boot: record.Spec.Boot,
+		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.continuesGuest(), Boot: record.Spec.Boot,
 		NeedsOwnSession: i.GuestWeights != nil,
 		VM:              record.ID, HardwareRevision: record.SelectHardware().Revision, InstanceID: record.GetCloudInitInstanceID(),
 	}
@@ -115,7 +115,7 @@ func (i *instance) superviseGuest() {
 	} else {
 		i.hasBooted.Store(true)
 	}
-	if i.incoming == nil && i.adoption.orphan == nil {
+	if !i.continuesGuest() && i.adoption.orphan == nil {
 		i.clients.ImportClients(firewall.Clients{})
 	}
 	i.watchers.Go(i.superviseDrain)
@@ -185,7 +185,7 @@ func (i *instance) claimAddress(ctx context.Context) error {
 	return err
 }
 
-// bootGuest starts the guest on empty memory, once no earlier instance can write or send.
+// bootGuest starts the guest on empty memory, or on that of its saved state, once no earlier instance can write or send.
 func (i *instance) bootGuest() error {
 	// If this record is of a later epoch, the Boot command is rejected.
 	assigned := i.getRecord()
@@ -205,6 +205,16 @@ func (i *instance) bootGuest() error {
 	if err := i.runStartStep(i.ctx, i.createGuest); err != nil {
 		return err
 	}
+	bootID, load := ids.New[ids.BootID](), (*standby.Load)(nil)
+	command, runGuest := vmrecord.Boot(i.key.Epoch, bootID), func(ctx context.Context) error { return i.guest.Boot(ctx, bootID) }
+	command.Platform, command.Hardware = i.getPlatform(), assigned.SelectHardware()
+	if i.savedState != nil {
+		var err error
+		if runGuest, load, err = i.loadSavedGuest(*i.savedState); err != nil {
+			return err
+		}
+		command = vmrecord.Resume(i.key.Epoch, *i.savedState)
+	}
 	if err := device.WaitUntilReady(i.ctx); err != nil {
 		if errors.Is(err, diskprotocol.ErrDiskLost) {
 			i.stop(&stopReason{cause: vmrecord.CauseDiskFailure, message: err.Error()})
@@ -214,21 +224,19 @@ func (i *instance) bootGuest() error {
 	if err := workqueue.Sleep(i.ctx, time.Until(leaseExpiry)); err != nil {
 		return err
 	}
-	bootID := ids.New[ids.BootID]()
-	command := vmrecord.Boot(i.key.Epoch, bootID)
-	command.Platform, command.Hardware = i.getPlatform(), assigned.SelectHardware()
+	command.Time = time.Now()
 	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, command)
 	if err != nil {
 		return err
 	}
 	i.updateRecord(record)
-	if err := i.runStartStep(i.ctx, func(ctx context.Context) error { return i.guest.Boot(ctx, bootID) }); err != nil {
+	if err := i.runStartStep(i.ctx, runGuest); err != nil {
 		return err
 	}
 	i.port.Deliver(i.deliverPackets)
-	i.startStandby(nil)
+	i.startStandby(load)
 	i.dispatchEvent(lifecycle.Event{Kind: lifecycle.Booted})
 	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.holdGuest) })
-	i.logger.Info("guest booted", "boot_id", bootID)
+	i.logger.Info("guest booted", "boot_id", record.BootID, "resumed", i.savedState != nil)
 	return nil
 }

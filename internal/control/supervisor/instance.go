@@ -52,7 +52,9 @@ type instance struct {
 	// weightChanged wakes followWeightClass.
 	weightChanged workqueue.Signal
 	// incoming is the migration that created the instance, or nil for an instance that boots.
-	incoming       *incomingMigration
+	incoming *incomingMigration
+	// savedState is nil unless the instance resumes a suspended guest.
+	savedState     *vmrecord.SavedState
 	prober         *guestcheck.Prober
 	firewall       firewall.Firewall
 	translator     nat.Translator
@@ -134,9 +136,14 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 		i.incoming.canAdopt = arrival.CanAdopt
 		i.startedProbeHash.Store(arrival.StartedProbeHash)
 		i.activity.inheritCounters(arrival.Counters)
+	} else {
+		i.savedState = record.SavedState
 	}
 	return i
 }
+
+// continuesGuest reports whether the guest has run before, on another host.
+func (i *instance) continuesGuest() bool { return i.incoming != nil || i.savedState != nil }
 
 // startGuest ends the instance if it fails.
 func (i *instance) startGuest() {

@@ -3,6 +3,8 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"syscall"
 	"unsafe"
@@ -11,12 +13,14 @@ import (
 
 	"evac/internal/format/wire"
 	"evac/internal/memory"
+	"evac/internal/memory/standby"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/keeper"
 )
 
 // Keeper makes guests outlive the agent.
 type Keeper interface {
+	standby.Keeper
 	// KeepGuest stores description with the guest, its memory and wordCount words that are zero.
 	KeepGuest(description []byte, wordCount int, guest driver.Instance, region *memory.Region) (KeptGuest, error)
 	// ListOrphans returns the guests that earlier agents have kept. The result does not change.
@@ -45,6 +49,8 @@ type Orphan interface {
 const (
 	memoryFileName = "guest-memory"
 	wordsFileName  = "guest-words"
+	// dataFileName is the only file of an entry of KeepData.
+	dataFileName = "kept-data"
 )
 
 // keeperEntry is the data of a guest's entry, encoded with package wire.
@@ -56,15 +62,22 @@ type keeperEntry struct {
 
 // ProcessKeeper is the Keeper that uses the host's keeper process.
 type ProcessKeeper struct {
-	client  *keeper.Client
-	orphans []Orphan
+	client   *keeper.Client
+	orphans  []Orphan
+	keptData []standby.KeptData
 }
 
-// OpenKeeper discards the entries that are not guests.
+// OpenKeeper discards the entries that are neither guests nor those of KeepData.
 func OpenKeeper(config keeper.Config) *ProcessKeeper {
 	client, entries := keeper.Connect(config)
 	k := &ProcessKeeper{client: client}
 	for _, entry := range entries {
+		if file := entry.Files[dataFileName]; file != nil {
+			data, _ := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64)) // Incomplete data fails to decode.
+			k.keptData = append(k.keptData, standby.KeptData{Data: data, Discard: k.newDiscard(entry.ID)})
+			_ = file.Close()
+			continue
+		}
 		kept := &keptProcess{client: client, id: entry.ID, files: entry.Files}
 		var err error
 		if kept.entry, err = wire.Decode[keeperEntry](entry.Data); err == nil {
@@ -101,6 +114,38 @@ func (k *ProcessKeeper) NewRegion(name string, sizeBytes int64) (*memory.Region,
 	return region, nil
 }
 
+// KeepData implements standby.Keeper.
+func (k *ProcessKeeper) KeepData(data []byte) (discard func(), err error) {
+	file, err := createMemfd(dataFileName)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.Write(data); err != nil {
+		return nil, err
+	}
+	id, err := k.client.PutEntry(nil, map[string]syscall.Conn{dataFileName: file})
+	return k.newDiscard(id), err
+}
+
+func (k *ProcessKeeper) newDiscard(id keeper.EntryID) func() {
+	return func() { go k.client.RemoveEntry(id)() }
+}
+
+// TakeKeptData implements standby.Keeper.
+func (k *ProcessKeeper) TakeKeptData() (taken []standby.KeptData) {
+	taken, k.keptData = k.keptData, nil
+	return taken
+}
+
+func createMemfd(name string) (*os.File, error) {
+	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	return os.NewFile(uintptr(descriptor), name), nil
+}
+
 // ListOrphans implements Keeper.
 func (k *ProcessKeeper) ListOrphans() []Orphan { return k.orphans }
 
@@ -116,11 +161,10 @@ func (k *ProcessKeeper) KeepGuest(description []byte, wordCount int, guest drive
 	if !ok {
 		return nil, fmt.Errorf("an instance of type %T cannot be adopted", guest)
 	}
-	descriptor, err := unix.MemfdCreate(wordsFileName, unix.MFD_CLOEXEC)
+	words, err := createMemfd(wordsFileName)
 	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
+		return nil, err
 	}
-	words := os.NewFile(uintptr(descriptor), wordsFileName)
 	defer words.Close()
 	driverState, files := adoptable.GetHandle()
 	files[memoryFileName], files[wordsFileName] = region.GetFile(), words

@@ -30,6 +30,9 @@ type MigrationRequest struct {
 	Strategy migration.Strategy
 	// FailureCount is how many migrations to Target have failed in a row. It lengthens the timeouts.
 	FailureCount int
+
+	// suspension is nil unless Target only stores the guest.
+	suspension *saveSender
 }
 
 // MigrationResult describes a completed migration.
@@ -57,7 +60,7 @@ func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (Mig
 	}
 	defer context.AfterFunc(ctx, func() { outgoing.cancelMigration(context.Cause(ctx)) })()
 	<-outgoing.done
-	if s.OnMigrationEnd != nil {
+	if s.OnMigrationEnd != nil && request.suspension == nil {
 		s.OnMigrationEnd(outgoing.result, outgoing.err)
 	}
 	return outgoing.result, outgoing.err

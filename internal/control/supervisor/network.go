@@ -122,16 +122,25 @@ func (i *instance) ensureFlowTableLocked() {
 	}
 }
 
+// exportConnections returns the part of the state that is read inside the pause.
+func (o *outgoingMigration) exportConnections() networkState {
+	return networkState{Key: o.targetKey, WarningRequests: o.prober.Warnings.ExportRequests(), OutboundFlows: o.translator.ExportFlows()}
+}
+
+func (o *outgoingMigration) completeNetworkState(state *networkState) {
+	o.mu.Lock()
+	flows := o.firewall.Flows
+	o.mu.Unlock()
+	state.Flows, state.Counters, state.Clients = flows.ExportFlows(), o.activity.readCounters(), o.clients.ExportClients()
+}
+
 // sendNetworkState follows the guest's last packet. Flows outlast the rules, which may return.
 // The guest must not resume on the target unless waitForOutboundFlows has returned nil, or its connections would get other public ports.
 func (o *outgoingMigration) sendNetworkState() (waitForOutboundFlows func() error) {
-	state := networkState{Key: o.targetKey, WarningRequests: o.prober.Warnings.ExportRequests(), OutboundFlows: o.translator.ExportFlows()}
+	state := o.exportConnections()
 	hasOutboundFlows, result := len(state.OutboundFlows) > 0, make(chan error, 1)
 	o.operations.Go(func() {
-		o.mu.Lock()
-		flows := o.firewall.Flows
-		o.mu.Unlock()
-		state.Flows, state.Counters, state.Clients = flows.ExportFlows(), o.activity.readCounters(), o.clients.ExportClients()
+		o.completeNetworkState(&state)
 		// The call outlives the instance, which can end one round trip after the commit.
 		o.group.Go(func() {
 			ctx, cancel := context.WithTimeout(o.Supervisor.ctx, attemptTimeout)
@@ -155,9 +164,13 @@ func (o *outgoingMigration) sendNetworkState() (waitForOutboundFlows func() erro
 
 func (s *Supervisor) handleNetworkState(_ context.Context, _ ids.HostID, state networkState) (struct{}, error) {
 	i, err := s.getInstance(state.Key)
-	if err != nil {
-		return struct{}{}, err
+	if err == nil {
+		i.importNetworkState(state)
 	}
+	return struct{}{}, err
+}
+
+func (i *instance) importNetworkState(state networkState) {
 	i.activity.inheritCounters(state.Counters)
 	i.prober.Warnings.ImportRequests(state.WarningRequests)
 	if state.Clients != nil {
@@ -173,5 +186,4 @@ func (s *Supervisor) handleNetworkState(_ context.Context, _ ids.HostID, state n
 	if i.ctx.Err() == nil && len(state.OutboundFlows) > 0 {
 		i.translator.ImportFlows(state.OutboundFlows)
 	}
-	return struct{}{}, nil
 }

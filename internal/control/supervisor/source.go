@@ -102,11 +102,17 @@ func (o *outgoingMigration) holdAt(ctx context.Context, name failpoint.Name) {
 func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	ctx, target := o.handoffCtx, o.request.Target
 	o.storeOutgoingEpoch(o.targetKey.Epoch)
-	record, err := o.proposeUntilDecided(ctx, o.key.VM, vmrecord.BeginMigration(o.key.Epoch, o.targetKey.Epoch, target))
+	newCommand := vmrecord.BeginMigration
+	if o.isSuspension() {
+		newCommand = vmrecord.BeginSuspension
+	}
+	record, err := o.proposeUntilDecided(ctx, o.key.VM, newCommand(o.key.Epoch, o.targetKey.Epoch, target))
 	if err != nil {
 		return fmt.Errorf("begin the migration: %w", err)
 	}
-	o.updateRecord(record)
+	if o.updateRecord(record); o.isSuspension() {
+		return o.prepareSuspension()
+	}
 	record.Events = nil
 	request := prepareRequest{Record: record, Voters: o.Groups.GetHints(o.key.VM.GetGroup(ids.KindVM)), CanAdopt: !o.isStreamed()}
 	request.StartedProbeHash, request.Counters = o.startedProbeHash.Load(), o.activity.readCounters()
@@ -114,14 +120,17 @@ func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	if err != nil {
 		return fmt.Errorf("prepare the target: %w", err)
 	}
-	sender, closeSender := o.openSender(o.targetKey, target.Host, reply.IsAdopted)
+	o.setSender(o.openSender(o.targetKey, target.Host, reply.IsAdopted))
+	// The request for the outcome is sent ahead, so that the pause pays only for its reply.
+	o.operations.Go(o.awaitCommit)
+	return nil
+}
+
+func (o *outgoingMigration) setSender(sender memorySender, closeSender func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.sender, o.closeSender, o.progressTime = sender, closeSender, sender.GetProgress().LastProgress
 	o.applyOptionsLocked()
-	// The request for the outcome is sent ahead, so that the pause pays only for its reply.
-	o.operations.Go(o.awaitCommit)
-	return nil
 }
 
 // awaitCommit dispatches the target's report of the commit or of its own end.
@@ -152,10 +161,14 @@ func (o *outgoingMigration) findLeader(result *lifecycle.Event) error {
 	if o.firstLeaderTime.IsZero() {
 		o.firstLeaderTime = time.Now()
 	}
+	proposer := o.request.Target.Host
+	if o.isSuspension() {
+		proposer = o.Local.Host
+	}
 	shortened := make(chan error, 1)
 	go func() { shortened <- o.port.ShortenPermits(o.handoffCtx) }()
 	_, err := retryUntilDecided(o.handoffCtx, func(ctx context.Context) (struct{}, error) {
-		return findLeaderMethod.Call(ctx, o.Transport, o.request.Target.Host, o.key.VM)
+		return findLeaderMethod.Call(ctx, o.Transport, proposer, o.key.VM)
 	})
 	err = cmp.Or(err, <-shortened)
 	o.mu.Lock()
@@ -174,10 +187,14 @@ func (o *outgoingMigration) pauseGuest(result *lifecycle.Event) (err error) {
 	ctx, cancel := context.WithTimeout(o.ctx, pauseTimeout)
 	defer cancel()
 	o.deviceState, err = o.guest.Pause(ctx)
-	o.waitForOutboundFlows = o.sendNetworkState()
+	if o.isSuspension() {
+		result.TransferTime = suspensionCutoverTime
+	} else {
+		o.waitForOutboundFlows = o.sendNetworkState()
+	}
 	o.port.RevokePermits()
 	if linkRate := o.Transport.GetScheduler().GetRate(); linkRate > 0 {
-		result.TransferTime = time.Duration(len(o.deviceState)) * time.Second / time.Duration(linkRate)
+		result.TransferTime += time.Duration(len(o.deviceState)) * time.Second / time.Duration(linkRate)
 	}
 	return err
 }
@@ -186,6 +203,9 @@ func (o *outgoingMigration) sendHandoff(result *lifecycle.Event) error {
 	o.holdAt(o.handoffCtx, failpoint.Cutover)
 	if err := context.Cause(o.handoffCtx); err != nil {
 		return err
+	}
+	if o.isSuspension() { // The disk has no successor, and is closed as after a stop.
+		return o.sender.Finalize(o.handoffCtx, o.deviceState)
 	}
 	if err := o.waitForOutboundFlows(); err != nil {
 		return fmt.Errorf("send the outbound flows: %w", err)
@@ -215,7 +235,7 @@ func (o *outgoingMigration) withdrawMigration(*lifecycle.Event) error {
 // decideAbort returns when the VM group has decided, however long that takes.
 func (o *outgoingMigration) decideAbort(result *lifecycle.Event) error {
 	record, err := o.proposeAbort(o.ctx)
-	if result.IsCommitted = errors.Is(err, vmrecord.ErrConflict) && record.Booted && record.BootID == o.bootID; result.IsCommitted {
+	if result.IsCommitted = errors.Is(err, vmrecord.ErrConflict) && (record.Booted || record.IsSuspended()) && record.BootID == o.bootID; result.IsCommitted {
 		return nil
 	}
 	return err
@@ -234,6 +254,9 @@ func (o *outgoingMigration) resumeSource(*lifecycle.Event) error {
 
 // abandonTarget outlives the instance. The supervisor's counter is positive, because run has not returned.
 func (o *outgoingMigration) abandonTarget(reason error) {
+	if o.isSuspension() { // The holder reads the VM's record.
+		return
+	}
 	request := abandonRequest{Key: o.targetKey, Cause: vmrecord.CausePostcopyFailure, Message: reason.Error()}
 	if stop, ok := errors.AsType[*stopReason](reason); ok && stop.cause != "" {
 		request.Cause = stop.cause
@@ -261,5 +284,9 @@ func (o *outgoingMigration) reportOutcomeLocked(err error) {
 	progress := o.sender.GetProgress()
 	o.result.Owner, o.result.Epoch = o.request.Target, o.targetKey.Epoch
 	o.result.Duration, o.result.SentBytes, o.result.Postcopy = time.Since(o.startTime), progress.SentBytes, progress.Postcopy
+	if o.isSuspension() {
+		o.logger.Info("suspended", "holder", target, "duration", o.result.Duration, "pause", o.result.Pause, "sent_bytes", progress.SentBytes)
+		return
+	}
 	o.logger.Info("migrated", "target", target, "duration", o.result.Duration, "pause", o.result.Pause, "sent_bytes", progress.SentBytes, "postcopy", progress.Postcopy)
 }

@@ -8,7 +8,7 @@ import (
 	"evac/internal/memory/standby"
 )
 
-// startStandby follows Boot or Resume. load is nil for a guest that has booted.
+// startStandby follows Boot or Resume. load is nil for a guest that has booted or was adopted.
 func (i *instance) startStandby(load *standby.Load) {
 	if i.isStreamed() {
 		return

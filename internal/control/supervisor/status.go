@@ -60,6 +60,8 @@ type MigrationStatus struct {
 	Held bool
 	// Queued is true on a source that waits for DequeueMigration.
 	Queued bool
+	// IsSuspension is set if Target only stores the guest.
+	IsSuspension bool `cbor:"500,keyasint,omitempty"`
 	migration.Progress
 }
 
@@ -136,7 +138,7 @@ func (i *instance) getStatus() InstanceStatus {
 		status.OutgoingDeadline = o.options.Deadline
 		status.Outgoing = &MigrationStatus{
 			Epoch: o.targetKey.Epoch, Source: i.Local, Target: o.request.Target, Phase: o.getPhaseLocked(),
-			Rank: o.options.Rank, Held: o.isHeld, Queued: i.state.Outgoing.IsQueued,
+			Rank: o.options.Rank, Held: o.isHeld, Queued: i.state.Outgoing.IsQueued, IsSuspension: o.isSuspension(),
 		}
 		if o.sender != nil {
 			status.Outgoing.Progress = o.sender.GetProgress()

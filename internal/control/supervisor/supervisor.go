@@ -1,7 +1,7 @@
 // Package supervisor runs the guests of one host and hands them over to other hosts.
 //
-// An instance is one guest process under one epoch. It gets to run in exactly one of two ways:
-// by a committed vmrecord.Boot, or by a committed vmrecord.CommitMigration. It can outlive the agent; see adoption.go. Package lifecycle decides
+// An instance is one guest process under one epoch. It gets to run in exactly one of three ways:
+// by a committed vmrecord.Boot, vmrecord.CommitMigration or vmrecord.Resume. It can outlive the agent; see adoption.go. Package lifecycle decides
 // each step of a migration, and effects.go executes it. Safety rests on that package's rules, and on these:
 //   - Release is proposed only after the guest process has ended.
 //   - An instance stays registered until its guest has ended, so an owner without a registered

@@ -20,7 +20,7 @@ var ErrShuttingDown = errors.New("the guest shuts down before the host's deadlin
 
 // Warning is what a guest should expect. The zero value is no warning.
 type Warning struct {
-	IsMoveComing bool
+	IsMoveComing, IsSuspensionExpected bool
 	// RestartTime, unless it is zero, is when the guest is expected to be stopped.
 	RestartTime time.Time
 }
@@ -77,9 +77,11 @@ func (i *instance) serveWarnings() {
 			warning.State = guestcheck.StateRestartExpected
 		case i.record.IsDraining():
 			warning.State = guestcheck.StateDraining
+		case i.warning.IsSuspensionExpected || i.state.Outgoing.Step != "" && i.outgoing.isSuspension():
+			warning.State = guestcheck.StateSuspendExpected
 		case i.warning.IsMoveComing || i.state.Outgoing.Step != "":
 			warning.State = guestcheck.StateMoveComing
-		case i.incoming != nil:
+		case i.continuesGuest():
 			warning.State = guestcheck.StateMoved
 		}
 		return warning, i.state.Guest == lifecycle.GuestRunning

@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
@@ -35,6 +36,7 @@ import (
 //	        kindQuery         none                      the same, and an empty mask ends a batch of queries
 //	        kindPatches       one patch per page        none; the latest batch has queried these pages
 //	        kindPack          CBOR packReference        none
+//	        kindVerify        one uint64 hash per page  the mask of the pages that the file has; only in a save
 //	fetch   target -> holder  none                      contents
 //	verify  source -> target  one uint64 hash per page  the mask of the installed pages
 //
@@ -63,6 +65,7 @@ const (
 	kindPatches
 	kindProbe
 	kindPack
+	kindVerify
 
 	kindShift = 24
 )
@@ -75,6 +78,8 @@ type streamHeader struct {
 	Seed uint64        `cbor:"4,keyasint"`
 	// OtherSources are replicas from which a load may take any block instead of from Location.
 	OtherSources []location `cbor:"5,keyasint,omitempty"`
+	// Writer is set on the upload streams of a save.
+	Writer vmrecord.SavedCopy `cbor:"6,keyasint,omitzero"`
 }
 
 // selection is a subset of the pages of one block.
@@ -225,9 +230,9 @@ func (s *blockStream) readTypedMessage() (messageKind, selection, []byte, error)
 	}
 	pages := selection{block: binary.LittleEndian.Uint32(header[:]), mask: binary.LittleEndian.Uint64(header[4:])}
 	kind, length := messageKind(header[15]), int(binary.LittleEndian.Uint32(header[12:])%(1<<kindShift))
-	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes || kind > kindPack {
+	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes || kind > kindVerify {
 		return 0, selection{}, nil, fmt.Errorf("message with block %d, mask %#x, %d bytes and kind %d exceeds %d pages, %d bytes or kind %d",
-			pages.block, pages.mask, length, kind, s.pageCount, blockBytes, kindPack)
+			pages.block, pages.mask, length, kind, s.pageCount, blockBytes, kindVerify)
 	}
 	s.payload = slices.Grow(s.payload[:0], length)[:length]
 	_, err := io.ReadFull(s.connection, s.payload)

@@ -53,6 +53,9 @@ type Copy struct {
 	divergence        divergenceMeter
 	refreshLoad       float64
 	firstFillDeadline time.Time
+	// wasRefused is set if no host has accepted the latest request for a replica. offerTime is that of RequestOffers.
+	wasRefused bool
+	offerTime  time.Time
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
 	// delegated is the replica of the latest migration, and handedOver holds those of which it told its target.

@@ -2,15 +2,12 @@ package standby
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
@@ -45,8 +42,6 @@ type Delegation struct {
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
 	tasks          sync.WaitGroup
-
-	nextBlock atomic.Uint32
 }
 
 // DelegatePages prepares the load for one migration attempt. The target loads the stale pages too, as the bases
@@ -135,8 +130,7 @@ func (d *Delegation) runLoadWithRetries(key migration.Key, sender *migration.Sen
 // runLoad requests the pages of unreported, and removes each block that has a result. It returns when sender has
 // no delegated page left, or the load has failed.
 func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender, unreported *memory.Bitmap) (installedCount int, err error) {
-	m, requested := d.copy.manager, unreported.Clone()
-	d.nextBlock.Store(0)
+	m, requested := d.copy.manager, &blockQueue{pages: unreported.Clone()}
 	group, ctx := errgroup.WithContext(d.ctx)
 	header := streamHeader{Location: d.replica.location, OtherSources: d.otherSources, Key: key, Seed: ids.New[uint64]()}
 	stream, err := m.openStream(ctx, d.target, verifyStream, linksched.ClassMigration, header, d.copy.guest.Region.GetPageCount())
@@ -184,23 +178,13 @@ func writeVerifications(ctx context.Context, stream *blockStream, messages <-cha
 }
 
 // hashBlocks shares the blocks of requested, in ascending order, with concurrent calls.
-func (d *Delegation) hashBlocks(ctx context.Context, sender *migration.Sender, requested *memory.Bitmap, seed uint64, requests chan<- verification) error {
+func (d *Delegation) hashBlocks(ctx context.Context, sender *migration.Sender, requested *blockQueue, seed uint64, requests chan<- verification) error {
 	contents, pages := make([]byte, blockBytes), make([]uint32, 0, blockPages)
-	for {
-		block := d.nextBlock.Add(1) - 1
-		if block >= requested.GetWordCount() {
-			return nil
-		}
-		request := verification{selection: selection{block: block, mask: requested.GetWord(block)}}
-		if request.mask == 0 {
-			continue
-		}
+	for selected := range requested.iterateBlocks {
+		request := verification{selection: selected}
 		err := sender.GetReadBudget().RunInSlot(ctx, func() error {
 			err := d.copy.guest.Region.ReadPages(ctx, request.appendPages(pages), contents, readerThread)
-			request.hashes = make([]byte, 0, request.countPages()*hashBytes)
-			for content := range slices.Chunk(contents[:request.getSizeBytes()], memory.PageSize) {
-				request.hashes = binary.LittleEndian.AppendUint64(request.hashes, xxh3.HashSeed(content, seed))
-			}
+			request.hashes = appendPageHashes(make([]byte, 0, request.countPages()*hashBytes), contents[:request.getSizeBytes()], seed)
 			return err
 		})
 		if err != nil {
@@ -212,6 +196,7 @@ func (d *Delegation) hashBlocks(ctx context.Context, sender *migration.Sender, r
 			return context.Cause(ctx)
 		}
 	}
+	return nil
 }
 
 // errLoaded ends the goroutines of a load that is complete.

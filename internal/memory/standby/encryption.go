@@ -9,7 +9,7 @@ import (
 	"evac/internal/memory"
 )
 
-// Files are encrypted with AES-256-CTR. Each has a random key that exists only in this process, so the
+// Files are encrypted with AES-256-CTR. Each has a random key that exists only in memory, so the
 // disk of a revoked host reveals which pages were stored, but not their contents. The counter block is,
 // in big-endian order:
 //
@@ -31,10 +31,10 @@ type blockVersion struct {
 	pageVersions [blockPages / 2]byte
 }
 
-func newFileCipher() (cipher.Block, error) {
+func newFileKey() []byte {
 	key := make([]byte, keyBytes)
 	_, _ = rand.Read(key) // It never returns an error.
-	return aes.NewCipher(key)
+	return key
 }
 
 func (v *blockVersion) getPageVersion(index int) byte {

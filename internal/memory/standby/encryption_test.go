@@ -103,7 +103,7 @@ func TestWritesThroughImagesLeakNoBufferAndKeepOtherPages(t *testing.T) {
 }
 
 func BenchmarkBlockEncryption(b *testing.B) {
-	key, err := newFileCipher()
+	key, err := aes.NewCipher(newFileKey())
 	requireSuccess(b, err)
 	pages, buffer := selection{mask: ^uint64(0)}, newBlockBuffer()
 	var version blockVersion

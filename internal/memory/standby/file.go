@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"crypto/aes"
 	"crypto/cipher"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ type pageFile struct {
 	pageCount uint32
 	// isDropped makes reads and writes fail while the file waits for its removal.
 	isDropped atomic.Bool
+	rawKey    []byte
 	key       cipher.Block
 
 	versionMu sync.Mutex
@@ -49,15 +51,13 @@ type pageFile struct {
 	file vfs.File
 }
 
-func resetDirectory(files vfs.FS, directory string) error {
-	if err := files.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return removal.StandbyFiles.RemoveFiles(files, directory)
+func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, error) {
+	return openPageFile(files, path, pageCount, newFileKey())
 }
 
-func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, error) {
-	key, err := newFileCipher()
+// openPageFile creates the file if it is missing. No page counts as written.
+func openPageFile(files vfs.FS, path string, pageCount uint32, rawKey []byte) (*pageFile, error) {
+	key, err := aes.NewCipher(rawKey)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, err
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}
 	versions := make([]blockVersion, (pageCount+blockPages-1)/blockPages)
-	return &pageFile{fs: files, path: path, pageCount: pageCount, key: key, versions: versions, file: file}, nil
+	return &pageFile{fs: files, path: path, pageCount: pageCount, rawKey: rawKey, key: key, versions: versions, file: file}, nil
 }
 
 func (f *pageFile) getVersion(block uint32) blockVersion {
@@ -97,13 +97,19 @@ func alignBlockBuffer(buffer []byte) []byte {
 	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%memory.PageSize:][:blockBytes]
 }
 
+// takeFile makes all later reads and writes fail.
+func (f *pageFile) takeFile() vfs.File {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	file := f.file
+	f.file = nil
+	return file
+}
+
 // removeFile frees a large file in steps until ctx ends, because freeing it at once delays the
 // syncs of other files by about 20 ms per GiB.
 func (f *pageFile) removeFile(ctx context.Context) error {
-	f.mu.Lock()
-	file := f.file
-	f.file = nil
-	f.mu.Unlock()
+	file := f.takeFile()
 	if info, err := file.Stat(); err == nil {
 		for size := info.Size() - truncationStepBytes; size > 0; size -= truncationStepBytes {
 			if removal.StandbyFiles.TruncateFile(file, size) != nil || workqueue.Sleep(ctx, truncationInterval) != nil {

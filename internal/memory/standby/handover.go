@@ -78,7 +78,7 @@ func (c *Copy) inheritReplicas(load *Load) {
 		}
 		r := c.newReplica(inherited)
 		if inherited == loaded {
-			r.current = load.receiver.GetDelegatedPages()
+			r.current = load.getLoadedPages()
 			r.unsent.RemoveAll(r.current)
 		}
 		if slices.Contains(received.Replicas, inherited) {

@@ -179,7 +179,7 @@ func (m *Manager) handleCreate(_ context.Context, from ids.HostID, request copyR
 		return struct{}{}, fmt.Errorf("%w: the host is leaving", placement.ErrNoCapacity)
 	}
 	for _, held := range m.held {
-		if held.VM == request.VM || held.ID == request.ID {
+		if held.VM == request.VM && !held.getPin().isSet() || held.ID == request.ID {
 			m.dropCopyLocked(held, "a new copy replaces it")
 		}
 	}
@@ -219,36 +219,39 @@ func (m *Manager) getHeldCopy(id copyID) (*heldCopy, error) {
 	return nil, fmt.Errorf("copy %016x: %w", uint64(id), errUnknownCopy)
 }
 
+// dropCopy spares a pinned copy.
 func (m *Manager) dropCopy(id copyID, reason string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if held, ok := m.held[id]; ok {
+	if held, ok := m.held[id]; ok && !held.getPin().isSet() {
 		m.dropCopyLocked(held, reason)
 	}
 }
 
 // expireCopies drops the copies whose lease has ended, and others while the disk is too full, lowest share first.
 // The repairs after a notice fill disks just when the copies of leaving owners are needed, so those have a higher limit.
+// A saved state yields last, and only to a disk replica that was refused.
 func (m *Manager) expireCopies() {
 	usage, byShare := m.config.Disks.GetUsage(), m.listByShare()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, held := range m.held {
-		if time.Since(held.renewTime) > leaseDuration {
+		if time.Since(held.renewTime) > leaseDuration && !held.getPin().isSet() {
 			m.dropCopyLocked(held, "its lease has ended")
 		}
 	}
-	dropAbove := func(diskFraction float64, isNeeded bool) {
+	dropAbove := func(diskFraction float64, isSelected func(*heldCopy) bool) {
 		for _, held := range slices.Backward(byShare) {
 			isFull := float64(usage.UsedBytes+usage.DemandedBytes-m.removingBytes) > diskFraction*float64(usage.CapacityBytes)
-			if isFull && m.held[held.ID] == held && m.isCopyNeededLocked(held) == isNeeded {
+			if isFull && m.held[held.ID] == held && isSelected(held) {
 				m.config.Logger.Info("dropping a standby copy from a nearly full disk", "vm", held.Name, "used_bytes", usage.UsedBytes, "capacity_bytes", usage.CapacityBytes)
 				m.dropCopyLocked(held, "the disk is nearly full")
 			}
 		}
 	}
-	dropAbove(evictionDiskFraction, false)
-	dropAbove(neededEvictionDiskFraction, true)
+	dropAbove(evictionDiskFraction, func(held *heldCopy) bool { return !held.getPin().isSet() && !m.isCopyNeededLocked(held) })
+	dropAbove(neededEvictionDiskFraction, func(held *heldCopy) bool { return !held.getPin().isSet() })
+	dropAbove(1, func(*heldCopy) bool { return usage.DemandedBytes > 0 })
 }
 
 // runEvictions makes room for a refused disk replica without waiting for the next maintenance.

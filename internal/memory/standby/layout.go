@@ -78,8 +78,10 @@ func (c *Copy) createReplica(state *layoutState, constraints holderConstraints, 
 		constraints.excluded = append(constraints.excluded, r.location.Holder)
 	}
 	state.failedHolders, constraints.demand = nil, c.guest.Demand
-	request := copyRequest{VM: c.guest.VM, Name: c.guest.Name, PageCount: c.guest.Region.GetPageCount(), Share: c.computeReplicaShare(len(replicas) == 0)}
-	created, err := c.manager.createCopy(c.ctx, request, constraints)
+	created, err := c.manager.createCopy(c.ctx, c.newCopyRequest(c.computeReplicaShare(len(replicas) == 0)), constraints)
+	c.mu.Lock()
+	c.wasRefused = err != nil
+	c.mu.Unlock()
 	if err == nil {
 		c.addReplica(created, isCold)
 		return true
@@ -89,6 +91,10 @@ func (c *Copy) createReplica(state *layoutState, constraints holderConstraints, 
 		c.endFirstFill()
 	}
 	return false
+}
+
+func (c *Copy) newCopyRequest(share float64) copyRequest {
+	return copyRequest{VM: c.guest.VM, Name: c.guest.Name, PageCount: c.guest.Region.GetPageCount(), Share: share}
 }
 
 func (c *Copy) updatePrimary() {

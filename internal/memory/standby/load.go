@@ -25,6 +25,8 @@ type Load struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	release   func()
+	// getLoadedPages returns the pages that are current in the replica at location.
+	getLoadedPages func() *memory.Bitmap
 	// manager.mu guards location, the replica that has supplied every loaded page, and handover.
 	location location
 	handover handover
@@ -32,7 +34,7 @@ type Load struct {
 
 // AcceptLoad lets the source of the migration of receiver delegate pages of region.
 func (m *Manager) AcceptLoad(key migration.Key, region *memory.Region, receiver *migration.Receiver) *Load {
-	l := &Load{manager: m, key: key, receiver: receiver, pageCount: region.GetPageCount(), release: m.yieldToMigration()}
+	l := &Load{manager: m, key: key, receiver: receiver, pageCount: region.GetPageCount(), release: m.yieldToMigration(), getLoadedPages: receiver.GetDelegatedPages}
 	l.ctx, l.cancel = context.WithCancel(m.ctx)
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"evac/internal/base/bufferpool"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/memory"
 	"evac/internal/memory/pagedelta"
 )
@@ -110,7 +111,7 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 		return err
 	}
 	stream.pageCount = held.PageCount
-	server := uploadServer{Manager: m, held: held, stream: stream, codec: pagedelta.Codec{Seed: header.Seed}}
+	server := uploadServer{Manager: m, held: held, stream: stream, codec: pagedelta.Codec{Seed: header.Seed}, writer: header.Writer}
 	defer server.releaseBuffers()
 	for err == nil {
 		err = server.serveMessage()
@@ -124,6 +125,8 @@ type uploadServer struct {
 	held   *heldCopy
 	stream *blockStream
 	codec  pagedelta.Codec
+	// writer is zero unless the stream belongs to a save.
+	writer vmrecord.SavedCopy
 	// queried is the latest batch of queries, and buffers holds its memory.
 	queried         []queriedPages
 	isBatchComplete bool
@@ -164,6 +167,9 @@ func (s *uploadServer) serveMessage() error {
 	}
 	buffer := acquireBlockBuffer()
 	defer buffer.Release()
+	if s.writer.Epoch != 0 || kind == kindVerify {
+		return s.serveSavedPages(kind, pages, payload, buffer.Bytes)
+	}
 	if kind == kindProbe {
 		contents, err := s.held.readPages(pages, buffer.Bytes)
 		return errors.Join(s.writeSignatures(pages, contents, err), s.stream.writer.Flush())

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"errors"
 	"time"
 
 	"evac/internal/base/workqueue"
@@ -67,7 +68,7 @@ func (m *Manager) startDueRemoval(isUrgent, isYielding bool) bool {
 
 // removeFile takes 1.6 s per GiB.
 func (m *Manager) removeFile(held *heldCopy) {
-	if err := held.file.removeFile(m.ctx); err != nil {
+	if err := errors.Join(held.replacePin(func(pin) (pin, error) { return pin{}, nil }), held.file.removeFile(m.ctx)); err != nil {
 		m.config.Logger.Warn("removing a standby file failed", "vm", held.Name, "error", err)
 	}
 	held.releaseSpace()

@@ -45,6 +45,7 @@ type replica struct {
 	// refreshedBytes counts the wire bytes by which refreshes have shortened a migration.
 	refreshedBytes     float64
 	loadBytesPerSecond int64
+	fileBytesPerSecond int64
 	isHolderIneligible bool
 	isResident         bool
 }
@@ -146,6 +147,7 @@ func (r *replica) recordRenewal(reply renewal) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.fileBytesPerSecond = reply.ReadBytesPerSecond
 	r.loadBytesPerSecond, r.isHolderIneligible, r.isResident = rate, isHolderIneligible, reply.IsResident
 }
 

@@ -73,6 +73,9 @@ func (m *Manager) requestMemory(held *heldCopy) {
 	}
 	held.mu.Lock()
 	defer held.mu.Unlock()
+	if held.pin.isSet() {
+		return
+	}
 	if held.resident != nil {
 		held.resident.cache.SetPriority(held.share)
 	} else if cache := m.config.Ledger.AcquireCache(held.VM, held.getSizeBytes(), held.share); cache != nil {

@@ -19,11 +19,15 @@
 // Load. The source hashes each page in its own memory and sends the hash. The target reads the page
 // from its own disk or from the holder, installs it and compares the hash. It inherits the replicas.
 //
+// A suspension turns one copy into a saved state. The owner has a Save, which lets the holder verify its file, sends the
+// pages that differ, and seals the copy with a manifest of their hashes (saved_copy.go). LoadSavedState checks every
+// block against that manifest, whose digest is in the VM's record.
+//
 // # Invariants
 //
 //   - A guest reads a standby page only if its hash equals that of the source's page, read after
 //     the migration's dirty tracking began. Regions, files, holders and page sets are hints:
-//     an error in any of them costs time only. Nothing is synced, and nothing survives a restart.
+//     an error in any of them costs time only. Nothing is synced, and only a saved state survives a restart of the agent.
 //   - The migration engine sends every page that the target has not confirmed.
 //   - A Region owns its memfd and its page bitmaps, and has one owner at a time: a held copy or a
 //     GuestMemory. It returns to the copy only after its guest has ended without having run. A memfd
@@ -148,6 +152,8 @@ type Config struct {
 	Ledger    *placement.Ledger
 	NewRegion func(name string, sizeBytes int64) (*memory.Region, error)
 	Disks     Disk
+	// Keeper is nil if saved states end with the agent.
+	Keeper Keeper
 	// BulkBudget is shared with the migration engine.
 	BulkBudget *bulkbudget.Budget
 	// GetObjectStore may be nil, and returns nil while the cluster has no store.
@@ -168,6 +174,7 @@ type Manager struct {
 	writeSlots chan struct{}
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
 	choiceSlot     chan struct{}
+	pinsChanged    workqueue.Signal
 	probe          readProbe
 	regions        regionSet
 	crossZoneBytes atomic.Int64
@@ -201,16 +208,19 @@ type location struct {
 	ID     copyID     `cbor:"2,keyasint"`
 }
 
-// Start removes the files of earlier runs and registers the handlers with the transport.
+// Start removes the files of earlier runs, except the saved states, and registers the handlers with the transport.
 func Start(config Config) (*Manager, error) {
-	if err := resetDirectory(config.FS, config.Directory); err != nil {
+	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
 	m := &Manager{
-		config: config, fillLimiter: newFillLimiter(config),
+		config: config, fillLimiter: newFillLimiter(config), pinsChanged: workqueue.NewSignal(),
 		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
 		sendThrottle: newThrottle(), fillThrottle: newThrottle(), memoryThrottle: newThrottle(), storeThrottle: newThrottle(),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
+	}
+	if err := m.restoreKeptCopies(); err != nil {
+		return nil, err
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	offerMethod.Handle(config.Transport, m.handleOffer)
@@ -218,6 +228,10 @@ func Start(config Config) (*Manager, error) {
 	renewMethod.Handle(config.Transport, m.handleRenew)
 	removeMethod.Handle(config.Transport, m.handleRemove)
 	handoverMethod.Handle(config.Transport, m.handleHandover)
+	pinMethod.Handle(config.Transport, m.handlePin)
+	sealMethod.Handle(config.Transport, m.handleSeal)
+	checkMethod.Handle(config.Transport, m.handleCheck)
+	manifestMethod.Handle(config.Transport, m.handleManifest)
 	m.handleStream(uploadStream, m.serveUpload)
 	m.handleStream(fetchStream, m.serveFetch)
 	m.handleStream(verifyStream, m.serveVerification)
@@ -230,7 +244,7 @@ func Start(config Config) (*Manager, error) {
 	return m, nil
 }
 
-// Close stops all transfers and removes the held files. Every Copy must have been closed.
+// Close stops all transfers and removes the held files, except those for the next agent. Every Copy must have been closed.
 func (m *Manager) Close() {
 	m.mu.Lock()
 	m.cancel()
@@ -242,7 +256,12 @@ func (m *Manager) Close() {
 	}
 	m.tasks.Wait()
 	for _, removed := range held {
-		m.removeFile(removed)
+		if removed.getPin().undoKeep != nil {
+			_ = removed.file.takeFile().Close() // It was only read since the seal.
+			removed.releaseSpace()
+		} else {
+			m.removeFile(removed)
+		}
 	}
 }
 
@@ -252,6 +271,7 @@ func (m *Manager) SetLeaving(isLeaving bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.isLeaving = isLeaving
+	m.pinsChanged.Notify()
 }
 
 func (m *Manager) isHostLeaving() bool {

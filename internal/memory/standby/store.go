@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/memory"
 )
 
@@ -32,6 +33,8 @@ type pageStore struct {
 	inFile *memory.Bitmap
 	// lost, unless it is nil, holds the pages that an eviction has discarded and of which the owner is unaware.
 	lost *memory.Bitmap
+	// pin changes only while fileMu is held too.
+	pin pin
 }
 
 func addSelection(set *memory.Bitmap, pages selection) {
@@ -59,6 +62,9 @@ func (s *pageStore) getRegionLocked() *memory.Region {
 func (s *pageStore) readPages(pages selection, buffer []byte) ([]byte, error) {
 	if pages.mask == 0 {
 		return nil, nil
+	}
+	if s.getPin().manifest != nil {
+		return s.file.readPages(pages, buffer)
 	}
 	if err := s.promoteBlock(pages.block, buffer); err != nil {
 		return nil, err
@@ -100,6 +106,9 @@ func readRegion(region *memory.Region, pages selection, buffer []byte) ([]byte, 
 func (s *pageStore) storeInMemory(pages selection, contents []byte) (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.pin.isSet() {
+		return true, errOtherWriter
+	}
 	if s.lost != nil {
 		removeSelection(s.lost, pages)
 	}
@@ -112,9 +121,12 @@ func (s *pageStore) storeInMemory(pages selection, contents []byte) (bool, error
 	return true, region.InstallPages(pages.appendPages(make([]uint32, 0, blockPages)), contents)
 }
 
-func (s *pageStore) storeInFile(pages selection, contents []byte, image blockImage) error {
+func (s *pageStore) storeInFile(writer vmrecord.SavedCopy, pages selection, contents []byte, image blockImage) error {
 	s.fileMu.Lock()
 	defer s.fileMu.Unlock()
+	if !s.pin.admitsWriter(writer) {
+		return errOtherWriter
+	}
 	if err := s.file.writePages(pages, contents, image); err != nil {
 		return err
 	}
@@ -143,7 +155,7 @@ func (m *Manager) storePages(held *heldCopy, pages selection, contents []byte, i
 		return err
 	}
 	m.writeSlots <- struct{}{}
-	err := held.storeInFile(pages, contents, image)
+	err := held.storeInFile(vmrecord.SavedCopy{}, pages, contents, image)
 	<-m.writeSlots
 	if err != nil {
 		m.dropCopy(held.ID, err.Error())

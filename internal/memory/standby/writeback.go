@@ -105,7 +105,9 @@ func (s *pageStore) saveBlock(block uint32, contents, buffer []byte) (saved sele
 	s.fileMu.Lock()
 	defer s.fileMu.Unlock()
 	s.mu.Lock()
-	if saved, _, _ = s.compareBlockLocked(block); saved.mask != 0 {
+	if saved, _, _ = s.compareBlockLocked(block); s.pin.manifest != nil {
+		saved.mask = 0
+	} else if saved.mask != 0 {
 		addSelection(s.inFile, saved)
 		contents, err = readRegion(s.resident.region, saved, contents)
 	}

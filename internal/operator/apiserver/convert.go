@@ -29,7 +29,7 @@ func convertSpec(spec vmrecord.Spec) *evacv1.VMSpec {
 		Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Priority: spec.Priority,
 		Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
 		Probe: ConvertProbe(spec.Probe), FailoverTimeout: ConvertOptionalDuration(spec.FailoverTimeout), Ingress: spec.Ingress, Address: spec.Address, Zone: spec.Zone,
-		Image: spec.Image, SnapshotSchedule: ConvertSnapshotSchedule(spec.SnapshotSchedule),
+		SuspendTimeout: convertSuspendTimeout(spec), Image: spec.Image, SnapshotSchedule: ConvertSnapshotSchedule(spec.SnapshotSchedule),
 		SshKeys: spec.Boot.SSHKeys, UserData: spec.Boot.UserData, DnsServers: spec.Boot.DNSServers,
 	})
 }
@@ -135,9 +135,11 @@ func convertHost(report clusterstate.Host) *evacv1.Host {
 	host.VmCount, host.DiskReplicaCount = int32(status.VMCount), int32(status.DiskReplicaCount)
 	host.RaftReplicaCount, host.RaftLeaderCount = int32(status.RaftReplicaCount), int32(status.RaftLeaderCount)
 	host.ProjectedEvacuationTime, host.Slack = durationpb.New(status.ProjectedTime), durationpb.New(status.Slack)
+	host.SavedStates = status.SavedStates
 	host.VmsEvacuated, host.Released, host.AnnouncedMoves = status.VMsEvacuated, status.Released, status.AnnouncedMoves
 	if status.Revoked {
 		host.TimeToDeadline, host.VmsAtRisk, host.StoppedVms = durationpb.New(status.TimeToDeadline), status.VMsAtRisk, status.StoppedVMs
+		host.VmsToSuspend = status.SelectSuspendable(status.VMsAtRisk)
 	}
 	for _, migration := range status.Migrations {
 		host.Migrations = append(host.Migrations, &evacv1.Migration{

@@ -72,6 +72,9 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 		})
 	}
 	addRisks(response, selected, fleet, entries)
+	for index, row := range response.Hosts {
+		row.VmsToSuspend = reports[index].Status.SelectSuspendable(row.VmsAtRisk)
+	}
 	for _, entry := range entries {
 		if isInTime, isCopied := hasTime[entry.Record.ID]; isCopied && !isInTime {
 			response.DisksShortOfTime = append(response.DisksShortOfTime, entry.Record.Spec.Name)
@@ -182,7 +185,9 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		status := report.Status
 		hasNoDeadline[report.Member.ID] = report.IsReachable && !status.Revoked && !isSelected[report.Member.ID]
 		for _, migration := range status.Migrations {
-			migrationTargets[migration.VM] = migration.Target.Host
+			if !migration.IsSuspension {
+				migrationTargets[migration.VM] = migration.Target.Host
+			}
 		}
 		if report.IsStaying() && !isSelected[report.Member.ID] {
 			isSurvivor[report.Member.ID] = true

@@ -40,7 +40,7 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 		Priority: message.GetPriority(), Labels: message.GetLabels(), AntiAffinityGroup: message.GetAntiAffinityGroup(),
 		Driver: ParseDriverName(message.GetDriver()), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
 		Image: message.GetImage(), SnapshotSchedule: ParseSnapshotSchedule(message.GetSnapshotSchedule()),
-		FailoverTimeout: message.GetFailoverTimeout().AsDuration(), Boot: ParseBootData(message),
+		FailoverTimeout: message.GetFailoverTimeout().AsDuration(), SuspendTimeout: ParseSuspendTimeout(message.GetSuspendTimeout()), Boot: ParseBootData(message),
 		Ingress: vmrecord.NormalizeIngress(message.GetIngress()), Address: message.GetAddress(), Zone: message.GetZone(),
 	}
 	if err := cmp.Or(ParsePublicAccess(message, &spec), spec.Validate()); err != nil {

@@ -23,6 +23,8 @@ func GetVMState(vm *catalog.Summary, outage Outage) evacv1.VMState {
 		return evacv1.VMState_VM_STATE_STOPPING
 	case record.Intent == vmrecord.IntentStopped:
 		return evacv1.VMState_VM_STATE_STOPPED
+	case record.IsSuspended() && outage.Reason == "":
+		return evacv1.VMState_VM_STATE_SUSPENDED
 	case !record.HasOwner() || outage.Reason != "":
 		return evacv1.VMState_VM_STATE_PENDING
 	case !record.Booted:
@@ -33,7 +35,7 @@ func GetVMState(vm *catalog.Summary, outage Outage) evacv1.VMState {
 	return evacv1.VMState_VM_STATE_RUNNING
 }
 
-// GetStateReason explains GetVMState. It is never empty for a VM that is pending or has lost its disk.
+// GetStateReason explains GetVMState. It is never empty for a VM that is pending, is suspended or has lost its disk.
 func GetStateReason(vm *catalog.Summary, outage Outage) string {
 	record, state := &vm.Record, GetVMState(vm, outage)
 	switch recorded := cmp.Or(record.WaitReason, record.Conflict); {
@@ -49,6 +51,10 @@ func GetStateReason(vm *catalog.Summary, outage Outage) string {
 		return "a disk import is unfinished"
 	case state == evacv1.VMState_VM_STATE_DISK_LOST:
 		return cmp.Or(recorded, "every current copy of the disk is gone")
+	case record.IsSuspended() && record.HasOwner():
+		return fmt.Sprintf("host %s loads its memory from host %s", record.Owner.Name, record.SavedState.HolderName)
+	case record.IsSuspended():
+		return fmt.Sprintf("host %s has its memory; %s", record.SavedState.HolderName, cmp.Or(recorded, "it waits for a host"))
 	case recorded != "" || state != evacv1.VMState_VM_STATE_PENDING:
 		return recorded
 	case record.FailureCount > 0:

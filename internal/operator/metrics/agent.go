@@ -96,6 +96,8 @@ func (a Agent) collectHost(samples chan<- prometheus.Metric) {
 	sendGauge(samples, "evac_evacuation_projected_seconds", "Time that moving all guests would take.", status.ProjectedTime.Seconds())
 	sendGauge(samples, "evac_evacuation_slack_seconds", "The remaining notice, or else the expected one, minus the projected time.", status.Slack.Seconds())
 	sendGauge(samples, "evac_evacuation_vms_at_risk", "Guests that would not be moved within that notice.", len(status.VMsAtRisk))
+	sendGauge(samples, "evac_evacuation_vms_to_suspend", "Those of the guests at risk that would be suspended instead of restarted.", len(status.SelectSuspendable(status.VMsAtRisk)))
+	sendGauge(samples, "evac_saved_states", "Suspended VMs whose memory the host stores.", len(status.SavedStates))
 	sendGauge(samples, "evac_evacuation_unplaced_bytes", "Memory of guests that must leave and fit on no other host.", unplacedBytes)
 	sendGauge(samples, "evac_guests", "Guest processes, including paused and arriving ones.", status.VMCount)
 	sendGauge(samples, "evac_memory_capacity_bytes", "Memory for guests.", load.Memory.CapacityBytes)

@@ -23,7 +23,7 @@ const recentRestartWindow = 10 * time.Minute
 
 // stateLabels holds the label of evac_vms for each state that is counted.
 var stateLabels = map[evacv1.VMState]string{
-	evacv1.VMState_VM_STATE_PENDING: "pending", evacv1.VMState_VM_STATE_STARTING: "starting",
+	evacv1.VMState_VM_STATE_PENDING: "pending", evacv1.VMState_VM_STATE_STARTING: "starting", evacv1.VMState_VM_STATE_SUSPENDED: "suspended",
 	evacv1.VMState_VM_STATE_RUNNING: "running", evacv1.VMState_VM_STATE_MIGRATING: "running",
 	evacv1.VMState_VM_STATE_STOPPING: "stopped", evacv1.VMState_VM_STATE_STOPPED: "stopped",
 }

@@ -73,6 +73,8 @@ func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCo
 		f.addProblem(KindVMFailing, SubjectVM, name, "its guest has failed %d times in a row", record.FailureCount)
 	case state == evacv1.VMState_VM_STATE_PENDING:
 		f.addProblem(KindVMPending, SubjectVM, name, "%s", clusterstate.GetStateReason(vm, outage))
+	case state == evacv1.VMState_VM_STATE_SUSPENDED:
+		f.addProblem(KindVMPending, SubjectVM, name, "it is suspended: %s", clusterstate.GetStateReason(vm, outage))
 	case record.Conflict != "":
 		f.addProblem(KindVMConflict, SubjectVM, name, "it was stopped: %s", record.Conflict)
 	}

@@ -131,7 +131,11 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	}
 	for _, vm := range status.VMsAtRisk {
 		if _, isUnplaced := status.UnplacedVMs[vm]; !isUnplaced {
-			f.addProblem(KindDeadlineAtRisk, SubjectVM, vm, "it will not leave %s before the deadline, and will be restarted", name)
+			outcome := "restarted"
+			if slices.Contains(status.SuspendableVMs, vm) {
+				outcome = "suspended"
+			}
+			f.addProblem(KindDeadlineAtRisk, SubjectVM, vm, "it will not leave %s before the deadline, and will be %s", name, outcome)
 		}
 	}
 }

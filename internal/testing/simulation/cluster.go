@@ -7,6 +7,7 @@
 //
 // These invariants are checked continuously:
 //   - A boot ID has at most one running guest, and every page of it holds its last write.
+//   - A paused guest continues at most once, and never after a later boot of its VM.
 //   - A block never returns a value older than one that was acknowledged or read.
 //   - No packet or disk request of an epoch succeeds after one of a higher epoch has.
 //   - A VM restarts only if a fault affected a host that had one of its guests.

@@ -33,6 +33,7 @@ var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 //   - Every acknowledged VM has its ID and its acknowledged updates, and a name and an address of its own.
 //   - A running VM has exactly one guest, whose packets pass and whose disk requests complete.
 //   - Every VM that should run does, or, with Options.AllowWaitingVMs, says why not and fits nowhere.
+//   - A suspended VM has its saved state on a host that stays, and would not fit in place of VMs of lower priorities.
 //   - Every boot of a VM has an event.
 //   - Disks, VM groups and catalog shards are at full strength on hosts that stay, spread over zones.
 //   - No host has a guest, port, reservation, disk replica, Raft replica or pending catalog entry
@@ -164,7 +165,7 @@ func (s *clusterSnapshot) findDrift() error {
 			s.records = append(s.records, record)
 		}
 	}
-	if err := errors.Join(s.checkHosts(), s.checkExpectations(names), s.oracle.checkRecords(s.records)); err != nil {
+	if err := errors.Join(s.checkHosts(), s.checkSuspendedVMs(), s.checkExpectations(names), s.oracle.checkRecords(s.records)); err != nil {
 		return err
 	}
 	return s.checkCatalog(s.records)
@@ -369,6 +370,8 @@ func (s *clusterSnapshot) checkCatalog(records []vmrecord.Record) error {
 		vm, expectedState := listed[record.ID.String()], evacv1.VMState_VM_STATE_RUNNING
 		if record.Intent == vmrecord.IntentStopped {
 			expectedState = evacv1.VMState_VM_STATE_STOPPED
+		} else if record.IsSuspended() {
+			expectedState = evacv1.VMState_VM_STATE_SUSPENDED
 		} else if !record.HasOwner() {
 			expectedState = evacv1.VMState_VM_STATE_PENDING
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -124,13 +125,14 @@ func (g *guest) Boot(ctx context.Context, bootID ids.BootID) error {
 	if g.ctx.Err() != nil {
 		return errGuestEnded
 	}
-	if len(g.vm.boots) > 0 && !g.vm.mayRestart {
+	// Any host may hold a saved state.
+	if count := len(g.vm.boots); count > 0 && !g.vm.mayRestart && (!g.vm.boots[count-1].isSaved || len(g.oracle.faulty) == 0) {
 		g.reportViolation("the VM restarted although no fault affected its hosts")
 	}
 	if g.vm.findBoot(bootID) != nil {
 		g.reportViolation("boot ID %s booted twice", bootID)
 	}
-	boot := &bootModel{id: bootID, pageVersions: make([]uint32, g.config.MemoryBytes/memory.PageSize)}
+	boot := &bootModel{id: bootID, epoch: g.config.Epoch, pageVersions: make([]uint32, g.config.MemoryBytes/memory.PageSize)}
 	g.vm.boots = append(g.vm.boots, boot)
 	g.runLocked(boot)
 	// A quarter of the pages stays zero until the workload writes it.
@@ -154,7 +156,7 @@ func (g *guest) runLocked(boot *bootModel) {
 		g.oracle.cluster.tasks.Go(g.runMemoryWorkload)
 		g.oracle.cluster.tasks.Go(g.runDiskWorkload)
 	}
-	g.boot, boot.running = boot, g
+	g.boot, boot.running, boot.isSaved = boot, g, false
 	g.checkIdentityLocked()
 }
 
@@ -217,6 +219,8 @@ func (g *guest) Resume(_ context.Context, deviceState []byte) error {
 		g.reportViolation("boot %s was resumed while it runs on %s", boot.id, boot.running.process.host.Name)
 	case binary.BigEndian.Uint64(deviceState[8:]) != boot.pauseCount:
 		g.reportViolation("boot %s was resumed from a state that it has already continued from", boot.id)
+	case slices.ContainsFunc(g.vm.boots, func(other *bootModel) bool { return other.epoch > boot.epoch && other.epoch < g.config.Epoch }):
+		g.reportViolation("boot %s was resumed after a later boot has had the disk", boot.id)
 	default:
 		boot.pauseCount++
 		g.runLocked(boot)
@@ -237,6 +241,9 @@ func (g *guest) Close() error {
 	g.process.recordStep("Instance.Close")
 	g.oracle.mu.Lock()
 	defer g.oracle.mu.Unlock()
+	if g.boot != nil && g.boot.running == nil && g.ctx.Err() == nil {
+		g.boot.isSaved = true
+	}
 	g.terminateLocked()
 	g.vm.mayRestart = g.vm.mayRestart || g.vm.mayLoseDisk && g.oracle.cluster.isDiskReportedLost(g.vm.id)
 	return nil

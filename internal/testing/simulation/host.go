@@ -52,12 +52,14 @@ type Host struct {
 	files atomic.Pointer[vfs.MemFS]
 	// isForwarding stands for a gateway that has not acknowledged a redirect.
 	isForwarding atomic.Bool
+	isTerminated atomic.Bool
 
 	// mu serializes starts and crashes, neither of which waits for the clock.
 	mu sync.Mutex
 	id ids.HostID
 	// orphans are the guests that wait for an agent. The oracle's mutex guards it.
-	orphans []*keptGuest
+	orphans  []*keptGuest
+	keptData []*[]byte
 }
 
 // process is one start of a host's agent.
@@ -81,6 +83,7 @@ type process struct {
 	newRegions chan *memory.Region
 	// keptGuests is guarded by the oracle's mutex.
 	keptGuests []*keptGuest
+	keptData   []*[]byte
 
 	mu sync.Mutex
 	// regions holds the size of each region by its Released channel.
@@ -115,6 +118,7 @@ func (c *Cluster) addHost(zone, poolInstance string) *Host {
 
 // Terminate crashes the host, destroys its data and takes it out of ListHosts.
 func (h *Host) Terminate() {
+	h.isTerminated.Store(true)
 	h.EraseData()
 	c := h.cluster
 	c.mu.Lock()
@@ -140,12 +144,14 @@ func (h *Host) SetFailpoint(name failpoint.Name, rule *failpoint.Rule) {
 	h.cluster.RequireNoError(h.process.Load().failpoints.Configure(name, rule))
 }
 
-// Start starts the host on its data directory, unless it is running.
+// Start starts the host on its data directory, unless it is running or terminated.
 func (h *Host) Start() {
 	h.waitForKilledAgent()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.startLocked()
+	if !h.isTerminated.Load() {
+		h.startLocked()
+	}
 }
 
 // TryStart is Start for a data directory that the agent may refuse, with datadir.ErrRefused. The host

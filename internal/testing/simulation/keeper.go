@@ -6,6 +6,7 @@ import (
 
 	"evac/internal/control/supervisor"
 	"evac/internal/memory"
+	"evac/internal/memory/standby"
 	"evac/internal/vm/driver"
 )
 
@@ -39,6 +40,7 @@ func (o *oracle) recordAgentKill(p *process, captureFiles func()) {
 	defer o.mu.Unlock()
 	captureFiles()
 	p.crash()
+	p.host.keptData = p.keptData
 	for _, kept := range p.keptGuests {
 		g := kept.guest
 		orphan := &keptGuest{description: kept.description, words: kept.words, guest: g, discarded: make(chan struct{}), previous: kept.discarded}
@@ -73,7 +75,7 @@ func (o *oracle) recordOrphanFault(h *Host, isFatal bool) {
 		orphan.guest.vm.mayRestart = true
 	}
 	if isFatal {
-		h.orphans = nil
+		h.orphans, h.keptData = nil, nil
 	}
 }
 
@@ -95,6 +97,7 @@ func newGuestKeeper(p *process) *guestKeeper {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	p.keptGuests, p.host.orphans = p.host.orphans, nil
+	p.keptData, p.host.keptData = p.host.keptData, nil
 	for _, orphan := range p.keptGuests {
 		orphan.process, k.orphans = p, append(k.orphans, orphan)
 		p.regions[orphan.region.Released()] = orphan.region.GetSize()
@@ -112,6 +115,34 @@ func (k *guestKeeper) KeepGuest(description []byte, wordCount int, instance driv
 	defer p.cluster.oracle.mu.Unlock()
 	p.keptGuests = append(p.keptGuests, kept)
 	return kept, nil
+}
+
+func (k *guestKeeper) KeepData(data []byte) (discard func(), err error) {
+	p := k.process
+	p.cluster.oracle.mu.Lock()
+	defer p.cluster.oracle.mu.Unlock()
+	p.keptData = append(slices.Clip(p.keptData), &data)
+	return k.newDiscard(&data), nil
+}
+
+// newDiscard never changes the slice that a kill has passed to the host.
+func (k *guestKeeper) newDiscard(data *[]byte) func() {
+	return func() {
+		p := k.process
+		p.cluster.oracle.mu.Lock()
+		defer p.cluster.oracle.mu.Unlock()
+		p.keptData = slices.DeleteFunc(slices.Clone(p.keptData), func(other *[]byte) bool { return other == data })
+	}
+}
+
+func (k *guestKeeper) TakeKeptData() (taken []standby.KeptData) {
+	p := k.process
+	p.cluster.oracle.mu.Lock()
+	defer p.cluster.oracle.mu.Unlock()
+	for _, data := range p.keptData {
+		taken = append(taken, standby.KeptData{Data: *data, Discard: k.newDiscard(data)})
+	}
+	return taken
 }
 
 func (k *keptGuest) GetDescription() []byte { return k.description }

@@ -69,6 +69,10 @@ type vmModel struct {
 // bootModel is the expected state of one boot, on whichever host it runs.
 type bootModel struct {
 	id ids.BootID
+	// epoch is that of the first guest.
+	epoch ids.Epoch
+	// isSaved is true from the end of its paused guest until another one continues it.
+	isSaved bool
 	// pageVersions counts the writes to each page.
 	pageVersions []uint32
 	running      *guest

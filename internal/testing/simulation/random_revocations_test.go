@@ -38,13 +38,17 @@ func (e *episode) planRevocation() {
 		e.addAction(func() {
 			e.revokeHost(host, notice)
 			time.Sleep(notice)
-			for start := time.Now(); !isReleased(host) && !e.claimLoss(host.GetID()) && time.Since(start) < ConvergenceTimeout; {
-				time.Sleep(releasePollInterval)
-			}
+			e.waitUntilLossIsAllowed(host)
 			host.EraseData()
 			time.Sleep(outage)
 			host.Start()
 		})
+	}
+}
+
+func (e *episode) waitUntilLossIsAllowed(host *Host) {
+	for start := time.Now(); (!host.IsRunning() || !isReleased(host)) && !e.claimLoss(host.GetID()) && time.Since(start) < ConvergenceTimeout; {
+		time.Sleep(releasePollInterval)
 	}
 }
 

@@ -43,7 +43,7 @@ func TestRandomFaultsKeepInvariants(t *testing.T) {
 	}
 }
 
-// runRandomFaults runs one cluster, and for some seeds up to two more.
+// runRandomFaults runs one cluster, and for some seeds up to three more.
 // EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of the seed.
 func runRandomFaults(t *testing.T, seed uint64) {
 	groupSize, selection := chooseGroupSize(t, seed), os.Getenv("EVAC_SIMULATION_EPISODES")
@@ -75,6 +75,9 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	}
 	if selection != "" || rand.New(rand.NewPCG(seed, 1<<37)).IntN(3) == 0 {
 		runEpisodes(drawFullFleetOptions(seed, groupSize), createVMsUntilRefusal, 8, (*episode).planLastCopies)
+	}
+	if selection != "" || rand.New(rand.NewPCG(seed, 1<<39)).IntN(3) == 0 {
+		runEpisodes(drawSuspensionOptions(seed, groupSize), createPrioritizedVMs, 9, (*episode).planSuspensions, (*episode).planSuspensions)
 	}
 }
 

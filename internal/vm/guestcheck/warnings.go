@@ -32,6 +32,7 @@ const (
 	StateRunning         = "running"
 	StateMoveComing      = "move_coming"
 	StateRestartExpected = "restart_expected"
+	StateSuspendExpected = "suspend_expected"
 	StateMoved           = "moved"
 	StateDraining        = "draining"
 )

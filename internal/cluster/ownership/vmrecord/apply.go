@@ -30,6 +30,7 @@ func Apply(record *Record, command Command) error {
 	case err == nil:
 		record.Revision++
 		record.settleDrain()
+		record.settleSuspension(command.Time)
 		record.prepareNextGuest(command)
 		record.reportDeletion(command.Time)
 		if command.IsCounted {
@@ -54,6 +55,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.assignOwner(command)
 	case operationCommitMigration:
 		return r.commitMigration(command)
+	case operationCommitSuspension, operationMoveSavedState, operationDiscardSavedState, operationResume:
+		return r.applySuspensionCommand(command)
 	case operationSetIntent:
 		return r.setIntent(command)
 	case operationUpdateSpec:
@@ -148,7 +151,7 @@ func (r *Record) bootGuest(command Command) error {
 	if r.Booted && r.BootID == command.BootID {
 		return errNoChange
 	}
-	if r.Booted || !r.HasOwner() {
+	if r.Booted || !r.HasOwner() || r.IsSuspended() {
 		return r.newConflict("it is not waiting to boot")
 	}
 	event := Event{Type: EventStarted}
@@ -198,7 +201,7 @@ func (r *Record) removeOwner(command Command) error {
 }
 
 func (r *Record) beginMigration(command Command) error {
-	migration := Migration{Epoch: command.MigrationEpoch, Target: command.Owner}
+	migration := Migration{Epoch: command.MigrationEpoch, Target: command.Owner, IsSuspension: command.IsSuspension}
 	if r.Migration != nil && *r.Migration == migration {
 		return errNoChange
 	}
@@ -215,7 +218,7 @@ func (r *Record) commitMigration(command Command) error {
 	if r.Epoch == command.MigrationEpoch && r.Owner == command.Owner && r.Booted {
 		return errNoChange
 	}
-	if !r.IsMigratingTo(command.MigrationEpoch) || r.Migration.Target != command.Owner {
+	if !r.IsMigratingTo(command.MigrationEpoch) || r.Migration.Target != command.Owner || r.Migration.IsSuspension {
 		return r.newConflict("migration %d is not in progress", command.MigrationEpoch)
 	}
 	source := r.Owner
@@ -231,6 +234,9 @@ func (r *Record) commitMigration(command Command) error {
 func (r *Record) abortMigration(command Command) error {
 	if r.IsMigratingTo(command.MigrationEpoch) {
 		message := fmt.Sprintf("to %s: %s", r.Migration.Target.Name, command.Message)
+		if r.Migration.IsSuspension {
+			message = "the suspension " + message
+		}
 		r.Migration = nil
 		r.appendEvent(command.Time, Event{Type: EventMigrationAborted, Message: message})
 		return nil

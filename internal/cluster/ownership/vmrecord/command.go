@@ -50,6 +50,11 @@ const (
 	operationEndDrain         operation = 222
 	operationBeginRollout     operation = 223
 	operationAdvanceRollout   operation = 224
+
+	operationCommitSuspension  operation = 230
+	operationMoveSavedState    operation = 231
+	operationDiscardSavedState operation = 232
+	operationResume            operation = 233
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -85,6 +90,11 @@ var operationVersions = map[operation]version.Number{
 	operationEndDrain:         version.V4,
 	operationBeginRollout:     version.V4,
 	operationAdvanceRollout:   version.V4,
+
+	operationCommitSuspension:  version.V4,
+	operationMoveSavedState:    version.V4,
+	operationDiscardSavedState: version.V4,
+	operationResume:            version.V4,
 }
 
 // GetVersion implements wire.Enum.
@@ -142,6 +152,9 @@ type Command struct {
 	DiskBytes int64            `cbor:"420,keyasint,omitempty"`
 	// Rollout is set in the commands of a rollout.
 	Rollout *Rollout `cbor:"460,keyasint,omitempty"`
+	// IsSuspension belongs to a BeginSuspension, and SavedState to the other commands of suspension.go.
+	IsSuspension bool        `cbor:"500,keyasint,omitempty"`
+	SavedState   *SavedState `cbor:"501,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

@@ -45,6 +45,9 @@ const (
 	EventAPIChange        EventType = "api_change"
 	EventMoveComing       EventType = "move_coming"
 	EventRestartExpected  EventType = "restart_expected"
+	EventSuspendExpected  EventType = "suspend_expected"
+	EventSuspended        EventType = "suspended"
+	EventResumed          EventType = "resumed"
 	EventDraining         EventType = "draining"
 	EventRollout          EventType = "rollout"
 	EventHostLaunched     EventType = "host_launched"
@@ -58,7 +61,7 @@ var EventTypes = []EventType{
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
 	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventHostDegraded, EventHostRecovered, EventConflict, EventCatalogRecovered,
 	EventAPIChange, EventMoveComing, EventRestartExpected, EventRecoveryBlocked, EventDraining, EventRollout,
-	EventHostLaunched, EventHostLaunchFailed, EventHostTerminated,
+	EventHostLaunched, EventHostLaunchFailed, EventHostTerminated, EventSuspendExpected, EventSuspended, EventResumed,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.
@@ -80,6 +83,10 @@ const (
 	CauseGuestWatchdog     Cause = "guest_watchdog"
 	CauseGuestUnresponsive Cause = "guest_unresponsive"
 	CauseProbeFailure      Cause = "probe_failure"
+	// These end a suspended guest. A stop, a restart or a rollout cancels a suspension.
+	CauseSavedStateLost     Cause = "saved_state_lost"
+	CauseSuspendTimeout     Cause = "suspend_timeout"
+	CauseSuspensionCanceled Cause = "suspension_canceled"
 	// CauseCreateRefused marks the capacity_needed event of a VM that was not created.
 	CauseCreateRefused Cause = "create_refused"
 )

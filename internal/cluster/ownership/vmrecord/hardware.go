@@ -26,7 +26,7 @@ type Hardware struct {
 // The cloud-init drive makes a disk from another VM replace the network configuration that names that VM's MAC address.
 // A VM that has booted without the drive never gets it, because cloud-init would replace its SSH host keys.
 func (r *Record) SelectHardware() Hardware {
-	if r.Booted {
+	if r.Booted || r.IsSuspended() {
 		return r.Hardware
 	}
 	return Hardware{Revision: latestHardwareRevision, HasCloudInitDrive: r.BootID == 0 || r.Hardware.HasCloudInitDrive}

@@ -5,8 +5,9 @@
 //   - Each epoch has at most one owner, and Epoch only increases.
 //   - A migration is identified by the epoch that its target will run under. It ends by exactly
 //     one of CommitMigration, AbortMigration, a later BeginMigration or the end of Epoch.
+//   - A record with a SavedState has IntentRunning and no booted guest; see suspension.go.
 //   - BootID changes only together with a started or restarted event.
-//   - The resources in Spec change only while there is no owner.
+//   - The resources in Spec change only while there is neither an owner nor a SavedState.
 //   - Intent is not IntentRunning while an import is unfinished.
 //   - A record with a RecoveryBlock has no owner.
 //   - A record with a Drain has a booted guest and IntentRunning.
@@ -49,6 +50,8 @@ type Owner struct {
 type Migration struct {
 	Epoch  ids.Epoch `cbor:"1,keyasint" v1:"Epoch"`
 	Target Owner     `cbor:"2,keyasint" v1:"Target"`
+	// IsSuspension is set if Target only stores the guest.
+	IsSuspension bool `cbor:"500,keyasint,omitempty"`
 }
 
 // Replacement describes the VM that takes the name of a deleted one.
@@ -101,6 +104,11 @@ type Record struct {
 	PageSource Owner `cbor:"16,keyasint,omitzero" v1:"PageSource"`
 	// StandbyHolder is a hint of where the VM's standby pages are.
 	StandbyHolder ids.HostID `cbor:"17,keyasint,omitempty" v1:"StandbyHolder"`
+
+	// SavedState is nil unless the VM is suspended, and is never changed in place.
+	SavedState *SavedState `cbor:"500,keyasint,omitempty"`
+	// ResumeID is the UpdateID of the latest Resume. It tells a repetition from the attempt of another guest of that epoch.
+	ResumeID UpdateID `cbor:"501,keyasint,omitempty"`
 
 	// RestartCause and PreviousHost describe the loss that the next boot recovers from.
 	RestartCause Cause  `cbor:"18,keyasint,omitempty" v1:"RestartCause"`

@@ -69,7 +69,9 @@ func (r *Record) reportRecovery(command Command) error {
 	if r.LastEpoch >= command.Epoch {
 		return errNoChange
 	}
-	if r.RestartCause == "" {
+	if r.IsSuspended() { // A lost entry may have resumed it, and the disk may have lost writes.
+		r.SavedState, r.RestartCause = nil, CauseRecovery
+	} else if r.RestartCause == "" {
 		r.RestartCause, r.PreviousHost = CauseRecovery, r.Owner.Name
 	}
 	r.abandonRollout(command.Time)

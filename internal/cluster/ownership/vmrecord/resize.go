@@ -40,7 +40,7 @@ func (s Spec) ValidateUpdate(next Spec) error {
 
 func (r *Record) setDesiredSpec(desired Spec) {
 	// An update that leaves the resources alone does not apply pending ones in a failover.
-	if !r.HasOwner() && !r.GetDesiredSpec().HasEqualResources(desired) {
+	if !r.HasOwner() && !r.IsSuspended() && !r.GetDesiredSpec().HasEqualResources(desired) {
 		r.Spec = desired
 	}
 	if r.Spec, r.NextSpec = desired.WithResources(r.Spec), nil; !r.Spec.HasEqualResources(desired) {
@@ -59,7 +59,11 @@ func (r *Record) beginRestart(command Command) error {
 		return r.shortenShutdown(command)
 	case r.Intent != IntentRunning:
 		return newStateError("VM %s is not running; run evac vm start %[1]s", r.Spec.Name)
-	case !r.HasOwner() && r.NextSpec != nil && command.AppliesNextSpec:
+	case r.IsSuspended() && r.BootID == command.BootID: // settleSuspension ends the guest.
+		if err := r.requireRevision(command); err != nil {
+			return err
+		}
+	case !r.HasOwner() && !r.IsSuspended() && r.NextSpec != nil && command.AppliesNextSpec:
 		err := r.requireRevision(command)
 		if err == nil {
 			r.applyNextSpec(true)
@@ -83,7 +87,7 @@ func (r *Record) isFailingOver() bool {
 // prepareNextGuest follows each change. A failover boots the resources that the lost guest had, because
 // the next ones are untested and may fit nowhere.
 func (r *Record) prepareNextGuest(command Command) {
-	if r.HasOwner() {
+	if r.HasOwner() || r.IsSuspended() {
 		return
 	}
 	if r.Intent != IntentRunning || command.Cause.IsGuestFailure() ||

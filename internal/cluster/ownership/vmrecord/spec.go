@@ -45,6 +45,8 @@ type Spec struct {
 	Boot             BootData         `cbor:"200,keyasint,omitzero"`
 	// FailoverTimeout is zero for the default. See GetFailoverTimeout.
 	FailoverTimeout time.Duration `cbor:"260,keyasint,omitempty"`
+	// SuspendTimeout is zero for the default, or NoSuspension. See GetSuspendTimeout.
+	SuspendTimeout time.Duration `cbor:"500,keyasint,omitempty"`
 	// Ingress holds the rules of ParseIngress. Without any, every packet is admitted.
 	Ingress []string `cbor:"261,keyasint,omitempty"`
 	// Address is the requested Record.Address, or empty.
@@ -101,7 +103,7 @@ func (s Spec) findViolation() error {
 			return err
 		}
 	}
-	if err := cmp.Or(s.validateNetwork(), s.Probe.Validate(), s.Boot.Validate(), s.SnapshotSchedule.Validate()); err != nil {
+	if err := cmp.Or(s.validateNetwork(), s.validateSuspendTimeout(), s.Probe.Validate(), s.Boot.Validate(), s.SnapshotSchedule.Validate()); err != nil {
 		return err
 	}
 	if err := validateMap("labels", s.Labels); err != nil {
@@ -132,5 +134,5 @@ func (s Spec) HasEqualResources(other Spec) bool {
 func (s Spec) Equal(other Spec) bool {
 	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe && s.SnapshotSchedule == other.SnapshotSchedule && s.FailoverTimeout == other.FailoverTimeout &&
 		slices.Equal(s.Ingress, other.Ingress) && s.Address == other.Address && s.Zone == other.Zone && s.hasEqualPublicAccess(other) &&
-		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
+		s.SuspendTimeout == other.SuspendTimeout && s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
 }

@@ -23,6 +23,8 @@ const (
 	OutcomeRestart Outcome = iota
 	// OutcomeLive moves the VM with its memory and connections.
 	OutcomeLive
+	// OutcomeSuspend keeps the VM's memory on a disk until a host has room.
+	OutcomeSuspend
 )
 
 // ResourceKind is the type of a Resource.
@@ -37,6 +39,7 @@ const (
 	// KindFleet stands for the downlinks of all possible targets together.
 	KindFleet
 	KindCPU
+	KindDisk
 )
 
 // Resource identifies something that flows share. Host is zero for the local host.
@@ -48,7 +51,7 @@ type Resource struct {
 // Use is the work that a flow needs from one resource.
 type Use struct {
 	Resource Resource
-	// Amount is in wire bytes, or in CPU seconds for KindCPU. Rate is the amount per second, or zero for no limit.
+	// Amount is in wire bytes, in CPU seconds for KindCPU, or in page bytes for KindDisk. Rate is the amount per second, or zero for no limit.
 	Amount, Rate float64
 	// Delay passes before the resource serves any of the flows.
 	Delay time.Duration

@@ -5,7 +5,7 @@ import { formatBytes, formatEnum, formatLabels, formatTime, parseSeconds } from 
 import { createElement, getElement, patchChildren, renderTable } from "./dom.js";
 import { createHostLink, createVMLink, parseHostFilter } from "./selection.js";
 
-const FAILED_STATES = ["disk_lost", "pending"];
+const FAILED_STATES = ["disk_lost", "pending", "suspended"];
 /** The VM table starts with these states. */
 const STATE_ORDER = [...FAILED_STATES, "starting", "migrating"];
 

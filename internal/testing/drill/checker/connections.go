@@ -79,8 +79,8 @@ func (c *checker) checkConnections(vm *vmHistory) {
 		switch cause := c.findCause(vm, connection.Opened, period); {
 		case connection.End == history.EndGarbled:
 			garbled.addOccurrence(description, values...)
-		case cause != nil && cause.action != history.ActionRevoke:
-			// A guest that is frozen or cut off may time its connections out.
+		case cause != nil && cause.action != history.ActionRevoke, vm.wasSuspendedDuring(period):
+			// A guest that is frozen, cut off or suspended may time its connections out.
 		case slices.ContainsFunc(vm.migrations, func(m *migration) bool { return m.overlaps(period) }):
 			migrated.addOccurrence("across a migration, "+description, values...)
 		default:

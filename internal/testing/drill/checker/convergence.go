@@ -85,7 +85,7 @@ func (v *convergenceCheck) mayKeepReplicas(host string) bool {
 
 // isWaitingForCapacity reports whether a VM is pending and fits on no usable host.
 func isWaitingForCapacity(vm history.VMStatus, state *history.FinalState) bool {
-	return vm.State == statePending && !slices.ContainsFunc(state.Hosts, func(host history.HostStatus) bool {
+	return (vm.State == statePending || vm.State == stateSuspended) && !slices.ContainsFunc(state.Hosts, func(host history.HostStatus) bool {
 		return host.State == hostStateReady && host.MemoryBytes-sumInstanceMemory(host) >= vm.MemoryBytes
 	})
 }

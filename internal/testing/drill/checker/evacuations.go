@@ -26,6 +26,9 @@ func (c *checker) measureEvacuations(vm *vmHistory, requests []history.Request) 
 		if sample := vm.findSample(max(r.notice, first.tenure.start), first.bootID); sample != nil {
 			r.result.NonZeroBytes += sample.NonZeroBytes
 		}
+		if vm.keptMemory(first, r) {
+			c.result.Counts.MemoryKeptVMs++
+		}
 		if vm.stayedLive(first, r) {
 			c.liveCounts[group]++
 		} else {
@@ -77,9 +80,16 @@ func (vm *vmHistory) findEvacuation(r *revocation) (first *instance, window inte
 	return first, window
 }
 
-// stayedLive reports whether the VM had kept the boot ID, memory and connections of first when the
-// host was gone. A loss that is noticed later counts unless a later fault explains it.
+// stayedLive reports whether the VM had kept its memory and its connections without a suspension when the host was gone.
 func (vm *vmHistory) stayedLive(first *instance, r *revocation) bool {
+	return vm.keptMemory(first, r) && !vm.wasSuspendedBy(first, r) && !slices.ContainsFunc(vm.breaks, func(connection history.Connection) bool {
+		return interval{max(connection.Opened, connection.LastReply), connection.Ended}.overlaps(interval{r.notice, r.gone})
+	})
+}
+
+// keptMemory reports whether the VM had kept the boot ID and memory of first when the host was
+// gone. A loss that is noticed later counts unless a later fault explains it.
+func (vm *vmHistory) keptMemory(first *instance, r *revocation) bool {
 	b := first.boot
 	if b.lost {
 		causedHere := b.cause != nil && b.cause.host == r.host.Name
@@ -97,9 +107,7 @@ func (vm *vmHistory) stayedLive(first *instance, r *revocation) bool {
 			deciding = &vm.verifications[index]
 		}
 	}
-	return (deciding == nil || deciding.Error == "") && !slices.ContainsFunc(vm.breaks, func(connection history.Connection) bool {
-		return interval{max(connection.Opened, connection.LastReply), connection.Ended}.overlaps(interval{r.notice, r.gone})
-	})
+	return deciding == nil || deciding.Error == ""
 }
 
 // findSample returns the last sample of a boot up to t, or else its first sample, or nil.

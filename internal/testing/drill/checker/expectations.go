@@ -17,6 +17,7 @@ func (c *checker) checkExpectations() {
 	}
 	r, expect := c.result, c.history.Scenario.Expect
 	c.checkMinimum("min_live_fraction", r.LiveFraction, expect.MinLiveFraction, c.listLostVMs("")...)
+	c.checkMinimum("min_memory_kept_fraction", r.MemoryKeptFraction, expect.MinMemoryKeptFraction)
 	for _, group := range slices.Sorted(maps.Keys(expect.MinLiveFractionOf)) {
 		var measured *float64
 		if fraction, found := r.LiveFractionOf[group]; found {

@@ -36,6 +36,9 @@ func summarizeSamples(samples []float64) Distribution {
 // measureDiskWrite samples an acknowledged write. A write is stationary if it was scheduled from
 // time 0 on, and cannot have waited for the pause or the disk attachment of a migration of its VM.
 func (c *checker) measureDiskWrite(vm *vmHistory, write interval) {
+	if vm.wasSuspendedDuring(write) {
+		return
+	}
 	milliseconds := convertToMilliseconds(write.end.Sub(write.start))
 	c.diskWrites = append(c.diskWrites, milliseconds)
 	if write.start >= c.origin && !slices.ContainsFunc(vm.migrations, func(m *migration) bool { return write.overlaps(m.getPauseWindow()) }) {
@@ -64,6 +67,7 @@ func (c *checker) summarizeMeasures() {
 	}
 	if r.Counts.EvacuatedVMs > 0 {
 		r.LiveFraction = new(float64(r.Counts.LiveVMs) / float64(r.Counts.EvacuatedVMs))
+		r.MemoryKeptFraction = new(float64(r.Counts.MemoryKeptVMs) / float64(r.Counts.EvacuatedVMs))
 	}
 	r.PauseMS, r.DiskWriteMS = summarizeSamples(c.pauses), summarizeSamples(c.diskWrites)
 	r.StationaryDiskWriteMS = summarizeSamples(c.stationaryDiskWrites)

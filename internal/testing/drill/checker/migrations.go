@@ -82,6 +82,7 @@ func (c *checker) completeMigrations(vm *vmHistory) {
 			current.host = cmp.Or(current.host, m.target)
 		}
 	}
+	vm.migrations = slices.DeleteFunc(vm.migrations, func(m *migration) bool { return vm.isSuspensionEpoch(m.epoch) })
 	for _, m := range vm.migrations {
 		c.setMigrationInterval(m, cutovers[m.epoch])
 	}
@@ -175,7 +176,9 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 			isEarlierPause := failedAttempt != nil && gap.overlaps(failedAttempt.interval) && gap.start < m.start &&
 				gap.end <= failedAttempt.end.Add(pauseWindowExtension) && gap.epochAfter != 0 && gap.epochAfter < m.epoch
 			if gap.overlaps(window) && !isEarlierPause {
-				raiseMaximum(&result.PauseMS, convertToMilliseconds(gap.end.Sub(gap.start)))
+				if !vm.wasSuspendedDuring(gap.interval) {
+					raiseMaximum(&result.PauseMS, convertToMilliseconds(gap.end.Sub(gap.start)))
+				}
 				cutoverProbed = cutoverProbed || gap.epochBefore != 0 && gap.epochBefore < m.epoch && m.epoch <= gap.epochAfter
 			}
 		}

@@ -9,9 +9,10 @@ import (
 
 // VM states of the API.
 const (
-	stateRunning  = "running"
-	statePending  = "pending"
-	stateDiskLost = "disk_lost"
+	stateRunning   = "running"
+	statePending   = "pending"
+	stateSuspended = "suspended"
+	stateDiskLost  = "disk_lost"
 )
 
 func isBootEvent(event history.Event) bool {

@@ -29,6 +29,7 @@ type Result struct {
 	Saturations []SaturationResult `json:"saturations,omitempty"`
 
 	LiveFraction          *float64           `json:"live_fraction"`
+	MemoryKeptFraction    *float64           `json:"memory_kept_fraction"`
 	LiveFractionOf        map[string]float64 `json:"live_fraction_of"`
 	EvacuationSeconds     *float64           `json:"evacuation_seconds"`
 	EvacuationRatio       *float64           `json:"evacuation_ratio"`
@@ -161,6 +162,9 @@ type Counts struct {
 	// EvacuatedVMs counts (VM, revoked host) pairs, and LiveVMs those of them that stayed live.
 	EvacuatedVMs int `json:"evacuated_vms"`
 	LiveVMs      int `json:"live_vms"`
+	// MemoryKeptVMs also counts those that were suspended and have resumed. Suspensions covers the VMs of all hosts.
+	MemoryKeptVMs int `json:"memory_kept_vms"`
+	Suspensions   int `json:"suspensions"`
 }
 
 // EvacuationResult describes one revoked host.

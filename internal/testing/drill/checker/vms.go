@@ -31,8 +31,9 @@ type vmHistory struct {
 	migrations     []*migration // ordered by epoch after buildTimeline
 
 	// instances are ordered by epoch, and then by first reply.
-	instances []*instance
-	boots     []*boot
+	instances   []*instance
+	boots       []*boot
+	suspensions []*suspension
 	// answeredAtEnd reports whether the VM was up during the final checks.
 	answeredAtEnd bool
 	// downExcuse says why a VM that is down at the end may be down.
@@ -126,6 +127,7 @@ func appendTo[Record any](records *[]Record, record Record) { *records = append(
 // buildTimeline derives the instances, migrations and boots of a VM.
 func (c *checker) buildTimeline(vm *vmHistory, requests []history.Request) {
 	vm.buildInstances(requests)
+	c.findSuspensions(vm)
 	c.completeMigrations(vm)
 	vm.answeredAtEnd = slices.ContainsFunc(vm.verifications, func(v history.Verification) bool { return v.Final })
 	for _, current := range vm.instances {

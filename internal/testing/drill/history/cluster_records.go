@@ -21,19 +21,20 @@ type Scenario struct {
 // Expectations holds the scenario's expect section. A nil field is not checked, except
 // MaxPauseP99, which defaults to 200 ms.
 type Expectations struct {
-	MinLiveFraction      *float64           `json:"min_live_fraction,omitempty"`
-	MinLiveFractionOf    map[string]float64 `json:"min_live_fraction_of,omitempty"`
-	MaxReleaseTime       *time.Duration     `json:"max_release_time,omitempty"`
-	MaxEvacuationTime    *time.Duration     `json:"max_evacuation_time,omitempty"`
-	MaxEvacuationRatio   *float64           `json:"max_evacuation_ratio,omitempty"`
-	MaxPauseP99          *time.Duration     `json:"max_pause_p99,omitempty"`
-	MaxLatencyP99        *time.Duration     `json:"max_latency_p99,omitempty"`
-	MaxRestartTime       *time.Duration     `json:"max_restart_time,omitempty"`
-	MinRefusedPlacements *int               `json:"min_refused_placements,omitempty"`
-	MaxRefusedPlacements *int               `json:"max_refused_placements,omitempty"`
-	MaxDetectionTime     *time.Duration     `json:"max_detection_time,omitempty"`
-	MaxOutageTime        *time.Duration     `json:"max_outage_time,omitempty"`
-	MaxAvoidableRestarts *int               `json:"max_avoidable_restarts,omitempty"`
+	MinLiveFraction       *float64           `json:"min_live_fraction,omitempty"`
+	MinMemoryKeptFraction *float64           `json:"min_memory_kept_fraction,omitempty"`
+	MinLiveFractionOf     map[string]float64 `json:"min_live_fraction_of,omitempty"`
+	MaxReleaseTime        *time.Duration     `json:"max_release_time,omitempty"`
+	MaxEvacuationTime     *time.Duration     `json:"max_evacuation_time,omitempty"`
+	MaxEvacuationRatio    *float64           `json:"max_evacuation_ratio,omitempty"`
+	MaxPauseP99           *time.Duration     `json:"max_pause_p99,omitempty"`
+	MaxLatencyP99         *time.Duration     `json:"max_latency_p99,omitempty"`
+	MaxRestartTime        *time.Duration     `json:"max_restart_time,omitempty"`
+	MinRefusedPlacements  *int               `json:"min_refused_placements,omitempty"`
+	MaxRefusedPlacements  *int               `json:"max_refused_placements,omitempty"`
+	MaxDetectionTime      *time.Duration     `json:"max_detection_time,omitempty"`
+	MaxOutageTime         *time.Duration     `json:"max_outage_time,omitempty"`
+	MaxAvoidableRestarts  *int               `json:"max_avoidable_restarts,omitempty"`
 }
 
 // Names of phases.

@@ -50,6 +50,7 @@ func listMeasures(r *checker.Result) []measure {
 	control := r.ControlPlane
 	return append([]measure{
 		{"Live fraction", formatOptional("%.3f", r.LiveFraction), fmt.Sprintf("%d of %d VMs on revoked hosts", r.Counts.LiveVMs, r.Counts.EvacuatedVMs)},
+		{"Memory kept fraction", formatOptional("%.3f", r.MemoryKeptFraction), fmt.Sprintf("%d of them; %d suspensions on all hosts", r.Counts.MemoryKeptVMs, r.Counts.Suspensions)},
 		{"Evacuation time", formatOptional("%.2f s", r.EvacuationSeconds), fmt.Sprintf("worst of %d hosts", len(r.Evacuations))},
 		{"Evacuation ratio", formatOptional("%.3f", r.EvacuationRatio), "1 is a full copy at line rate"},
 		{"Release time", formatOptional("%.2f s", r.ReleaseSeconds), "until no VM, disk or group needs the host"},
@@ -85,7 +86,7 @@ func listPoolMeasures(pool *checker.HostPoolResult) []measure {
 
 // measureNames holds the measure that each key of a scenario's expect section limits.
 var measureNames = map[string]string{
-	"min_live_fraction": "Live fraction", "max_evacuation_time": "Evacuation time", "max_evacuation_ratio": "Evacuation ratio",
+	"min_live_fraction": "Live fraction", "min_memory_kept_fraction": "Memory kept fraction", "max_evacuation_time": "Evacuation time", "max_evacuation_ratio": "Evacuation ratio",
 	"max_release_time": "Release time", "max_pause_p99": "Pause p99", "max_latency_p99": "Request latency p99", "max_restart_time": "Restart time",
 	"min_refused_placements": "Refused placements", "max_refused_placements": "Refused placements",
 	"max_outage_time": "Outage time", "max_avoidable_restarts": "Outage time", "max_detection_time": "Detection time",

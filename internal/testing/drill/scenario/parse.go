@@ -319,7 +319,8 @@ func (p *parser) parseExpectations(mapping yamlfile.Value, s *Scenario) {
 		return func(v yamlfile.Value) { *field = new(p.ParseInteger(v, 0, MaxVMCount)) }
 	}
 	p.ParseMapping(mapping, yamlfile.Setters{
-		"min_live_fraction": func(v yamlfile.Value) { expect.MinLiveFraction = new(p.ParseNumber(v, fraction)) },
+		"min_live_fraction":        func(v yamlfile.Value) { expect.MinLiveFraction = new(p.ParseNumber(v, fraction)) },
+		"min_memory_kept_fraction": func(v yamlfile.Value) { expect.MinMemoryKeptFraction = new(p.ParseNumber(v, fraction)) },
 		"max_evacuation_ratio": func(v yamlfile.Value) {
 			expect.MaxEvacuationRatio = new(p.ParseNumber(v, yamlfile.NewRealQuantity(0, 1e6)))
 		},

@@ -220,19 +220,20 @@ type Event struct {
 // Expectations are the limits of the expect section. A nil limit is not checked, except that the
 // checker applies a default MaxPauseP99 to runs that have migrations.
 type Expectations struct {
-	MinLiveFraction      *float64
-	MinLiveFractionOf    map[string]float64
-	MaxReleaseTime       *time.Duration
-	MaxEvacuationTime    *time.Duration
-	MaxEvacuationRatio   *float64
-	MaxPauseP99          *time.Duration
-	MaxLatencyP99        *time.Duration
-	MaxRestartTime       *time.Duration
-	MinRefusedPlacements *int
-	MaxRefusedPlacements *int
-	MaxDetectionTime     *time.Duration
-	MaxOutageTime        *time.Duration
-	MaxAvoidableRestarts *int
+	MinLiveFraction       *float64
+	MinMemoryKeptFraction *float64
+	MinLiveFractionOf     map[string]float64
+	MaxReleaseTime        *time.Duration
+	MaxEvacuationTime     *time.Duration
+	MaxEvacuationRatio    *float64
+	MaxPauseP99           *time.Duration
+	MaxLatencyP99         *time.Duration
+	MaxRestartTime        *time.Duration
+	MinRefusedPlacements  *int
+	MaxRefusedPlacements  *int
+	MaxDetectionTime      *time.Duration
+	MaxOutageTime         *time.Duration
+	MaxAvoidableRestarts  *int
 }
 
 func newDefaultScenario(file string) *Scenario {

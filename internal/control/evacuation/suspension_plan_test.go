@@ -1,0 +1,69 @@
+package evacuation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/control/supervisor"
+	"evac/internal/memory/standby"
+)
+
+func TestPlanSuspensions(t *testing.T) {
+	const shutdownTime = 10 * time.Second
+	setSearching := func(vm *VM) {
+		vm.Running, vm.Target, vm.SearchTime, vm.Save = true, Target{}, minSearchTime, standby.SaveOption{IsPossible: true}
+	}
+	setUnplaced := func(vm *VM) { setSearching(vm); vm.IsUnplaced = true }
+	setImportant := func(vm *VM) { vm.Record.Spec.Priority = 1 }
+	for name, test := range map[string]struct {
+		timeToStop       time.Duration
+		vms              []*VM
+		expected, due    []ids.VMID
+		maySuspendOthers bool
+	}{
+		"room may still appear":         {timeToStop: time.Minute, vms: []*VM{newVM(1, 1, setUnplaced)}, expected: []ids.VMID{1}},
+		"others yield first":            {timeToStop: 20 * time.Second, vms: []*VM{newVM(1, 1, setUnplaced)}, expected: []ids.VMID{1}, maySuspendOthers: true},
+		"the shutdown would begin":      {timeToStop: shutdownTime, vms: []*VM{newVM(1, 1, setUnplaced)}, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true},
+		"a host is making room":         {timeToStop: shutdownTime, vms: []*VM{newVM(1, 1, setSearching)}, expected: []ids.VMID{1}, maySuspendOthers: true},
+		"that room comes too late":      {timeToStop: shutdownTime / 2, vms: []*VM{newVM(1, 1, setSearching)}, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true},
+		"a long transfer begins early":  {timeToStop: time.Minute, vms: []*VM{newVM(1, 25, setUnplaced)}, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true},
+		"only the higher priority fits": {timeToStop: shutdownTime, vms: []*VM{newVM(1, 6, setUnplaced), newVM(2, 7, setUnplaced, setImportant)}, expected: []ids.VMID{2}, due: []ids.VMID{2}, maySuspendOthers: true},
+		"a live move precedes":          {timeToStop: shutdownTime, vms: []*VM{newVM(1, 6, setUnplaced), newVM(2, 7)}, maySuspendOthers: true},
+		"the copy has most pages": {timeToStop: shutdownTime, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true,
+			vms: []*VM{newVM(1, 30, setUnplaced, func(vm *VM) { vm.Save.CurrentBytes = 28 * testRate })}},
+		"no holder exists": {timeToStop: shutdownTime, maySuspendOthers: true, vms: []*VM{newVM(1, 1, setUnplaced, func(vm *VM) { vm.Save.IsPossible = false })}},
+		"a holder is unlikely": {timeToStop: shutdownTime, due: []ids.VMID{1}, maySuspendOthers: true,
+			vms: []*VM{newVM(1, 1, setUnplaced, func(vm *VM) { vm.Save.IsUnlikely = true })}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			snapshot := newSnapshot(test.timeToStop+StopMargin, test.vms...)
+			planned := snapshot.planSuspensions(snapshot.buildPlan(), nil, snapshot.getFleetRates(nil), shutdownTime)
+			var expected, due []ids.VMID
+			for _, vm := range test.vms {
+				if planned.expected[vm] {
+					expected = append(expected, vm.Key.VM)
+				}
+				if slices.Contains(planned.due, vm) {
+					due = append(due, vm.Key.VM)
+				}
+			}
+			if !slices.Equal(expected, test.expected) || !slices.Equal(due, test.due) || planned.maySuspendOthers != test.maySuspendOthers {
+				t.Errorf("suspensions %v are expected and %v due, and maySuspendOthers is %t; the test has %+v", expected, due, planned.maySuspendOthers, test)
+			}
+		})
+	}
+}
+
+func TestPreemptionSuspendsNoMoreVMsThanNeeded(t *testing.T) {
+	var instances []supervisor.InstanceStatus
+	for index, sizeBytes := range []int64{1, 4, 4} {
+		instance := supervisor.InstanceStatus{Running: true}
+		instance.Key.VM, instance.Record.Spec.Priority, instance.Record.Spec.MemoryBytes = ids.VMID(index), int32(index), sizeBytes
+		instances = append(instances, instance)
+	}
+	if selected := selectPreempted(instances, 4); len(selected) != 1 || selected[0].Key.VM != 1 {
+		t.Errorf("%d VMs are selected, expected only that of priority 1", len(selected))
+	}
+}

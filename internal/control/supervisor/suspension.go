@@ -1,0 +1,165 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/lifecycle"
+	"evac/internal/format/wire"
+	"evac/internal/memory"
+	"evac/internal/memory/migration"
+	"evac/internal/memory/standby"
+)
+
+// A suspension is an outgoing migration whose target is a standby copy, so package lifecycle decides its steps, and an
+// agent that adopts the guest settles it like any other. It differs in that the source proposes the commit, and
+// forwards no packets afterwards. The resumption is a boot on verified pages; see bootGuest.
+
+// suspensionCutoverTime lengthens the progress timeout of a parked guest. An abort would not shorten its outage.
+const suspensionCutoverTime = 8 * time.Second
+
+// ErrNoHolder is the error of a suspension for which no host accepts a copy.
+var ErrNoHolder = errors.New("no host can store the VM's memory")
+
+// savedGuest is what a saved state has besides the pages, encoded with package wire.
+type savedGuest struct {
+	DeviceState      []byte       `cbor:"1,keyasint,omitempty"`
+	Network          networkState `cbor:"2,keyasint,omitzero"`
+	StartedProbeHash uint64       `cbor:"3,keyasint,omitempty"`
+}
+
+// SuspensionRequest asks for the suspension of a movable instance.
+type SuspensionRequest struct {
+	Key migration.Key
+	// ExcludedHolders do not get the saved state.
+	ExcludedHolders []ids.HostID
+	// Rank is that of a MigrationRequest, and Reason begins the message of the suspended event.
+	Rank   int
+	Reason string
+}
+
+// getSuspendableCopy returns nil unless the instance's guest may be suspended. A streamed guest has no standby copy.
+func (s *Supervisor) getSuspendableCopy(key migration.Key) *standby.Copy {
+	i, err := s.getInstance(key)
+	if err != nil {
+		return nil
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if !i.record.AllowsSuspension() || i.state.Incoming.Step != "" || i.isShuttingDownForRestartLocked() || i.ctx.Err() != nil {
+		return nil
+	}
+	return i.standbyCopy
+}
+
+// GetSaveOption returns the zero value unless the instance's guest may be suspended.
+func (s *Supervisor) GetSaveOption(key migration.Key, excludedHolders []ids.HostID) standby.SaveOption {
+	if guestCopy := s.getSuspendableCopy(key); guestCopy != nil {
+		return guestCopy.GetSaveOption(excludedHolders)
+	}
+	return standby.SaveOption{}
+}
+
+// RequestSaveOffers is standby.Copy.RequestOffers for a guest that may be suspended.
+func (s *Supervisor) RequestSaveOffers(key migration.Key, excludedHolders []ids.HostID) {
+	if guestCopy := s.getSuspendableCopy(key); guestCopy != nil {
+		guestCopy.RequestOffers(excludedHolders)
+	}
+}
+
+// SuspendInstance saves a guest on another host and ends it. It returns that host, also after a failure, unless none
+// was chosen. Its errors and ctx are those of Migrate.
+func (s *Supervisor) SuspendInstance(ctx context.Context, request SuspensionRequest) (holder ids.HostID, err error) {
+	guestCopy := s.getSuspendableCopy(request.Key)
+	if guestCopy == nil {
+		return 0, ErrBusy
+	}
+	save, err := guestCopy.BeginSave(ctx, request.ExcludedHolders)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNoHolder, err)
+	}
+	defer save.Close()
+	sender := &saveSender{Save: save, reason: request.Reason}
+	_, err = s.Migrate(ctx, MigrationRequest{Key: request.Key, Target: save.GetHolder(), Rank: request.Rank, suspension: sender})
+	return save.GetHolder().Host, err
+}
+
+// saveSender is the memorySender of a suspension. It has no post-copy, and so neither a deadline nor a relay.
+type saveSender struct {
+	*standby.Save
+	reason string
+	// outgoing is set by prepareSuspension.
+	outgoing *outgoingMigration
+}
+
+func (*saveSender) WaitUntilComplete(context.Context) error { return nil }
+func (*saveSender) SetDeadline(time.Time)                   {}
+func (*saveSender) SetAwaitingGrant(bool)                   {}
+func (*saveSender) SetRelay(ids.HostID)                     {}
+func (s *saveSender) GetPath() migration.Path               { return migration.Path{Target: s.GetHolder().Host} }
+func (s *saveSender) Close()                                { s.Save.Close() }
+
+// Finalize seals the copy, and proposes the commit in the background.
+func (s *saveSender) Finalize(ctx context.Context, deviceState []byte) error {
+	o := s.outgoing
+	guest := savedGuest{DeviceState: deviceState, Network: o.exportConnections(), StartedProbeHash: o.startedProbeHash.Load()}
+	o.completeNetworkState(&guest.Network)
+	saved, err := s.Save.Finalize(ctx, wire.Encode(guest))
+	if err != nil {
+		return err
+	}
+	o.operations.Go(func() {
+		if _, err := o.proposeUntilDecided(o.handoffCtx, o.key.VM, vmrecord.CommitSuspension(saved, s.reason)); err != nil {
+			o.cancelMigration(err)
+		} else {
+			o.dispatchEvent(lifecycle.Event{Kind: lifecycle.CommitReported, Epoch: o.targetKey.Epoch})
+		}
+	})
+	return nil
+}
+
+func (o *outgoingMigration) isSuspension() bool { return o.request.suspension != nil }
+
+// prepareSuspension follows the commit of vmrecord.BeginSuspension.
+func (o *outgoingMigration) prepareSuspension() error {
+	sender := o.request.suspension
+	if err := sender.PinCopy(o.handoffCtx, o.targetKey.Epoch); err != nil {
+		return fmt.Errorf("pin the standby copy: %w", err)
+	}
+	sender.outgoing = o
+	o.setSender(sender, sender.Close)
+	return nil
+}
+
+// loadSavedGuest fills the new guest from saved, and returns the function that continues it after the commit of
+// vmrecord.Resume. If saved is lost, it proposes the restart of the VM.
+func (i *instance) loadSavedGuest(saved vmrecord.SavedState) (resumeGuest func(context.Context) error, _ *standby.Load, err error) {
+	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.region.HoldInstalls) })
+	encoded, load, err := i.Standby.LoadSavedState(i.ctx, i.key, saved, i.region, i.getRecord().Spec.GetFailoverTimeout())
+	if errors.Is(err, standby.ErrSavedStateLost) {
+		// After a rejection the state has moved to another holder, or the epoch has ended.
+		_, _ = i.proposeUntilDecided(i.ctx, i.key.VM, vmrecord.DiscardSavedState(saved, vmrecord.CauseSavedStateLost, err.Error()))
+		return nil, nil, &stopReason{message: err.Error()}
+	} else if err != nil {
+		if i.ctx.Err() == nil {
+			i.Ledger.RecordStartFailure(i.key.VM)
+		}
+		return nil, nil, fmt.Errorf("load the saved state: %w", err)
+	}
+	guest, err := wire.Decode[savedGuest](encoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode the saved state: %w", err)
+	}
+	i.region.SetMissing(memory.NewBitmap(i.region.GetPageCount()))
+	i.importNetworkState(guest.Network)
+	i.startedProbeHash.Store(guest.StartedProbeHash)
+	err = i.runStartStep(i.ctx, func(ctx context.Context) error { return i.guest.Load(ctx, guest.DeviceState) })
+	return func(ctx context.Context) error {
+		i.region.Activate()
+		return i.guest.Resume(ctx, guest.DeviceState)
+	}, load, err
+}

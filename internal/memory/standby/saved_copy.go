@@ -1,0 +1,253 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// This file is the holder's side of a suspension. A copy is pinned from the start of a save until ReleaseSavedCopy, and is
+// no cache meanwhile: it has no lease, its file alone counts, and only the streams of that save can write it. The
+// manifest seals it, after which nothing can.
+
+var (
+	// ErrSavedStateLost is positive evidence that a copy can never supply its saved state.
+	ErrSavedStateLost = wire.NewError("standby.saved_state_lost", "the saved state is lost")
+	errOtherWriter    = errors.New("the copy is pinned for another writer, or is sealed")
+)
+
+type sealRequest struct {
+	Copy     vmrecord.SavedCopy `cbor:"1,keyasint,omitzero"`
+	Manifest []byte             `cbor:"2,keyasint,omitempty"`
+}
+
+var (
+	pinMethod      = transport.Method[vmrecord.SavedCopy, struct{}]{Name: "standby.pin", Class: linksched.ClassControl}
+	sealMethod     = transport.Method[sealRequest, struct{}]{Name: "standby.seal", Class: linksched.ClassControl}
+	checkMethod    = transport.Method[vmrecord.SavedCopy, struct{}]{Name: "standby.check-saved", Class: linksched.ClassControl}
+	manifestMethod = transport.Method[vmrecord.SavedCopy, []byte]{Name: "standby.manifest", Class: linksched.ClassControl}
+)
+
+// pin is zero for a copy that is a cache.
+type pin struct {
+	saved vmrecord.SavedCopy
+	// manifest is nil until the copy is sealed.
+	manifest []byte
+	// undoKeep is nil unless the next agent would restore the copy.
+	undoKeep func() error
+}
+
+func (p pin) isSet() bool { return p.saved.Epoch != 0 }
+
+// admitsWriter takes zero for the uploads of a refresh.
+func (p pin) admitsWriter(writer vmrecord.SavedCopy) bool {
+	return p.saved == writer && p.manifest == nil
+}
+
+func (s *pageStore) getPin() pin {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.pin
+}
+
+// replacePin calls getNext while the file is not being written. It changes nothing if that fails.
+func (s *pageStore) replacePin(getNext func(current pin) (pin, error)) error {
+	s.fileMu.Lock()
+	defer s.fileMu.Unlock()
+	next, err := getNext(s.pin)
+	if err != nil {
+		return err
+	}
+	if s.pin.undoKeep != nil {
+		err = s.pin.undoKeep()
+	}
+	if err != nil { // The next agent might restore the file, and then reuse the keystream of a later write.
+		s.file.isDropped.Store(true)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pin = next
+	return err
+}
+
+func getLocation(saved vmrecord.SavedCopy) location {
+	return location{Holder: saved.Holder, ID: copyID(saved.CopyID)}
+}
+
+// handlePin replaces the pin of an earlier suspension. The later epoch proves that this one has aborted or was resumed.
+func (m *Manager) handlePin(_ context.Context, _ ids.HostID, saved vmrecord.SavedCopy) (struct{}, error) {
+	held, err := m.getHeldCopy(getLocation(saved).ID)
+	if err != nil {
+		return struct{}{}, err
+	}
+	err = held.replacePin(func(current pin) (pin, error) {
+		if saved.Epoch <= current.saved.Epoch {
+			return current, errOtherWriter
+		}
+		return pin{saved: saved}, nil
+	})
+	// A host that is not leaving at this point lists the pin before its release.
+	if m.pinsChanged.Notify(); err == nil && m.isHostLeaving() {
+		err = errors.New("the host is leaving")
+	}
+	return struct{}{}, err
+}
+
+func (m *Manager) handleSeal(_ context.Context, _ ids.HostID, request sealRequest) (struct{}, error) {
+	held, err := m.getHeldCopy(getLocation(request.Copy).ID)
+	if err != nil {
+		return struct{}{}, err
+	}
+	if err := held.replacePin(func(current pin) (sealed pin, err error) {
+		if sealed = (pin{saved: request.Copy, manifest: request.Manifest}); !current.admitsWriter(request.Copy) || held.file.isDropped.Load() {
+			return current, errOtherWriter
+		}
+		if m.config.Keeper != nil {
+			if sealed.undoKeep, err = m.keepCopy(held, sealed); err != nil {
+				m.config.Logger.Warn("a saved state will not survive a restart of the agent", "vm", held.Name, "error", err)
+			}
+		}
+		return sealed, nil
+	}); err != nil {
+		return struct{}{}, err
+	}
+	held.evictMemory()
+	_, _, err = m.getSealedCopy(request.Copy)
+	return struct{}{}, err
+}
+
+// getSealedCopy returns the copy and its manifest, or ErrSavedStateLost.
+func (m *Manager) getSealedCopy(saved vmrecord.SavedCopy) (*heldCopy, []byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if held := m.held[getLocation(saved).ID]; held != nil {
+		if current := held.getPin(); current.saved == saved && current.manifest != nil {
+			return held, current.manifest, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("%w: its host no longer has it", ErrSavedStateLost)
+}
+
+func (m *Manager) handleManifest(_ context.Context, _ ids.HostID, saved vmrecord.SavedCopy) ([]byte, error) {
+	_, encoded, err := m.getSealedCopy(saved)
+	return encoded, err
+}
+
+func (m *Manager) handleCheck(_ context.Context, _ ids.HostID, saved vmrecord.SavedCopy) (struct{}, error) {
+	_, _, err := m.getSealedCopy(saved)
+	return struct{}{}, err
+}
+
+// CheckSavedCopy asks the holder of a committed saved state. Only ErrSavedStateLost is final.
+func CheckSavedCopy(ctx context.Context, t *transport.Transport, saved vmrecord.SavedCopy) error {
+	ctx, cancel := context.WithTimeout(ctx, checkInterval)
+	defer cancel()
+	_, err := checkMethod.Call(ctx, t, saved.Holder, saved)
+	return err
+}
+
+// serveSavedPages handles a message of a save, whose pages neither wait for migrations nor enter memory.
+func (s *uploadServer) serveSavedPages(kind messageKind, pages selection, payload, buffer []byte) (err error) {
+	s.writeSlots <- struct{}{}
+	if kind == kindVerify {
+		pages, err = s.held.selectMatchingPages(verification{pages, payload}, s.codec.Seed, buffer)
+	} else if payload, err = s.stream.decompressContents(pages, payload); err == nil {
+		err = s.held.storeInFile(s.writer, pages, payload, blockImage{buffer: buffer})
+	}
+	if <-s.writeSlots; err != nil || kind != kindVerify {
+		return err
+	}
+	return s.stream.sendMessage(pages, nil)
+}
+
+// selectMatchingPages writes the block of request back, and returns the pages whose versions in the file have its hashes.
+func (s *pageStore) selectMatchingPages(request verification, seed uint64, buffer []byte) (selection, error) {
+	if len(request.hashes) != request.countPages()*hashBytes {
+		return selection{}, fmt.Errorf("block %d has %d bytes of hashes for %d pages", request.block, len(request.hashes), request.countPages())
+	}
+	scratch := acquireBlockBuffer()
+	defer scratch.Release()
+	if _, err := s.saveBlock(request.block, scratch.Bytes, buffer); err != nil {
+		return selection{}, err
+	}
+	contents, err := s.file.readPages(request.selection, buffer)
+	if err != nil {
+		return selection{}, err
+	}
+	return selectVerifiedPages(request, contents, seed), nil
+}
+
+// PinnedCopy is a copy on this host that the record of its VM may name.
+type PinnedCopy struct {
+	VM   ids.VMID
+	Name string
+	Copy vmrecord.SavedCopy
+}
+
+// ListPinnedCopies returns them in no particular order.
+func (m *Manager) ListPinnedCopies() (pinned []PinnedCopy) {
+	for _, held := range m.listByShare() {
+		if current := held.getPin(); current.isSet() {
+			pinned = append(pinned, PinnedCopy{VM: held.VM, Name: held.Name, Copy: current.saved})
+		}
+	}
+	return pinned
+}
+
+// GetPinSignal returns a signal, for one reader, that follows each new pin and each call of SetLeaving.
+func (m *Manager) GetPinSignal() workqueue.Signal { return m.pinsChanged }
+
+// ReleaseSavedCopy makes a copy a cache again, with a new lease. It requires a false vmrecord.Record.MayNeedCopy.
+func (m *Manager) ReleaseSavedCopy(saved vmrecord.SavedCopy) {
+	held, err := m.getHeldCopy(getLocation(saved).ID)
+	if err != nil {
+		return
+	}
+	m.mu.Lock()
+	held.renewTime = time.Now()
+	m.mu.Unlock()
+	if err := held.replacePin(func(current pin) (pin, error) {
+		if current.saved != saved {
+			return current, errOtherWriter
+		}
+		return pin{}, nil
+	}); err != nil {
+		m.dropCopy(held.ID, err.Error()) // That spares a later pin.
+	}
+}
+
+// CopySavedState gives a state that this host holds to another one, and returns the value for vmrecord.MoveSavedState.
+func (m *Manager) CopySavedState(ctx context.Context, state vmrecord.SavedState) (vmrecord.SavedState, error) {
+	held, encoded, err := m.getSealedCopy(state.Copy)
+	if err != nil {
+		return state, err
+	}
+	_, pages, err := decodeManifest(encoded, state, held.PageCount)
+	if err != nil {
+		return state, err
+	}
+	created, err := m.createCopy(ctx, copyRequest{VM: held.VM, Name: held.Name, PageCount: held.PageCount}, holderConstraints{acceptsAnyZone: true})
+	if err != nil {
+		return state, err
+	}
+	upload := m.newSavedUpload(created, held.PageCount)
+	upload.SetRank(moveRank)
+	if err := upload.pinCopy(ctx, state.Copy.Epoch, state.Copy.MoveCount+1); err != nil {
+		return state, err
+	}
+	if err := upload.sendPages(ctx, pages, func(_ context.Context, pages selection, buffer []byte) (contents, _ []byte, err error) {
+		contents, err = held.file.readPages(pages, buffer)
+		return contents, nil, err
+	}); err != nil {
+		return state, err
+	}
+	return upload.sealCopy(ctx, encoded)
+}
