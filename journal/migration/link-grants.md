@@ -54,3 +54,8 @@ were stale, the load took over 15 s, and the pre-copy had not ended 2 s later. T
 
 `TestTargetOrdersSourcesOnlyIfThatSavesAVM`, `TestTargetSavesEveryVMIfAnyOrderDoes`, `TestReceiverOrdersSendersByGrantRankUntilThatExpires`,
 `TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` and `TestVMThatMovesToALeavingHostKeepsTheCapacityForItsOnwardMove`.
+
+## A VM with little slack lost its claim
+
+`TestPriorityThatWaitsBehindOtherVMsClaimsTheTargetsLink` failed on 7 of 44 schedules. Its VM has about 0.3 s of slack, and one prediction of lateness gave the link to a lower priority for good.
+The source marked the VM as blocking although every VM that fits preceded it, and the target ordered the leases outside a plan by their arrival instead of their priority. With both corrected, 30 of 30 schedules pass.

@@ -90,7 +90,7 @@ func grantClaims(claims map[ids.VMID]receivedClaim, now time.Time, link *linksch
 	return grantLink(listInboundTransfers(claims, now), computeBestRate(link.GetBudget(linksched.Ingress)))
 }
 
-// listInboundTransfers returns the latest plan of each source, and then its leases that this plan omits.
+// listInboundTransfers returns the latest plan of each source, and then its leases that this plan omits, by priority.
 func listInboundTransfers(claimsByVM map[ids.VMID]receivedClaim, now time.Time) (transfers []inboundTransfer) {
 	claims := slices.DeleteFunc(slices.Collect(maps.Values(claimsByVM)), func(claim receivedClaim) bool {
 		return now.Sub(claim.requestTime) > linksched.LeaseLifetime
@@ -100,20 +100,20 @@ func listInboundTransfers(claimsByVM map[ids.VMID]receivedClaim, now time.Time) 
 	})
 	latestClaims, sourceRates, hasLoad := map[ids.HostID]receivedClaim{}, map[ids.HostID]float64{}, map[ids.HostID]bool{}
 	for _, claim := range claims {
+		if _, isKnown := latestClaims[claim.source]; !isKnown {
+			latestClaims[claim.source] = claim
+		}
 		// Holders add their rates to the source's.
 		hasLoad[claim.source] = hasLoad[claim.source] || claim.lease.HasLoad
 		if sourceRates[claim.source] = max(sourceRates[claim.source], float64(claim.lease.MaxRate)); hasLoad[claim.source] {
 			sourceRates[claim.source] = 0
 		}
 	}
+	slices.SortStableFunc(claims, func(a, b receivedClaim) int { return cmp.Compare(b.Priority, a.Priority) })
 	isListed := map[ids.VMID]bool{}
 	for _, claim := range claims {
-		planned := []plannedTransfer{{VM: claim.lease.VM, Priority: claim.Priority, Bytes: claim.lease.Bytes}}
-		if _, hasPlan := latestClaims[claim.source]; !hasPlan {
-			latestClaims[claim.source], planned = claim, slices.Concat(claim.Plan, planned)
-		}
 		latest := latestClaims[claim.source]
-		for _, transfer := range planned {
+		for _, transfer := range slices.Concat(latest.Plan, []plannedTransfer{{VM: claim.lease.VM, Priority: claim.Priority, Bytes: claim.lease.Bytes}}) {
 			if !isListed[transfer.VM] {
 				isListed[transfer.VM] = true
 				transfers = append(transfers, inboundTransfer{

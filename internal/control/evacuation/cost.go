@@ -95,16 +95,16 @@ func (s *Snapshot) buildPlan() Plan {
 	return BuildPlan(transfers, s.getBestRate(), s.TimeToDeadline)
 }
 
-// markBlockingVMs marks the late VMs that plan would let take a target's link from a VM that fits, and reports
+// markBlockingVMs marks the late VMs that plan would let take a target's link from a later VM that fits, and reports
 // whether there are any. A VM counts only after a pre-copy has measured it, and before its cutover.
 func (p Plan) markBlockingVMs(lateVMs map[*VM]bool) (hasMarked bool) {
-	for _, transfer := range p.Saved {
+	for index, transfer := range p.Saved {
 		vm := transfer.state
 		isMeasured := vm.PreemptedBytes > 0
 		if vm.Outgoing != nil {
 			isMeasured = vm.Outgoing.Phase == supervisor.PhasePrecopy || isMeasured && vm.Outgoing.Phase == supervisor.PhasePreparing
 		}
-		vm.IsBlocking = lateVMs[vm] && isMeasured && vm.Target.Host != 0 && slices.ContainsFunc(p.Saved, func(other Transfer) bool {
+		vm.IsBlocking = lateVMs[vm] && isMeasured && vm.Target.Host != 0 && slices.ContainsFunc(p.Saved[index+1:], func(other Transfer) bool {
 			return !lateVMs[other.state] && other.state.Target.Host == vm.Target.Host && (other.state.isWaiting() || other.state.isTransferring())
 		})
 		hasMarked = hasMarked || vm.IsBlocking
