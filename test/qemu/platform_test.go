@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -55,4 +56,13 @@ func TestGuestGetsItsCPUsAndUserDataAtARestart(t *testing.T) {
 			t.Fatalf("host is %v, expected 2 used CPUs under tcg", host)
 		}
 	})
+}
+
+func TestDoctorMovesAGuest(t *testing.T) {
+	t.Parallel()
+	// Other checks depend on the machine, so the exit status does too.
+	output, _ := exec.CommandContext(t.Context(), sandboxtest.GetBinaryPath("evac"), "doctor", "--migration-test", "--data-dir", t.TempDir()).CombinedOutput()
+	if !regexp.MustCompile(`(?m)^ok +migration `).Match(output) {
+		t.Errorf("the check of a migration has not passed:\n%s", output)
+	}
 }

@@ -53,6 +53,8 @@ type Config struct {
 	DataDirectory, GuestPath string
 	QEMU                     qemu.Settings
 	RequiresQEMU             bool
+	// TestsMigration boots a QEMU guest and moves it. It applies to RoleAgent.
+	TestsMigration bool
 }
 
 // RunChecks leaves nothing behind.
@@ -70,6 +72,9 @@ func RunChecks(config Config) []Result {
 	}
 	if config.Role == RoleAgent {
 		results = append(results, checkQEMU(config)...)
+		if config.TestsMigration {
+			results = append(results, checkMigration(config.QEMU))
+		}
 	} else {
 		results = append(results, checkNetworkCapability(), checkSysctl(sysctls, "net.ipv4.ip_forward", 1, StatusWarn, "the gateway will enable it, and is not ready if it cannot"))
 	}

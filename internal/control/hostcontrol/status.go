@@ -67,7 +67,9 @@ type Status struct {
 	VMsAtExpectedRisk []string           `cbor:"95,keyasint,omitempty"`
 	AnnouncedMoves    []string           `cbor:"96,keyasint,omitempty"`
 	Checkpoints       checkpointer.Usage `cbor:"185,keyasint,omitzero"`
-	UnreadyGuests     []UnreadyGuest     `cbor:"450,keyasint,omitempty"`
+	// IsInCloud is Config.HasNoticeSource.
+	IsInCloud     bool           `cbor:"455,keyasint,omitempty"`
+	UnreadyGuests []UnreadyGuest `cbor:"450,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	// SuspendableVMs is that of evacuation.Forecast. SavedStates holds the VMs whose saved states the host has or receives.
@@ -199,7 +201,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 		status.VMsAtExpectedRisk = c.Evacuator.ForecastExpectedNotice(instances).VMsAtRisk
 	}
 	status.DamagedExtentCount, status.Admissions = usage.DamagedExtents, c.Transport.ListAdmissions()
-	status.Checkpoints = c.Disks.GetCheckpointUsage()
+	status.Checkpoints, status.IsInCloud = c.Disks.GetCheckpointUsage(), c.HasNoticeSource
 	if failure := c.GetBackupFailure(); failure.Err != nil && time.Since(failure.Since) > status.Checkpoints.FailureDuration {
 		status.Checkpoints.FailureDuration, status.Checkpoints.Failure = time.Since(failure.Since), failure.Err.Error()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/network/transport"
 	"evac/internal/operator/clusterstate"
@@ -122,6 +123,9 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 		} else {
 			f.addProblem(KindProbeNotPassed, SubjectVM, guest.VM, "%s", guest.UnpassedProbe)
 		}
+	}
+	if cpu := status.Load.Memory.CPU; status.IsInCloud && cpu.UsedCount > 0 && cpu.Host != nil && cpu.Host.Platform.Accelerator == vmrecord.AcceleratorTCG {
+		f.addProblem(KindGuestsEmulated, SubjectHost, name, "this cloud host runs its QEMU guests by software emulation, which is many times slower than the instance")
 	}
 	if atRisk := status.VMsAtExpectedRisk; len(atRisk) > 0 {
 		f.addProblem(KindNoticeTooShort, SubjectHost, name, "a notice of %v would restart %s", host.Member.ExpectedNotice, strings.Join(slices.Sorted(slices.Values(atRisk)), ", "))

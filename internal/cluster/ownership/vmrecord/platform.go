@@ -9,6 +9,9 @@ import (
 // DefaultCPUModel is the oldest one that current distributions run on, with hardware AES.
 const DefaultCPUModel = "x86-64-v2-aes"
 
+// AcceleratorTCG is the Platform.Accelerator of software emulation.
+const AcceleratorTCG = "tcg"
+
 // tscToleranceDivisor gives the 250 ppm by which KVM lets a guest's TSC frequency differ from the host's.
 const tscToleranceDivisor = 4000
 

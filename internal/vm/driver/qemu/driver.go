@@ -86,7 +86,7 @@ const (
 // The accelerators.
 const (
 	// AcceleratorTCG is software emulation.
-	AcceleratorTCG = "tcg"
+	AcceleratorTCG = vmrecord.AcceleratorTCG
 	// AcceleratorKVM runs guests at native speed. It is not the default because it has never been
 	// run with this driver; see journal/guests/qemu-driver.md.
 	AcceleratorKVM = "kvm"
