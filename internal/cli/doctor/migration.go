@@ -72,7 +72,7 @@ func startTestMachine(ctx context.Context, settings qemu.Settings, isMigrationTa
 	}
 	guest, err := qemu.New(settings).Start(ctx, driver.Config{
 		Name: "doctor", Address: netip.MustParseAddr("192.0.2.1"), Memory: region.GetFile(), MemoryBytes: testMemoryBytes,
-		Disk: testDisk{}, DiskBytes: testDiskBytes, SendPackets: func([][]byte) {}, IsMigrationTarget: isMigrationTarget,
+		Disk: testDisk{}, DiskBytes: testDiskBytes, SendPackets: func([][]byte) func() { return nil }, IsMigrationTarget: isMigrationTarget,
 	})
 	if err != nil {
 		return nil, errors.Join(err, region.Close())
