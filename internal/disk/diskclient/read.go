@@ -33,7 +33,7 @@ const (
 type Range struct{ Offset, Length int64 }
 
 // ReadAt fills data with the last committed value of each block, or with zeros if there is none. It returns
-// diskprotocol.ErrCorrupt if every replica answers and none can supply a block. Otherwise it waits for one.
+// diskprotocol.ErrCorrupt if no replica can supply a block, and each has answered or has long failed. Otherwise it waits.
 func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 	if err := d.validateRange(offset, int64(len(data))); err != nil {
 		return err
@@ -57,14 +57,16 @@ func (d *Device) readChunk(ctx context.Context, data []byte, first int64) error 
 	isServed := make([]bool, len(data)/blockSize)
 	request := diskprotocol.ReadRequest{Disk: d.disk, First: first, Count: int64(len(isServed)), BranchID: d.getRecord().GetBranchID()}
 	for timeout, denialTime := minReadTimeout, time.Now(); ; timeout = min(2*timeout, maxReadTimeout) {
-		hosts, answerCount, isCorrupt := d.listReadHosts(), 0, make([]bool, len(isServed))
+		hosts, isCorrupt := d.listReadHosts(), make([]bool, len(isServed))
+		var silentHosts []ids.HostID
+		request.FailedHosts = slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool { return !d.client.node.Hosts.GetState(host).IsFailed() })
 		for _, host := range hosts {
 			request.Committed = d.getProgress().Final
 			blocks, err := d.fetchBlocks(ctx, host, request, timeout)
 			if err != nil {
+				silentHosts = append(silentHosts, host)
 				continue
 			}
-			answerCount++
 			for position, block := range blocks {
 				if isCorrupt[position] = isCorrupt[position] || block.Corrupt; block.IsIntact() && !isServed[position] {
 					destination := data[position*blockSize:][:blockSize]
@@ -85,12 +87,27 @@ func (d *Device) readChunk(ctx context.Context, data []byte, first int64) error 
 			return err
 		}
 		position := slices.Index(isServed, false)
-		if answerCount < len(hosts) || !slices.Equal(slices.Sorted(slices.Values(hosts)), slices.Sorted(slices.Values(d.getRecord().ListHosts()))) {
+		mayHaveBlock := func(host ids.HostID) bool {
+			return !slices.Contains(hosts, host) || slices.Contains(silentHosts, host) && !slices.Contains(request.FailedHosts, host)
+		}
+		if slices.ContainsFunc(d.getRecord().ListHosts(), mayHaveBlock) || len(request.FailedHosts) > 0 && !d.lacksOnlySingleBlocks(ctx) {
 			denialTime = time.Now()
-		} else if isCorrupt[position] || time.Since(denialTime) >= unprovenBlockTimeout {
+		} else if isCorrupt[position] && len(request.FailedHosts) == 0 || time.Since(denialTime) >= unprovenBlockTimeout {
 			return fmt.Errorf("disk %s: block %d on hosts %v: %w", d.disk, first+int64(position), hosts, diskprotocol.ErrCorrupt)
 		}
 	}
+}
+
+// lacksOnlySingleBlocks reports whether a replica that answers has all but a few damaged blocks. The disk is then never reported
+// lost, so only an error ends their reads.
+func (d *Device) lacksOnlySingleBlocks(ctx context.Context) bool {
+	statuses, _ := d.client.node.PollReplicas(ctx, d.getRecord(), diskprotocol.StatusRequest{Disk: d.disk}, nil)
+	for _, status := range statuses {
+		if status.HoleCount == 0 || status.HasOnlyShortHoles {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Device) waitForReadRetry(ctx context.Context) error {

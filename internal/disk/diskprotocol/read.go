@@ -23,6 +23,8 @@ type ReadRequest struct {
 	Count     int64            `cbor:"4,keyasint,omitempty"`
 	// MustFill makes the replica merge the extents of these blocks with the other copies first.
 	MustFill bool `cbor:"5,keyasint,omitempty"`
+	// FailedHosts are no sources for MustFill.
+	FailedHosts []ids.HostID `cbor:"60,keyasint,omitempty"`
 	// BranchID is as in StatusRequest.
 	BranchID uint64 `cbor:"30,keyasint,omitempty"`
 }

@@ -66,6 +66,9 @@ type scenarioRun struct {
 	pins     map[string]pinnedState
 	// disk is the subject of the commands.
 	disk *scenarioDisk
+	// result and checkResult belong to the last request that a command has begun.
+	result      chan error
+	checkResult func()
 	// reporter receives the failure of a command.
 	reporter testing.TB
 }

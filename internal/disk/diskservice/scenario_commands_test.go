@@ -19,6 +19,7 @@ import (
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 
 // runCommand runs the commands of every kind. Each function returns false for a name that it does not know.
 func (r *scenarioRun) runCommand(name string, arguments []string) {
-	for _, run := range []func(string, []string) bool{r.runClusterCommand, r.runDiskCommand, r.runStoreCommand, r.runSnapshotCommand, r.runRecoveryCommand, r.runHostCommand} {
+	for _, run := range []func(string, []string) bool{r.runClusterCommand, r.runDiskCommand, r.runStoreCommand, r.runSnapshotCommand, r.runRequestCommand, r.runRecoveryCommand, r.runHostCommand} {
 		if run(name, arguments) {
 			return
 		}
@@ -92,6 +93,16 @@ func (r *scenarioRun) runClusterCommand(name string, arguments []string) bool {
 				r.runCommand("cut", append([]string{voter.name}, arguments...))
 			}
 		}
+	case "occupy-uplink": // HOST; a migration takes it for a minute
+		ctx, flow := r.newContext(time.Minute), r.hosts[arguments[0]].config.Transport.GetScheduler().NewFlow(linksched.Egress, 0, linksched.ClassMigration)
+		go func() {
+			for ctx.Err() == nil {
+				select {
+				case <-flow.RequestBytes(flow.GetLimits().QuantumBytes):
+				case <-ctx.Done():
+				}
+			}
+		}()
 	case "latency": // MIN MAX
 		r.network.SetLatency(r.parseDuration(arguments[0]), r.parseDuration(arguments[1]))
 	case "heal":
@@ -305,6 +316,21 @@ func (r *scenarioRun) checkCondition(name string, arguments []string) error {
 		return r.checkCheckpoint(pinnedState{r.readRecord().Checkpoints.Latest, *r.disk})
 	case "pinned": // ID
 		return r.checkCheckpoint(r.pins[arguments[0]])
+	case "collected": // the store has only the latest checkpoint
+		reader, err := r.openCheckpoint(r.readRecord().Checkpoints.Latest)
+		if objects := r.bucket.ListObjects(); err == nil && len(objects) != 2+len(reader.Manifest.Objects) {
+			err = fmt.Errorf("the store has %v, expected two manifests and %d other objects", objects, len(reader.Manifest.Objects))
+		}
+		return err
+	case "staying-members": // COUNT; so many members of the log have no notice
+		members := slices.DeleteFunc(slices.Clone(r.readRecord().Log.Members), func(member diskrecord.Member) bool {
+			listed, _ := r.getObserver().config.Members.GetMember(member.Host)
+			return listed.Leaving
+		})
+		if int64(len(members)) < r.parseNumber(arguments[0]) {
+			return fmt.Errorf("only the members %v stay", members)
+		}
+		return nil
 	case "lost", "available":
 		if r.readRecord().Lost != (name == "lost") {
 			return fmt.Errorf("the disk is not %s", name)
@@ -332,6 +358,7 @@ func (r *scenarioRun) checkCondition(name string, arguments []string) error {
 		record := r.readRecord()
 		isTrue, isKnown := map[string]bool{
 			"listed": record.HasReplica(host.id), "member": record.Log.HasMember(host.id), "nonmember": !record.Log.HasMember(host.id),
+			"omitted":  !record.HasReplica(host.id) && !slices.Contains(record.FormerHosts, host.id),
 			"complete": slices.Contains(record.ListCompleteHosts(), host.id),
 		}[name]
 		if !isKnown {

@@ -99,11 +99,18 @@ func (r *scenarioRun) changeBlocks(device attachment, blocks string, isDiscard b
 
 // readBlocks fails the test for a wrong value. A successful read also decides the unacknowledged changes of earlier attachments.
 func (r *scenarioRun) readBlocks(device attachment, first, end int64, timeout time.Duration) error {
-	d, data := r.disk, make([]byte, (end-first)*blockSize)
-	if err := device.ReadAt(r.newContext(timeout), data, first*blockSize); err != nil {
-		return err
+	data := make([]byte, (end-first)*blockSize)
+	err := device.ReadAt(r.newContext(timeout), data, first*blockSize)
+	if err == nil {
+		r.checkValues(device, first, data)
 	}
-	for index := first; index < end; index++ {
+	return err
+}
+
+// checkValues takes the result of a read from block first on.
+func (r *scenarioRun) checkValues(device attachment, first int64, data []byte) {
+	d := r.disk
+	for index := first; index < first+int64(len(data)/blockSize); index++ {
 		block := data[(index-first)*blockSize:][:blockSize]
 		position := d.findChange(index, block)
 		if position < 0 {
@@ -112,7 +119,6 @@ func (r *scenarioRun) readBlocks(device attachment, first, end int64, timeout ti
 		later := slices.DeleteFunc(slices.Clone(d.blocks[index][position+1:]), func(c change) bool { return c.epoch < device.epoch })
 		d.blocks[index] = append([]change{d.blocks[index][position]}, later...)
 	}
-	return nil
 }
 
 func (r *scenarioRun) readRecord() diskrecord.Record {

@@ -24,6 +24,8 @@ func (r *scenarioRun) runRecoveryCommand(name string, arguments []string) bool {
 		r.requireSuccess(r.recoverDisk(arguments))
 	case "failed-recover":
 		r.requireFailure(r.recoverDisk(arguments))
+	case "damaged-recover": // SOURCE
+		r.requireError(r.recoverDisk(arguments), objectstore.ErrDamaged)
 	case "try-recover":
 		r.logger.Info("the recovery has ended", "error", r.recoverDisk(arguments))
 	case "delete-fork": // HOST

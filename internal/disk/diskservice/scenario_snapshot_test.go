@@ -7,9 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
 )
 
 // pinnedState is a checkpoint with the values that it must have.
@@ -22,6 +27,15 @@ func (r *scenarioRun) runSnapshotCommand(name string, arguments []string) bool {
 	switch name {
 	case "pin": // ID
 		r.pins[arguments[0]] = pinnedState{r.pinCheckpoint(arguments[0]), r.disk.copyValues()}
+	case "unpin": // ID
+		r.requireSuccess(r.getObserver().service.UnpinCheckpoint(r.newContext(requestTimeout), r.disk.id, arguments[0]))
+	case "corrupt-pin":
+		_, err := r.getObserver().service.PinCheckpoint(r.newContext(requestTimeout), r.disk.id, "corrupt")
+		r.requireError(err, diskrecord.ErrCorruptCheckpoint)
+	case "remove-lineages": // the manifests become those of format version 2
+		r.removeManifestLineages()
+	case "continue-after-foreign-checkpoint":
+		r.continueAfterForeignCheckpoint()
 	case "pin-during-writes": // ID
 		r.pinDuringWrites(arguments[0])
 	case "clone": // DISK PIN_ID HOST...; the clone has twice the size
@@ -81,7 +95,9 @@ func (r *scenarioRun) pinDuringWrites(id string) {
 		expected.lastValue++
 		expected.blocks[index] = []change{{value: expected.lastValue}}
 		if position+1 >= minCount && expected.findChange(int64(index), data[index*blockSize:][:blockSize]) >= 0 && expected.checkImage(data) == nil {
-			r.pins[id] = pinnedState{pinned, expected}
+			if r.pins[id] = (pinnedState{pinned, expected}); position == len(indexes)-1 {
+				r.failf("no write has followed the pinned write %d", position)
+			}
 			return
 		}
 	}
@@ -119,4 +135,44 @@ func (d *scenarioDisk) checkImage(data []byte) error {
 		}
 	}
 	return nil
+}
+
+func (r *scenarioRun) removeManifestLineages() {
+	store := r.bucket.OpenStore(nil)
+	names, err := checkpoint.ListNames(r.Context(), store, checkpoint.GetDiskPrefix(r.disk.id))
+	r.requireSuccess(err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !checkpoint.IsManifestName(name) }) {
+		data, err := store.Get(r.Context(), name, testPriority)
+		r.requireSuccess(err)
+		encoded, err := snappy.Decode(nil, data[1:])
+		r.requireSuccess(err)
+		manifest, err := wire.Decode[checkpoint.Manifest](encoded)
+		r.requireSuccess(err)
+		manifest.Lineage = replicastore.Lineage{}
+		r.requireSuccess(store.Put(r.Context(), name, append(data[:1], snappy.Encode(nil, wire.Encode(manifest))...), testPriority))
+	}
+}
+
+// continueAfterForeignCheckpoint stores the manifest of a later recovery whose host's clock is ahead. An upload must then fail
+// until an operator accepts the record, and that manifest must outlast the collections.
+func (r *scenarioRun) continueAfterForeignCheckpoint() {
+	service, store, ctx := r.getObserver().service, r.bucket.OpenStore(nil), r.newContext(time.Hour)
+	reader, err := r.openCheckpoint(r.pins["common"].checkpoint)
+	r.requireSuccess(err)
+	writer := checkpoint.NewWriter(ctx, checkpoint.Destination{
+		Store: store, Prefix: checkpoint.GetDiskPrefix(r.disk.id), Version: uint64(time.Now().Add(time.Hour).UnixNano()), Priority: testPriority,
+	})
+	defer writer.Abort()
+	foreignName, err := writer.PutManifest(reader.Manifest)
+	r.requireSuccess(err)
+	r.runScript("write 6")
+	_, err = service.UploadCheckpoint(ctx, r.disk.id)
+	r.requireError(err, checkpointer.ErrOutdatedRecord)
+	r.requireSuccess(service.ResumeDisk(ctx, r.disk.id, true))
+	if later := r.pinCheckpoint("later"); later.Version <= checkpoint.GetVersion(foreignName) {
+		r.failf("checkpoint %s precedes the foreign %s", later.Manifest, foreignName)
+	}
+	time.Sleep(3 * checkpointer.MinSweepInterval)
+	_, err = checkpoint.LoadManifest(ctx, store, foreignName, testPriority)
+	r.requireSuccess(err)
 }

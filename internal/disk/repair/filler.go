@@ -120,7 +120,7 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 }
 
 // FillBlocks merges the extents of count blocks from first on with the other replicas and the checkpoint, for a reader at commitPoint. It takes no slot.
-func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, commitPoint diskrecord.Stamp, first, count int64) error {
+func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, commitPoint diskrecord.Stamp, first, count int64, skippedHosts ...ids.HostID) error {
 	const extentBlockCount = replicastore.ExtentBlockCount
 	node, firstExtent, endExtent := f.receiver.node, first/extentBlockCount, (first+count+extentBlockCount-1)/extentBlockCount
 	if err := target.Commit(ctx, commitPoint); err != nil {
@@ -134,7 +134,7 @@ func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, comm
 	record := f.getRecord()
 	sources := []source{f.newCheckpointSource(getCheckpointed(record), objectstore.FixedPriority(linksched.ClassGuestIO))}
 	for _, host := range record.ListHosts() {
-		if host != node.Transport.GetHost() {
+		if host != node.Transport.GetHost() && !slices.Contains(skippedHosts, host) {
 			sources = append(sources, source{covered: needed, connect: func(context.Context) (fetchFunc, error) {
 				return func(ctx context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
 					return f.callForOffer(ctx, host, request)

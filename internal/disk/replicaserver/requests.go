@@ -185,7 +185,7 @@ func (h *requestHandler) handleRead(ctx context.Context, from ids.HostID, payloa
 	}
 	blocks, err := local.ReadBlocks(request.Committed, request.First, request.Count)
 	if err == nil && request.MustFill && !areIntact(blocks) {
-		fillErr := t.filler.FillBlocks(ctx, local, request.Committed, request.First, request.Count)
+		fillErr := t.filler.FillBlocks(ctx, local, request.Committed, request.First, request.Count, request.FailedHosts...)
 		// The reader takes an answer for proof that no source has the block, so it must wait for one that has failed.
 		if blocks, err = local.ReadBlocks(request.Committed, request.First, request.Count); fillErr != nil && !areIntact(blocks) {
 			return nil, fmt.Errorf("fill %d blocks from block %d of disk %s: %w", request.Count, request.First, request.Disk, fillErr)
