@@ -76,17 +76,6 @@ func newMessages(size int) []ipv4.Message {
 	return messages
 }
 
-func (c *testCluster) listenAsClient() *net.UDPConn {
-	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: clientAddress.AsSlice()})
-	c.requireSuccess(err)
-	raw, err := socket.SyscallConn()
-	c.requireSuccess(err)
-	c.requireSuccess(raw.Control(func(fd uintptr) {
-		c.requireSuccess(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20))
-	}))
-	return socket
-}
-
 // startEchoFleet starts a gateway process on coreCount processors, and agents with echoing VMs on the others. It returns the
 // ID of that process and the port of VM 1.
 func (c *testCluster) startEchoFleet(coreCount, hostCount, vmCount int) (process int, firstPort *overlay.Port) {
@@ -107,8 +96,14 @@ func (c *testCluster) startEchoFleet(coreCount, hostCount, vmCount int) (process
 
 // runEchoClient sends burstLength packets to each VM in turn until ctx ends, and counts the correct echoes.
 func (c *testCluster) runEchoClient(ctx context.Context, size, burstLength int, echoCount *atomic.Int64) {
-	socket := c.listenAsClient()
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: clientAddress.AsSlice()})
+	c.requireSuccess(err)
 	defer socket.Close()
+	raw, err := socket.SyscallConn()
+	c.requireSuccess(err)
+	c.requireSuccess(raw.Control(func(fd uintptr) {
+		c.requireSuccess(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20))
+	}))
 	connection, requests, replies := ipv4.NewPacketConn(socket), newMessages(size), newMessages(size)
 	var addresses [benchmarkVMCount]net.UDPAddr
 	for index := range addresses {

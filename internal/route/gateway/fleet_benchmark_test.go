@@ -1,20 +1,17 @@
 package gateway
 
 import (
-	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/base/ids"
@@ -23,69 +20,53 @@ import (
 const (
 	minFleetPayloadSize, maxFleetPayloadSize = 64, 512
 	// fleetClientCount is the number of sockets that send requests.
-	fleetClientCount = 2
+	fleetClientCount = 3
 	// The peak is the highest rate with at most maxPeakLoss and maxPeakRoundTrip at the 99th percentile.
 	maxPeakLoss, maxPeakRoundTrip = 0.01, 10 * time.Millisecond
 )
 
-// fleetLoad sends UDP requests to echoing VMs. The VM of rank n gets a share proportional to (n + 10)^-1.1.
-type fleetLoad struct {
+// fleetClient sends UDP requests to echoing VMs. The VM of rank n gets a share proportional to (n + 10)^-1.1. The client
+// never sleeps: real clients are on other machines, so the gateway's core should not pay for their wake-ups.
+type fleetClient struct {
 	*testCluster
-	vmCount                  int
 	start                    time.Time
-	isMeasuring              atomic.Bool
-	requestCount, replyCount atomic.Int64
-	roundTrips               [fleetClientCount][]time.Duration
+	requestCount, replyCount int
+	// roundTrips holds those of the requests that were sent in the measurement.
+	roundTrips []time.Duration
 }
 
-// sendRequests sends requestRate requests a second at random times.
-func (l *fleetLoad) sendRequests(ctx context.Context, socket *net.UDPConn, seed uint64, requestRate float64) {
-	random := rand.New(rand.NewPCG(seed, 1))
-	ranks, connection, requests := rand.NewZipf(random, 1.1, 10, uint64(l.vmCount-1)), ipv4.NewPacketConn(socket), newMessages(maxFleetPayloadSize)
-	addresses := make([]net.UDPAddr, l.vmCount)
-	for index := range addresses {
-		addresses[index] = net.UDPAddr{IP: getVMAddress(ids.VMID(1 + index)).AsSlice(), Port: 7}
-	}
-	for nextTime := time.Now(); ctx.Err() == nil; {
-		count := 0
-		for now := time.Now(); count < len(requests) && nextTime.Before(now); count++ {
-			nextTime = nextTime.Add(time.Duration(random.ExpFloat64() / requestRate * float64(time.Second)))
+// exchangeRequests sends at random times. The measurement lasts for duration, and follows a warm-up of a quarter of that.
+func (c *fleetClient) exchangeRequests(seed uint64, vmCount int, requestRate float64, duration time.Duration) {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	c.requireSuccess(err)
+	defer unix.Close(socket)
+	c.requireSuccess(errors.Join(unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20), unix.Bind(socket, &unix.SockaddrInet4{Addr: clientAddress.As4()})))
+	random, buffer := rand.New(rand.NewPCG(seed, 1)), make([]byte, maxFleetPayloadSize)
+	ranks, warmup := rand.NewZipf(random, 1.1, 10, uint64(vmCount-1)), duration/4
+	for now, nextTime := time.Since(c.start), time.Since(c.start); now < 2*warmup+duration; now = time.Since(c.start) {
+		if nextTime <= now && now < warmup+duration {
+			nextTime += time.Duration(random.ExpFloat64() / requestRate * float64(time.Second))
+			vm, size := 1+ids.VMID(ranks.Uint64()), minFleetPayloadSize+random.IntN(maxFleetPayloadSize-minFleetPayloadSize+1)
+			binary.LittleEndian.PutUint64(buffer, uint64(now))
+			binary.LittleEndian.PutUint16(buffer[8:], uint16(size))
+			binary.LittleEndian.PutUint16(buffer[size-2:], uint16(vm))
+			_ = unix.Sendto(socket, buffer[:size], 0, &unix.SockaddrInet4{Addr: getVMAddress(vm).As4(), Port: 7}) // A failure counts as a loss.
+			c.requestCount++
 		}
-		if count == 0 {
-			_ = unix.Nanosleep(&unix.Timespec{Nsec: 20_000}, nil)
-			continue
-		}
-		for index := range requests[:count] {
-			rank, size := ranks.Uint64(), minFleetPayloadSize+random.IntN(maxFleetPayloadSize-minFleetPayloadSize+1)
-			payload := requests[index].Buffers[0][:size]
-			binary.LittleEndian.PutUint64(payload, uint64(time.Since(l.start)))
-			binary.LittleEndian.PutUint16(payload[8:], uint16(size))
-			binary.LittleEndian.PutUint16(payload[size-2:], uint16(rank))
-			requests[index].Addr, requests[index].Buffers[0] = &addresses[rank], payload
-		}
-		l.requestCount.Add(int64(count))
-		_, _ = connection.WriteBatch(requests[:count], 0)
-	}
-}
-
-// checkReplies returns when socket is closed.
-func (l *fleetLoad) checkReplies(socket *net.UDPConn, roundTrips *[]time.Duration) {
-	for connection, replies := ipv4.NewPacketConn(socket), newMessages(maxFleetPayloadSize); ; {
-		count, err := connection.ReadBatch(replies, 0)
-		if err != nil {
-			return
-		}
-		now := time.Since(l.start)
-		for _, reply := range replies[:count] {
-			payload := reply.Buffers[0][:reply.N]
-			size, vm := int(binary.LittleEndian.Uint16(payload[8:])), 1+ids.VMID(binary.LittleEndian.Uint16(payload[reply.N-2:]))
-			if source, _ := netip.AddrFromSlice(reply.Addr.(*net.UDPAddr).IP.To4()); reply.N != size || source != getVMAddress(vm) {
-				l.Errorf("%d bytes from %s, expected %d from %s", reply.N, source, size, getVMAddress(vm))
-			} else if l.isMeasuring.Load() {
-				*roundTrips = append(*roundTrips, now-time.Duration(binary.LittleEndian.Uint64(payload)))
+		if size, source, err := unix.Recvfrom(socket, buffer, 0); err == nil {
+			c.checkReply(buffer[:size], netip.AddrFrom4(source.(*unix.SockaddrInet4).Addr))
+			if sendTime := time.Duration(binary.LittleEndian.Uint64(buffer)); sendTime >= warmup {
+				c.roundTrips = append(c.roundTrips, time.Since(c.start)-sendTime)
 			}
 		}
-		l.replyCount.Add(int64(count))
+	}
+}
+
+func (c *fleetClient) checkReply(payload []byte, source netip.Addr) {
+	c.replyCount++
+	size, vm := int(binary.LittleEndian.Uint16(payload[8:])), ids.VMID(binary.LittleEndian.Uint16(payload[len(payload)-2:]))
+	if len(payload) != size || source != getVMAddress(vm) {
+		c.Errorf("%d bytes from %s, expected %d from %s", len(payload), source, size, getVMAddress(vm))
 	}
 }
 
@@ -115,41 +96,39 @@ func (r fleetResult) reportMetrics(b *testing.B) {
 
 // measureFleetLoad offers packetRate in both directions together.
 func (c *testCluster) measureFleetLoad(process, vmCount int, packetRate float64, duration time.Duration) fleetResult {
-	load := &fleetLoad{testCluster: c, vmCount: vmCount, start: time.Now()}
-	ctx, cancel := context.WithCancel(c.Context())
-	var clients sync.WaitGroup
-	for index := range fleetClientCount {
-		socket := c.listenAsClient()
-		clients.Go(func() { load.checkReplies(socket, &load.roundTrips[index]) })
-		clients.Go(func() {
-			load.sendRequests(ctx, socket, uint64(index), packetRate/2/fleetClientCount)
-			time.Sleep(duration / 8)
-			_ = socket.Close()
+	var clients [fleetClientCount]fleetClient
+	var running sync.WaitGroup
+	for index := range clients {
+		clients[index] = fleetClient{testCluster: c, start: time.Now()}
+		running.Go(func() {
+			clients[index].exchangeRequests(uint64(index), vmCount, packetRate/2/fleetClientCount, duration)
 		})
 	}
 	time.Sleep(duration / 4)
 	initialOuterCount, initialCPUTime := c.readFleetCounters(process)
-	load.isMeasuring.Store(true)
 	time.Sleep(duration)
-	load.isMeasuring.Store(false)
 	outerCount, cpuTime := c.readFleetCounters(process)
-	cancel()
-	clients.Wait()
-	roundTrips := slices.Sorted(slices.Values(slices.Concat(load.roundTrips[:]...)))
+	running.Wait()
+	var roundTrips []time.Duration
+	requestCount, replyCount := 0, 0
+	for _, client := range clients {
+		roundTrips, requestCount, replyCount = append(roundTrips, client.roundTrips...), requestCount+client.requestCount, replyCount+client.replyCount
+	}
+	slices.Sort(roundTrips)
 	packetCount := float64(2 * len(roundTrips))
 	if packetCount == 0 {
 		return fleetResult{loss: 1}
 	}
 	return fleetResult{
 		packetRate: packetCount / duration.Seconds(), coreCount: (cpuTime - initialCPUTime).Seconds() / duration.Seconds(),
-		outerPerPacket: float64(outerCount-initialOuterCount) / packetCount, loss: 1 - float64(load.replyCount.Load())/float64(load.requestCount.Load()),
+		outerPerPacket: float64(outerCount-initialOuterCount) / packetCount, loss: 1 - float64(replyCount)/float64(requestCount),
 		p50: roundTrips[len(roundTrips)/2], p99: roundTrips[len(roundTrips)*99/100],
 	}
 }
 
-// findFleetPeak raises the rate in steps of 7% until three in a row fail.
+// findFleetPeak raises the rate in steps of 10% until four in a row fail.
 func (c *testCluster) findFleetPeak(process, vmCount int) (peak fleetResult) {
-	for rate, failureCount := 120_000.0, 0; failureCount < 3; rate *= 1.07 {
+	for rate, failureCount := 60_000.0, 0; failureCount < 4; rate *= 1.1 {
 		if result := c.measureFleetLoad(process, vmCount, rate, loadDuration/4); result.loss <= maxPeakLoss && result.p99 <= maxPeakRoundTrip {
 			peak, failureCount = result, 0
 		} else {
