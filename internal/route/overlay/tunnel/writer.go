@@ -24,6 +24,7 @@ const (
 type Writer struct {
 	socket *Socket
 	timer  *timer
+	load   threadLoad
 
 	mu    sync.Mutex
 	peers map[ids.HostID]*writerPeer
@@ -110,6 +111,9 @@ func (w *Writer) FlushAll() {
 	}
 }
 
+// RecordIdleTime takes the time for which the thread of a gateway's writer has just waited for input.
+func (w *Writer) RecordIdleTime(duration time.Duration) { w.load.idleTime.Add(int64(duration)) }
+
 // GetTimerDescriptor returns the descriptor to poll. It is valid until the socket is closed.
 func (w *Writer) GetTimerDescriptor() int { return w.timer.fd }
 
@@ -189,7 +193,10 @@ func (w *Writer) sealDatagramLocked(to ids.HostID, plaintext []byte) {
 // sendBatchLocked returns the number of datagrams that it could not send.
 func (w *Writer) sendBatchLocked(to ids.HostID, address netip.AddrPort) (failureCount int) {
 	count, wireBytes := len(w.batch.ends), len(w.batch.data)+len(w.batch.ends)*wireOverheadBytes
-	if failureCount = w.batch.sendDatagrams(address); failureCount < count {
+	start := readClock()
+	failureCount = w.batch.sendDatagrams(address)
+	w.load.sendTime.Add(int64(readClock() - start))
+	if failureCount < count {
 		w.socket.intervals.sentCount.Add(int64(count - failureCount))
 		if scheduler := w.socket.config.Scheduler; scheduler != nil {
 			scheduler.RecordSent(linksched.ClassGuestIO, to, wireBytes)
