@@ -8,7 +8,7 @@ import (
 
 const (
 	// busyInterval is the packing interval of a busy node. A round trip can wait for it twice.
-	busyInterval = 750 * time.Microsecond
+	busyInterval = 900 * time.Microsecond
 	// The interval grows from zero to busyInterval between these numbers of sent records per second.
 	quietRecordRate, busyRecordRate = 10_000, 30_000
 	// A gateway raises the interval up to overloadInterval while a thread is idle for less than minIdleFraction of its

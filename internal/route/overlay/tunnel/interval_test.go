@@ -50,7 +50,7 @@ func TestIntervalGrowsOnlyWhileDatagramsOverloadAThread(t *testing.T) {
 		minInterval, maxInterval         time.Duration
 	}{
 		{0.4, 0.4, busyInterval, busyInterval},
-		{0.6, 0.5, 1400 * time.Microsecond, 1600 * time.Microsecond},
+		{0.6, 0.5, 1700 * time.Microsecond, 1900 * time.Microsecond},
 		{0.9, 0.5, overloadInterval, overloadInterval},
 		{0.99, 0.01, busyInterval, busyInterval}, // One VM floods.
 	} {
