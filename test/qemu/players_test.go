@@ -144,7 +144,7 @@ func (g *debianGuest) connectToPlayerDatabase() (exchange func(message string) e
 	}
 }
 
-// TestDebianGuestKeepsItsPlayers takes about three minutes.
+// TestDebianGuestKeepsItsPlayers took ten minutes on a saturated machine.
 func TestDebianGuestKeepsItsPlayers(t *testing.T) {
 	if _, err := os.Stat(postgresDirectory); debianDirectory == "" || err != nil {
 		t.Skip("needs EVAC_TEST_DEBIAN_DIR and " + postgresDirectory)

@@ -112,7 +112,6 @@ func (s *shard) waitForInput(descriptors []unix.PollFd) (hasInput bool, err erro
 	if !s.backlog.isEmpty() {
 		return pollBriefly(descriptors, 0)
 	}
-	defer func(start time.Time) { s.writer.RecordIdleTime(time.Since(start)) }(time.Now())
 	if interval := s.socket.GetInterval(); interval > 0 && s.isBusy.Load() && !s.hasUnreadPackets {
 		// On a busy gateway, a wake-up for each packet would cost more than the packet.
 		_, _ = pollBriefly(descriptors[len(descriptors)-1:], min(interval/batchDelayDivisor, maxBatchDelay))

@@ -7,14 +7,10 @@ import (
 )
 
 const (
-	// busyInterval is the packing interval of a busy node. A round trip can wait for it twice.
+	// busyInterval is the longest packing interval without Packing.MaxDatagramRate. A round trip can wait for it twice.
 	busyInterval = 900 * time.Microsecond
 	// The interval grows from zero to busyInterval between these numbers of sent records per second.
 	quietRecordRate, busyRecordRate = 10_000, 30_000
-	// A gateway raises the interval up to overloadInterval while a thread is idle for less than minIdleFraction of its
-	// time, and sends for more than minSendFraction. Without the second condition, a flood from one VM would delay all others.
-	overloadInterval                 = 3 * time.Millisecond
-	minIdleFraction, minSendFraction = 0.15, 0.05
 	// MaxInterval is the longest packing interval. It is less than the period at which a port renews short permits.
 	MaxInterval = 15 * time.Millisecond
 	// minInterval is the shortest interval that is worth a timer.
@@ -37,15 +33,6 @@ func getLoadInterval(recordRate float64) time.Duration {
 	return time.Duration(float64(busyInterval) * min(max(recordRate-quietRecordRate, 0)/(busyRecordRate-quietRecordRate), 1))
 }
 
-// threadLoad holds the time.Duration for which a thread has waited for input, and has sent datagrams, in this period.
-type threadLoad struct{ idleTime, sendTime atomic.Int64 }
-
-// getOverloadFactor returns the factor by which the interval should change for the sake of one thread.
-func getOverloadFactor(idleFraction, sendFraction float64) float64 {
-	// The idle fraction grows by at most about 0.4 per unit of the interval's logarithm, so this gain is stable.
-	return min(1+2*(minIdleFraction-idleFraction), sendFraction/minSendFraction)
-}
-
 // adjustInterval returns the interval that would give targetRate if the rate were inversely proportional to the interval.
 // The rate falls more slowly than that, so repeated calls converge without overshoot. The result at most doubles.
 func adjustInterval(interval time.Duration, rate, targetRate float64) time.Duration {
@@ -59,12 +46,9 @@ func adjustInterval(interval time.Duration, rate, targetRate float64) time.Durat
 // intervalController adapts the packing interval of a Socket to its load. It is safe for concurrent use.
 type intervalController struct {
 	packing Packing
-	// threads is empty on an agent.
-	threads []*threadLoad
 	// recordCount counts the sent records, and the other two count datagrams.
 	recordCount, sentCount, receivedCount atomic.Int64
-	// The next fields hold a time.Duration. loadInterval follows from the rate of records and the threads,
-	// limitInterval from MaxDatagramRate, and adjustmentTime is on readClock.
+	// The next fields hold a time.Duration. limitInterval is what MaxDatagramRate requires, and adjustmentTime is on readClock.
 	loadInterval, limitInterval, adjustmentTime atomic.Int64
 
 	// mu guards the counts at adjustmentTime.
@@ -92,14 +76,7 @@ func (c *intervalController) adjustIntervalsLocked(elapsed time.Duration) {
 	recordCount, totalCount := c.recordCount.Load(), c.sentCount.Load()+c.receivedCount.Load()
 	recordRate, totalRate := float64(recordCount-c.lastRecordCount)/elapsed.Seconds(), float64(totalCount-c.lastTotalCount)/elapsed.Seconds()
 	c.lastRecordCount, c.lastTotalCount = recordCount, totalCount
-	interval, factor := getLoadInterval(recordRate), 0.0
-	for _, thread := range c.threads {
-		factor = max(factor, getOverloadFactor(float64(thread.idleTime.Swap(0))/float64(elapsed), float64(thread.sendTime.Swap(0))/float64(elapsed)))
-	}
-	if interval == busyInterval {
-		interval = min(max(time.Duration(float64(c.loadInterval.Load())*factor), interval), overloadInterval)
-	}
-	c.loadInterval.Store(int64(interval))
+	c.loadInterval.Store(int64(getLoadInterval(recordRate)))
 	if limit := c.packing.MaxDatagramRate; limit > 0 {
 		c.limitInterval.Store(int64(adjustInterval(time.Duration(c.limitInterval.Load()), totalRate, float64(limit))))
 	}

@@ -40,29 +40,3 @@ func TestIntervalFollowsTheLoadWithinASecond(t *testing.T) {
 		}
 	}
 }
-
-func TestIntervalGrowsOnlyWhileDatagramsOverloadAThread(t *testing.T) {
-	var idleThread, thread threadLoad
-	controller, now := intervalController{threads: []*threadLoad{&thread, &idleThread}}, time.Duration(0)
-	for _, load := range []struct {
-		// datagramFraction is the thread's time for datagrams at busyInterval. It spends half of that on sending.
-		packetFraction, datagramFraction float64
-		minInterval, maxInterval         time.Duration
-	}{
-		{0.4, 0.4, busyInterval, busyInterval},
-		{0.6, 0.5, 1700 * time.Microsecond, 1900 * time.Microsecond},
-		{0.9, 0.5, overloadInterval, overloadInterval},
-		{0.99, 0.01, busyInterval, busyInterval}, // One VM floods.
-	} {
-		for end := now + time.Second; now < end; now += adjustmentPeriod {
-			datagramFraction := load.datagramFraction * float64(busyInterval) / float64(max(controller.updateInterval(now), busyInterval))
-			controller.recordCount.Add(busyRecordRate)
-			idleThread.idleTime.Add(int64(adjustmentPeriod))
-			thread.idleTime.Add(int64(max(1-load.packetFraction-datagramFraction, 0) * float64(adjustmentPeriod)))
-			thread.sendTime.Add(int64(datagramFraction / 2 * float64(adjustmentPeriod)))
-		}
-		if interval := controller.getInterval(); interval < load.minInterval || interval > load.maxInterval {
-			t.Errorf("%+v gave the interval %v", load, interval)
-		}
-	}
-}

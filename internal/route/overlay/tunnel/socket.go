@@ -96,10 +96,7 @@ func (s *Socket) createWriters() error {
 		if err != nil {
 			return fmt.Errorf("create a timer: %w", err)
 		}
-		writer := &Writer{socket: s, timer: timer, peers: map[ids.HostID]*writerPeer{}, batch: newSendBatch(socket, s.config.Role == RoleAgent)}
-		if s.writers = append(s.writers, writer); s.config.Role == RoleGateway {
-			s.intervals.threads = append(s.intervals.threads, &writer.load)
-		}
+		s.writers = append(s.writers, &Writer{socket: s, timer: timer, peers: map[ids.HostID]*writerPeer{}, batch: newSendBatch(socket, s.config.Role == RoleAgent)})
 	}
 	return nil
 }

@@ -24,7 +24,6 @@ const (
 type Writer struct {
 	socket *Socket
 	timer  *timer
-	load   threadLoad
 
 	mu    sync.Mutex
 	peers map[ids.HostID]*writerPeer
@@ -111,9 +110,6 @@ func (w *Writer) FlushAll() {
 	}
 }
 
-// RecordIdleTime takes the time for which the thread of a gateway's writer has just waited for input.
-func (w *Writer) RecordIdleTime(duration time.Duration) { w.load.idleTime.Add(int64(duration)) }
-
 // GetTimerDescriptor returns the descriptor to poll. It is valid until the socket is closed.
 func (w *Writer) GetTimerDescriptor() int { return w.timer.fd }
 
@@ -193,10 +189,7 @@ func (w *Writer) sealDatagramLocked(to ids.HostID, plaintext []byte) {
 // sendBatchLocked returns the number of datagrams that it could not send.
 func (w *Writer) sendBatchLocked(to ids.HostID, address netip.AddrPort) (failureCount int) {
 	count, wireBytes := len(w.batch.ends), len(w.batch.data)+len(w.batch.ends)*wireOverheadBytes
-	start := readClock()
-	failureCount = w.batch.sendDatagrams(address)
-	w.load.sendTime.Add(int64(readClock() - start))
-	if failureCount < count {
+	if failureCount = w.batch.sendDatagrams(address); failureCount < count {
 		w.socket.intervals.sentCount.Add(int64(count - failureCount))
 		if scheduler := w.socket.config.Scheduler; scheduler != nil {
 			scheduler.RecordSent(linksched.ClassGuestIO, to, wireBytes)
