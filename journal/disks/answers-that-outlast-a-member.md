@@ -34,6 +34,8 @@ writes. The writer now waits while fewer than two members outlast the next 30 s 
 ## What no rule can know
 
 - A lone restarted member may be a rollback, and so may the copies of it. They need a second member or an operator.
+- That holds beside an erased member too, because it [confirms no other](members-that-prove-nothing.md). The first protocol continued alone in 6 of 400 runs with several faults in which the log
+  waits. An idle writer could record its last entry as a commit limit, at the price of a Raft commit before its next write. That is not built.
 - An operator's recovery trusts such a member unless a high-water mark, a commit limit or another copy contradicts it. If the rollback is by less than the 2 s that the marks lag, or
   includes them, and the log had three members, then no surviving byte differs from a history in which those writes never happened.
 

@@ -7,12 +7,12 @@ All real programs below ran on a machine with 32 cores and a load average of 60 
 
 | Condition | State |
 |---|---|
-| Every regression test of a lost disk has a successor that an independent tester finds as strict | [The successors](successors-of-the-old-tests.md) exist. Those in `internal/disk/diskservice/testdata/open-scenarios.txt` do not pass in every run. [An independent comparison](independent-check-of-the-gate.md#successors-that-are-weaker-than-their-originals) has found weaker ones. |
+| Every regression test of a lost disk has a successor that an independent tester finds as strict | [The successors](successors-of-the-old-tests.md) exist. None is skipped, since [the fills at tight deadlines](fills-at-tight-deadlines.md) were fixed. [An independent comparison](independent-check-of-the-gate.md#successors-that-are-weaker-than-their-originals) has found weaker ones. |
 | The tests and scripts of the real programs pass | See below. |
 | 10,000 new seeds with aimed crashes, many extents and stalled copies lose nothing | See [the seeds](fault-seeds.md). |
-| The tests catch the model's 17 mutations in the real code | `go test ./test/mutations -mutate` caught 21 of 21, before the last changes. CI does not repeat it. |
+| The tests catch the model's 17 mutations in the real code | `go test ./test/mutations -mutate` caught 25 of 25, after the last change of a rule. CI does not repeat it. |
 | 200 states of the previous release convert with every acknowledged block | [Done](conversion.md#results) for 355 states of whole agents, and for all recorded clusters. |
-| An independent tester aims faults at the real programs | [Begun](independent-check-of-the-gate.md). It has found losses, so the gate has not passed. |
+| An independent tester aims faults at the real programs | [The first check](independent-check-of-the-gate.md) found nine defects, and a second one, in simulation, five more. [All but one are fixed](#fixes-after-the-checks). |
 
 ## The real programs with `EVAC_DISK_LOG=1`
 
@@ -28,22 +28,27 @@ Each row is one run.
 | A writer whose link loses 30% of its packets | It changed the members of none of its 12 disks. The original script counts a log message of the first protocol, and passed without proving that. |
 | Two disks on three hosts with a notice of 5 s, of which the copies need most | Passed on reserved cores. On the shared ones both protocols lost a disk. |
 | A host whose volume returns only I/O errors | It was released after 1 s. |
-| A replica returns after its disk has grown beyond its host's capacity | **Failed:** the host then counts 200 MiB of 100 MiB. |
+| A replica returns after its disk has grown beyond its host's capacity | **Failed:** the host then counted 200 MiB of 100 MiB. It is fixed, and a scenario covers it; the script was not repeated. |
 
 Three scripts depend on the first protocol: they wait for a removal, expect a full volume to refuse a write, or look for an acknowledged value in a data file, which lacks pending
 entries. They passed once those lines were changed. Three more fail in their setup under both protocols.
 
-## Changes that are in the history and not in the tree
+## Fixes after the checks
 
-Each passed its own tests, but they were not tested together. Apply them with `git cherry-pick`, and remove the marks of the known issues that they fix.
-
-| Commits | Content |
+| Defects | Fix |
 |---|---|
-| 743cc0a3, 47437db5, 61ca9ecf, 48d8f6b8, 91ba96ac | A copy is deleted only beside two with all its writes. Replicas outside the log, and those of a lost disk, get the latest writes. A leader that is itself partitioned from the successors still loses the disk. |
-| 9071abc5, 248cb621, de0933fa, 69384dd8, d2511183 | No commit on one member; erased and recreated members prove nothing; a part of the salvage. They conflict with the first row in the comment of package `diskprotocol`. |
-| f94bfbe6, 29e57fb2 | The change of the default, with its tests and its pages of the manual. |
+| Deletions and fills that relied on `Log.Start` | [The writes after the start of an open log](writes-after-the-log-start.md). A member also counts for a deletion only with the last pending entry of that copy. |
+| Erased and recreated members, and a log of one member | [Members that prove nothing](members-that-prove-nothing.md) |
+| Read-only members, an unconfirmed last holder, and writes up to a deadline | [Answers that outlast a member](answers-that-outlast-a-member.md) |
+| A cut leader, cut receivers and a full list | [A leader that reaches no spare host](leader-without-spares.md) |
+| The salvage, and a second recovery | [Forced recovery of a disk with a log](../recovery/branches-of-a-log.md#what-the-tests-changed) |
+| An idle disk stayed on full volumes | A host whose storage fails changes the version of each record once, which wakes the leader. |
+| A replica grew beyond its host's capacity | It keeps its size and counts as read-only until there is room. |
+| One crash beside a damaged object, early in a notice | A revoked full replica waits for two full successors, until 15 s before its deadline. |
 
 ## Known gaps
 
 - A restarted member [is not trusted alone](last-member-after-a-restart.md#what-remains) once its log has had two members for 15 s.
+- A disk whose conversion is undecided is not copied during a notice. Copying it would need the first protocol, or a conversion that guesses the end.
+- The real programs above ran before these fixes.
 - The speed was not compared with the first protocol. Entries are not compressed.

@@ -6,7 +6,9 @@
 `diskservice`'s scenario harness, and ran it under both protocols. For the first protocol it changed the last argument of `diskservice.Open` in `scenario_cluster_test.go`.
 The conditions `stored` and `copies` do not work there, so the scripts end with a read.
 
-**The gate has not passed.** Nine defects lose an acknowledged write, serve old data or leave a write on one copy. None needs a race, and the random seeds had passed beside them.
+This entry describes the code at that time; [the defects have since been fixed](before-the-gate.md#fixes-after-the-checks), and their tests are scenarios.
+
+**The gate had not passed.** Nine defects lose an acknowledged write, serve old data or leave a write on one copy. None needs a race, and the random seeds had passed beside them.
 
 ## Confirmed defects
 
