@@ -43,6 +43,8 @@ type claimCommand struct {
 	Scope   AddressScope `cbor:"5,keyasint,omitzero"`
 	// DisplacedVM, unless it is zero, loses Address if its claim is provisional.
 	DisplacedVM ids.VMID `cbor:"430,keyasint,omitempty"`
+	// UpdatesEntry also applies the addressCommand, and makes the entry the result. Shard must hold that entry.
+	UpdatesEntry bool `cbor:"500,keyasint,omitempty"`
 }
 
 type addressCommand struct {
@@ -137,10 +139,11 @@ func (c *Client) borrowAddress(ctx context.Context, entry Entry, scope AddressSc
 func (c *Client) claimAddress(ctx context.Context, entry Entry, request claimCommand) (Entry, error) {
 	vm, shard := entry.Record.ID, request.Shard
 	request.VM, request.Network = vm, c.Network
-	if shard != entry.getShard() {
-		if err := c.proposeCommand(ctx, entry.getShard(), command{AddLender: &lenderCommand{VM: vm, Lender: shard}}); err != nil {
-			return Entry{}, err
-		}
+	if request.UpdatesEntry = shard == entry.getShard(); request.UpdatesEntry {
+		return runCommand[Entry](ctx, c, shard, command{ClaimAddress: &request})
+	}
+	if err := c.proposeCommand(ctx, entry.getShard(), command{AddLender: &lenderCommand{VM: vm, Lender: shard}}); err != nil {
+		return Entry{}, err
 	}
 	claim, err := runCommand[addressClaim](ctx, c, shard, command{ClaimAddress: &request})
 	if err != nil {

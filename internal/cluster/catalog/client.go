@@ -31,8 +31,9 @@ type Client struct {
 	FS           vfs.FS
 	SettingsPath string
 
-	settings   settingsCache
-	viewHedges viewHedgeBudget
+	settings      settingsCache
+	viewHedges    viewHedgeBudget
+	listedEntries [ShardCount]entryCache
 	// pools is the decoded value of AddressPools in settings.
 	pools atomic.Pointer[PoolCopy]
 }
@@ -80,7 +81,7 @@ func (c *Client) queryEntry(ctx context.Context, request query) (Entry, error) {
 	return entry, err
 }
 
-// ListShardEntries returns the active entries of one shard.
+// ListShardEntries returns the active entries of one shard. Like every listing, it shares their slices and maps with other calls.
 func (c *Client) ListShardEntries(ctx context.Context, shard Shard) ([]Entry, error) {
 	return c.queryEntries(ctx, shard, query{ListEntries: true})
 }
@@ -95,22 +96,6 @@ func (c *Client) ListEntriesInAnyState(ctx context.Context) ([]Entry, ShardError
 	return collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Entry, error) {
 		return c.queryEntriesInAnyState(ctx, shard, query{ListEntries: true})
 	})
-}
-
-func (c *Client) queryEntriesInAnyState(ctx context.Context, shard Shard, request query) ([]Entry, error) {
-	encodedEntries, err := runQuery[[][]byte](ctx, c, shard, request)
-	if err != nil {
-		return nil, fmt.Errorf("catalog shard %d: %w", shard, err)
-	}
-	entries := make([]Entry, 0, len(encodedEntries))
-	for _, data := range encodedEntries {
-		entry, err := wire.Decode[Entry](data)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, entry)
-	}
-	return entries, nil
 }
 
 // ListEntries returns the active entries of the shards that answer, and the errors of the others.

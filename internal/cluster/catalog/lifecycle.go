@@ -41,6 +41,8 @@ type registerCommand struct {
 type stateCommand struct {
 	Key   entryKey   `cbor:"1,keyasint" v1:"Key"`
 	State EntryState `cbor:"2,keyasint" v1:"State"`
+	// Record, unless nil, is published first.
+	Record *vmrecord.Record `cbor:"500,keyasint,omitempty"`
 }
 
 // Register claims the name in summary and allocates an address. If the name is taken, it returns
@@ -76,6 +78,12 @@ func (c *Client) RegisterWithoutAddress(ctx context.Context, summary Summary, re
 // SetState ends a creation. It returns vmrecord.ErrConflict if that has ended the other way.
 func (c *Client) SetState(ctx context.Context, name string, vm ids.VMID, state EntryState) error {
 	return c.proposeCommand(ctx, GetShard(name), command{SetState: &stateCommand{Key: entryKey{Name: name, VM: vm}, State: state}})
+}
+
+// ActivateEntry is PublishRecord and SetState in one commit, so no listing shows the entry without its record.
+func (c *Client) ActivateEntry(ctx context.Context, record vmrecord.Record) error {
+	key := entryKey{Name: record.Spec.Name, VM: record.ID}
+	return c.proposeCommand(ctx, GetShard(key.Name), command{SetState: &stateCommand{Key: key, State: EntryActive, Record: &record}})
 }
 
 // Remove frees the VM's name and address. It is idempotent. replacement, unless it is nil, becomes pending.
@@ -161,6 +169,11 @@ func (s shardState) registerEntry(request registerCommand) (Entry, error) {
 }
 
 func (s shardState) setEntryState(request stateCommand) error {
+	if request.Record != nil {
+		if err := s.publishSummary(Summary{Record: *request.Record}); err != nil {
+			return err
+		}
+	}
 	entry, err := s.getEntryByID(request.Key.VM)
 	if err != nil {
 		return err

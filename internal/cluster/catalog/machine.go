@@ -103,6 +103,8 @@ type query struct {
 	Containing string `cbor:"260,keyasint,omitempty"`
 	// IncludesReplacements makes Name and ListEntries also return an entry for each PendingReplacement.
 	IncludesReplacements bool `cbor:"320,keyasint,omitempty"`
+	// Known makes ListEntries return only the hashes of those entries.
+	Known knownEntries `cbor:"500,keyasint,omitzero"`
 }
 
 // Machine is the state machine of every shard.
@@ -150,7 +152,11 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		return nil, shard.addLender(*request.AddLender)
 	case request.ClaimAddress != nil:
 		claim, err := shard.claimAddress(*request.ClaimAddress)
-		return wire.Encode(claim), err
+		if err != nil || !request.ClaimAddress.UpdatesEntry {
+			return wire.Encode(claim), err
+		}
+		entry, err := shard.setAddress(addressCommand{VM: request.ClaimAddress.VM, Claim: claim})
+		return wire.Encode(entry), err
 	case request.SetAddress != nil:
 		entry, err := shard.setAddress(*request.SetAddress)
 		return wire.Encode(entry), err
@@ -195,7 +201,7 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 		var entries [][]byte
 		state.Scan(entryPrefix, func(_ string, value []byte) bool {
 			if bytes.Contains(value, []byte(request.Containing)) {
-				entries = append(entries, value)
+				entries = append(entries, request.Known.abbreviateEntry(value))
 			}
 			return true
 		})
