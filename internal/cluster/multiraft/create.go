@@ -14,8 +14,8 @@ import (
 	"evac/internal/network/transport"
 )
 
-// createGracePeriod is the time for which CreateGroup waits for the hosts beyond a majority.
-const createGracePeriod = 500 * time.Millisecond
+// CreateGroup waits for the hosts beyond a majority as long as the majority has taken, within these limits.
+const minCreateGracePeriod, maxCreateGracePeriod = 50 * time.Millisecond, 500 * time.Millisecond
 
 var (
 	getBootMethod = transport.Method[struct{}, bootID]{Name: "multiraft.get-boot", Class: linksched.ClassControl}
@@ -87,7 +87,7 @@ func (n *Node) createReplicas(ctx context.Context, request createRequest) error 
 	}
 	leader := hosts[slices.IndexFunc(hosts, func(host ids.HostID) bool { return created[host] })]
 	n.hints.setLeader(group, leader)
-	ctx, cancel := context.WithTimeout(ctx, createGracePeriod)
+	ctx, cancel := context.WithTimeout(ctx, maxCreateGracePeriod)
 	defer cancel()
 	// If this call fails, an election timeout produces the leader.
 	request.Items, request.Campaign = nil, true
@@ -118,7 +118,7 @@ func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map
 		host ids.HostID
 		err  error
 	}
-	outcomes := make(chan outcome, len(request.Hosts))
+	outcomes, startTime := make(chan outcome, len(request.Hosts)), time.Now()
 	for _, host := range request.Hosts {
 		go func() {
 			_, err := callWithRetries(ctx, n, createMethod, host, request)
@@ -136,7 +136,7 @@ func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map
 				return nil, result.err
 			}
 			if created[result.host] = true; len(created) == len(request.Hosts)/2+1 {
-				graceExpired = time.After(createGracePeriod)
+				graceExpired = time.After(min(max(time.Since(startTime), minCreateGracePeriod), maxCreateGracePeriod))
 			}
 		case <-graceExpired:
 			return created, nil

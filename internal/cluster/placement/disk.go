@@ -191,7 +191,13 @@ func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []
 	var best []diskCandidate
 	bestCost := cannotPlace
 	askHosts := func(hosts []membership.Member) {
-		for _, candidate := range fetchAnswers(ctx, hosts, fetchLoad, func(candidate diskCandidate) bool { return request.getConcession(candidate) <= concedesCordon }) {
+		// The first answer comes from a host with an open connection. A new disk waits for a second, or such hosts would fill first.
+		missingCount := 1 + convertToInt(request.IsNew && len(hosts) >= diskSampleSize)
+		isEnough := func(candidate diskCandidate) bool {
+			missingCount -= convertToInt(request.getConcession(candidate) <= concedesCordon)
+			return missingCount <= 0
+		}
+		for _, candidate := range fetchAnswers(ctx, hosts, fetchLoad, isEnough) {
 			if cost := request.getConcession(candidate); cost < bestCost {
 				best, bestCost = []diskCandidate{candidate}, cost
 			} else if cost == bestCost && cost != cannotPlace {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -207,6 +208,10 @@ func (p *Provisioner) chooseVotersOfNewVM(ctx context.Context, vm ids.VMID, disk
 	if minCount := min(placement.MinVoterCount, len(membership.ListAgents(p.Placer.Members))); len(voters) < minCount {
 		return nil, fmt.Errorf("%w: %d voters needed, but only %d hosts answer", errRetry, minCount, len(voters))
 	}
+	// The first voter leads, and the reconciler would move a leadership away from the hosts of the disk.
+	if index := slices.IndexFunc(voters, func(host ids.HostID) bool { return !slices.Contains(diskHosts, host) }); index > 0 {
+		voters[0], voters[index] = voters[index], voters[0]
+	}
 	return voters, nil
 }
 
@@ -276,9 +281,5 @@ func (p *Provisioner) createAndActivateVM(ctx context.Context, entry catalog.Ent
 	if err := vmrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, record); err != nil {
 		return err
 	}
-	// The record goes first, so that no listing shows the entry without it.
-	if err := p.Catalog.PublishRecord(ctx, record); err != nil {
-		return err
-	}
-	return p.Catalog.SetState(ctx, record.Spec.Name, record.ID, catalog.EntryActive)
+	return p.Catalog.ActivateEntry(ctx, record)
 }

@@ -16,7 +16,7 @@ import (
 	"evac/internal/network/transport"
 )
 
-// CreateDisk creates an empty replica on each of hosts, and then the disk group on those and on voters. It returns
+// CreateDisk creates an empty replica on each of hosts, and then the disk group on voters and on those, led by the first. It returns
 // replicastore.ErrNoCapacity if one of hosts is full. After a failure it deletes what it has created; a host that it cannot
 // reach deletes its replica by itself. If the creation of the group has failed, the ID cannot be used again.
 func (c *Client) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, hosts []ids.HostID, voters ...ids.HostID) error {
@@ -37,7 +37,7 @@ func (c *Client) CreateDiskFromRecord(ctx context.Context, disk ids.VMID, record
 		c.deleteReplicas(cleanupContext, hosts, cleanup)
 		return fmt.Errorf("create replicas of disk %s: %w", disk, err)
 	}
-	if err := diskrecord.Type.Create(ctx, c.node.Groups, disk, listDistinctHosts(slices.Concat(hosts, voters)), record); err != nil {
+	if err := diskrecord.Type.Create(ctx, c.node.Groups, disk, listDistinctHosts(slices.Concat(voters, hosts)), record); err != nil {
 		c.deleteReplicas(cleanupContext, hosts, cleanup)
 		cleanupContext, cancel := context.WithTimeout(cleanupContext, diskpeers.GroupTimeout)
 		defer cancel()
