@@ -2,7 +2,8 @@
 //
 // No part of the view needs a quorum. Hosts describe themselves, a catalog shard without a leader is read
 // from any surviving replica, and a group counts as available only if one of its replicas says so. The
-// groups of VMs are not woken. A snapshot costs O(hosts + VMs), and an agent that is not asked does no work.
+// groups of VMs are not woken. A snapshot calls each host twice and transfers the catalog entries that have changed since the previous
+// one. An agent that is not asked does no work.
 //
 // A shard without a surviving replica is a problem, and its VMs are not listed. Before a VM's group counts as leaderless, two
 // agents of each zone ask the hosts that are silent towards the local one, which takes up to 1.5 s. If such an agent answers,
@@ -16,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
@@ -119,11 +122,17 @@ func (c *Collector) readShard(ctx context.Context, index catalog.Shard, leadersh
 	if leadership.HasLeader {
 		ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 		defer cancel()
-		var info multiraft.GroupInfo
-		if info, shard.Err = c.Groups.GetGroupInfo(ctx, index.GetGroup()); shard.Err == nil {
+		var reads errgroup.Group
+		reads.Go(func() error {
+			info, err := c.Groups.GetGroupInfo(ctx, index.GetGroup())
 			shard.Voters = info.Voters
-			shard.Entries, shard.Err = c.Catalog.ListShardEntries(ctx, index)
-		}
+			return err
+		})
+		reads.Go(func() (err error) {
+			shard.Entries, err = c.Catalog.ListShardEntries(ctx, index)
+			return err
+		})
+		shard.Err = reads.Wait()
 	}
 	if shard.Err != nil {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)

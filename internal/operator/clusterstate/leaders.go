@@ -17,7 +17,9 @@ const (
 	// leads, for at most leaderListTimeout. That settles every healthy group at a tenth of the bytes.
 	maxDirectGroupCount = 48
 	leaderListTimeout   = 200 * time.Millisecond
-	replicaTimeout      = time.Second
+	// stragglerTimeout is how long a survey waits for leaders that other replicas vouch for, and replicaTimeout for anything else.
+	stragglerTimeout = 150 * time.Millisecond
+	replicaTimeout   = time.Second
 )
 
 // ErrNoLeader is the Err of a catalog shard for which no replica that answers knows a leader.
@@ -102,7 +104,9 @@ func (c *Collector) surveyLeaders(ctx context.Context, candidates map[ids.GroupI
 	if len(candidates) > maxDirectGroupCount || len(otherHosts) > 0 {
 		requests := map[ids.HostID][]ids.GroupID{}
 		for _, hosts := range candidates {
-			otherHosts = append(otherHosts, hosts...)
+			for _, host := range hosts {
+				requests[host] = nil
+			}
 		}
 		for _, host := range otherHosts {
 			requests[host] = nil
@@ -120,7 +124,17 @@ func (c *Collector) surveyLeaders(ctx context.Context, candidates map[ids.GroupI
 	return s
 }
 
-// askHosts returns as soon as every group is settled. It skips the hosts that gossip has given up on.
+// hasLeaderOfEveryGroup is true if the outstanding answers can only confirm a leader, or show that it has just stepped down.
+func (s *leaderSurvey) hasLeaderOfEveryGroup() bool {
+	for group := range s.unsettled {
+		if !s.getLeadership(group).HasLeader {
+			return false
+		}
+	}
+	return true
+}
+
+// askHosts returns as soon as every group is settled or, after stragglerTimeout, has a leader. It skips the hosts that gossip has given up on.
 func (c *Collector) askHosts(ctx context.Context, s *leaderSurvey, requests map[ids.HostID][]ids.GroupID, timeout time.Duration) {
 	if len(s.unsettled) == 0 {
 		return
@@ -142,16 +156,30 @@ func (c *Collector) askHosts(ctx context.Context, s *leaderSurvey, requests map[
 			}()
 		}
 	}
-	for ; pendingCount > 0 && len(s.unsettled) > 0; pendingCount-- {
-		received := <-answers
-		s.hasAnswered[received.host] = received.err == nil
-		for _, report := range received.reports {
-			if report.Leader != 0 || report.IsElecting {
-				s.indirect[report.Group] = append(s.indirect[report.Group], report)
-			} else {
-				s.leaders[report.Group] = received.host
-				delete(s.unsettled, report.Group)
-			}
+	straggler := time.NewTimer(stragglerTimeout)
+	defer straggler.Stop()
+	for isLate := false; pendingCount > 0 && len(s.unsettled) > 0; {
+		select {
+		case <-straggler.C:
+			isLate = true
+		case received := <-answers:
+			pendingCount--
+			s.hasAnswered[received.host] = received.err == nil
+			s.addReports(received.host, received.reports)
+		}
+		if isLate && s.hasLeaderOfEveryGroup() {
+			return
+		}
+	}
+}
+
+func (s *leaderSurvey) addReports(host ids.HostID, reports []replicaReport) {
+	for _, report := range reports {
+		if report.Leader != 0 || report.IsElecting {
+			s.indirect[report.Group] = append(s.indirect[report.Group], report)
+		} else {
+			s.leaders[report.Group] = host
+			delete(s.unsettled, report.Group)
 		}
 	}
 }
