@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/semaphore"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/yamlfile"
@@ -21,7 +22,7 @@ import (
 	"evac/internal/control/backup"
 )
 
-const maxConcurrentChanges = 8
+const maxConcurrentChanges, maxConcurrentCreations = 8, 128
 
 type applyOptions struct {
 	path                                string
@@ -293,15 +294,40 @@ func (s *applier) applyConcurrently(ctx context.Context, changes []manifest.Chan
 		manifest.Change
 		err error
 	}
-	return mapConcurrently(mapConcurrently(changes, maxConcurrentChanges, func(change manifest.Change) drainedChange {
+	drained := mapConcurrently(changes, maxConcurrentChanges, func(change manifest.Change) drainedChange {
 		change, err := s.beginDrain(ctx, change)
 		return drainedChange{change, err}
-	}), maxConcurrentChanges, func(change drainedChange) error {
-		if change.err != nil || change.IsInPlace {
-			return change.err
-		}
-		return s.applyChange(ctx, change.Change)
 	})
+	// The changes begin in order. Each takes 1/creationLimit or 1/maxConcurrentChanges of the slots.
+	creationLimit := s.getCreationLimit(ctx, changes)
+	slots, errs := semaphore.NewWeighted(creationLimit*maxConcurrentChanges), make([]error, len(changes))
+	var calls sync.WaitGroup
+	for index, change := range drained {
+		if errs[index] = change.err; change.err != nil || change.IsInPlace {
+			continue
+		}
+		weight := creationLimit
+		if change.Action == manifest.ActionCreate {
+			weight = maxConcurrentChanges
+		}
+		_ = slots.Acquire(context.WithoutCancel(ctx), weight) // It cannot fail, and the change reports the end of ctx.
+		calls.Go(func() {
+			defer slots.Release(weight)
+			errs[index] = s.applyChange(ctx, change.Change)
+		})
+	}
+	calls.Wait()
+	return errs
+}
+
+// getCreationLimit returns how many VMs are created at a time: one for every two hosts, within the limits.
+func (s *applier) getCreationLimit(ctx context.Context, changes []manifest.Change) int64 {
+	if len(changes) <= maxConcurrentChanges {
+		return maxConcurrentChanges
+	}
+	response, _ := s.ListHosts(ctx, &evacv1.ListHostsRequest{}) // Without an answer the lower limit applies.
+	hosts := slices.DeleteFunc(response.GetHosts(), func(host *evacv1.Host) bool { return host.State != evacv1.HostState_HOST_STATE_READY })
+	return int64(min(max(len(hosts)/2, maxConcurrentChanges), maxConcurrentCreations))
 }
 
 // listStartedVMs returns the existing VMs that should run, and whose boot no change awaits.

@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -150,4 +153,40 @@ func TestApplyTimesOutWhileItsManifestStalls(t *testing.T) {
 	requireNoError(t, err)
 	defer writer.Close()
 	runCommand(t, exitUnavailable, "apply", "-f", path, "--timeout", "50ms")
+}
+
+// largeFleetService has 40 ready hosts, and answers no creation until 20 are in progress.
+type largeFleetService struct {
+	*fleetService
+	startedCount atomic.Int64
+	isFull       chan struct{}
+}
+
+func (*largeFleetService) ListHosts(context.Context, *evacv1.ListHostsRequest) (*evacv1.ListHostsResponse, error) {
+	return &evacv1.ListHostsResponse{Hosts: slices.Repeat([]*evacv1.Host{{State: evacv1.HostState_HOST_STATE_READY}}, 40)}, nil
+}
+
+func (f *largeFleetService) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) (*evacv1.CreateVMResponse, error) {
+	if f.startedCount.Add(1) == 20 {
+		close(f.isFull)
+	}
+	select {
+	case <-f.isFull:
+		return &evacv1.CreateVMResponse{Vm: &evacv1.VM{Spec: request.Spec, State: evacv1.VMState_VM_STATE_RUNNING}}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestApplyCreatesMoreVMsAtATimeInALargeFleet(t *testing.T) {
+	service := &largeFleetService{fleetService: &fleetService{singleVMService: newSingleVMService()}, isFull: make(chan struct{})}
+	startService(t, service)
+	var entries []string
+	for index := range 30 {
+		entries = append(entries, fmt.Sprint("name: vm-", index))
+	}
+	runCommand(t, 0, "apply", "-f", writeManifest(t, "", entries...))
+	if count := service.startedCount.Load(); count != 31 {
+		t.Errorf("%d VMs were created, expected 31", count)
+	}
 }

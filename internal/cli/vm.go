@@ -124,8 +124,10 @@ func (s *session) waitUntilRunning(ctx context.Context, listed *evacv1.VM, deadl
 
 // waitForStart returns the first state of vm that hasStartEnded accepts, or the latest one at deadline.
 func (s *session) waitForStart(ctx context.Context, vm *evacv1.VM, deadline time.Time, hasStartEnded func(*evacv1.VM) bool) (*evacv1.VM, error) {
+	startTime := time.Now()
 	for hasTime := true; hasTime && !hasStartEnded(vm); hasTime = time.Now().Before(deadline) {
-		if err := workqueue.Sleep(ctx, bootPollInterval); err != nil {
+		// A long start is polled less often, because a manifest waits for many at once.
+		if err := workqueue.Sleep(ctx, min(max(time.Since(startTime)/4, bootPollInterval), 10*bootPollInterval)); err != nil {
 			return vm, fmt.Errorf("VM %s exists but is still starting: %w", vm.Spec.Name, err)
 		}
 		var err error
