@@ -24,7 +24,7 @@ const (
 	agentsPerSlot = 16
 )
 
-// Client keeps a gateway's Table current by sending heartbeats to every agent.
+// Client keeps a gateway's Table current by sending heartbeats to the agents.
 type Client struct {
 	transport *transport.Transport
 	members   membership.Directory
@@ -36,6 +36,7 @@ type Client struct {
 	// agentCount is the length of triggers at the latest tick.
 	agentCount atomic.Int64
 
+	// mu may be acquired while the table's mutex is held.
 	mu    sync.Mutex
 	state GatewayState
 	pools addresspool.Ranges
@@ -56,14 +57,10 @@ func StartClient(t *transport.Transport, members membership.Directory, getMinGen
 		triggers:      make(map[ids.HostID]chan struct{}),
 		stallEndTimes: make(map[ids.HostID]time.Time),
 	}
-	c.table.getMinGeneration = getMinGeneration
+	c.table.getMinGeneration, c.table.onIdlenessEnd = getMinGeneration, c.triggerHeartbeat
 	StalledAgentCountMethod.Handle(t, c.countStalledAgents)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	t.HandleMessage(nudgeMessage, func(agent ids.HostID, _ []byte) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.triggerHeartbeatLocked(agent)
-	})
+	t.HandleMessage(nudgeMessage, func(agent ids.HostID, _ []byte) { c.triggerHeartbeat(agent) })
 	c.workers.Go(c.runTicks)
 	return c
 }
@@ -121,6 +118,12 @@ func (c *Client) runTicks() {
 	}
 }
 
+func (c *Client) triggerHeartbeat(agent ids.HostID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.triggerHeartbeatLocked(agent)
+}
+
 func (c *Client) triggerHeartbeatLocked(agent ids.HostID) {
 	if c.ctx.Err() != nil {
 		return
@@ -145,16 +148,22 @@ func getNextHeartbeatTime(now time.Time, agent ids.HostID, agentCount int64) tim
 
 func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
 	lastReply, hasFailed := time.Now(), false
+	var dueTime time.Time
 	timer := time.NewTimer(HeartbeatInterval)
 	defer timer.Stop()
 	for {
+		isSkipped := false
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-trigger:
 		case <-timer.C:
+			isSkipped = !hasFailed && time.Since(lastReply) < idleInterval && !isIdleHeartbeatDue(dueTime, agent) && c.table.isAgentIdle(agent)
 		}
-		timer.Reset(time.Until(getNextHeartbeatTime(time.Now(), agent, c.agentCount.Load())))
+		dueTime = getNextHeartbeatTime(time.Now(), agent, c.agentCount.Load())
+		if timer.Reset(time.Until(dueTime)); isSkipped {
+			continue
+		}
 		isSameSession, err := c.sendHeartbeat(agent)
 		if hasFailed && isSameSession {
 			c.recordStallEnd(agent)

@@ -1,6 +1,7 @@
 // Package routelease gives gateways time-limited routes from the address groups.
 //
-// Each gateway's Client sends a heartbeat to every agent's Voucher every 500 ms. The reply is a
+// Each gateway's Client sends a heartbeat to each agent's Voucher every 500 ms, or every 2 s if it uses
+// no route of that agent (demand.go). The reply is a
 // versioned delta of that agent's vouches. A vouch states the applied record and configuration of
 // an address group, and exists only while the local replica is a Settled voter. The gateway's Table
 // renews a route when a majority of the voters (of both halves of a joint configuration) vouch for

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/multiraft"
 )
 
@@ -54,6 +55,8 @@ type routeState struct {
 	addressGeneration multiraft.Generation
 	// lastUse is the Table.lastTick of the latest vouch or observation.
 	lastUse time.Time
+	// packetTime is the Table.lastTick of the latest lookup for a packet.
+	packetTime time.Time
 	// grant is nil or the only one for this route that is not revoked.
 	grant *grant
 }
@@ -62,6 +65,8 @@ type agentState struct {
 	known cursor
 	// sendTime is the send time of the heartbeat whose reply was applied last.
 	sendTime time.Time
+	// useTime is the latest Table.lastTick at which the agent was the owner or a voter of a route in use.
+	useTime time.Time
 	// routes has the routes that hold a vouch of this agent.
 	routes map[ids.VMID]*routeState
 }
@@ -70,6 +75,8 @@ type agentState struct {
 // known routes.
 type Table struct {
 	getMinGeneration func(ids.GroupID) multiraft.Generation
+	// onIdlenessEnd is called with mu held.
+	onIdlenessEnd func(agent ids.HostID)
 
 	mu     sync.Mutex
 	agents map[ids.HostID]*agentState
@@ -81,10 +88,13 @@ type Table struct {
 	lastTick        time.Time
 	// minLeaseStart is the end of the last freeze.
 	minLeaseStart time.Time
+	// pools holds the addresses that the network routes to the gateway.
+	pools addresspool.Ranges
 }
 
 func newTable() *Table {
 	return &Table{
+		onIdlenessEnd:   func(ids.HostID) {},
 		agents:          make(map[ids.HostID]*agentState),
 		routes:          make(map[ids.VMID]*routeState),
 		routesByAddress: make(map[netip.Addr]*routeState),
@@ -96,7 +106,8 @@ func newTable() *Table {
 func (t *Table) GetRoute(address netip.Addr) (Route, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if route := t.routesByAddress[address]; route != nil && route.Owner != 0 && t.isLeaseValidLocked(route) {
+	route := t.routesByAddress[address]
+	if t.recordPacketLocked(route); route != nil && route.Owner != 0 && t.isLeaseValidLocked(route) {
 		return route.Route, true
 	}
 	return Route{}, false
@@ -116,7 +127,9 @@ func (t *Table) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Ro
 	if route.Owner != owner || route.Epoch != epoch {
 		route.revokeGrant()
 	}
-	route.Owner, route.Epoch = owner, epoch
+	if route.Owner, route.Epoch = owner, epoch; t.isInUseLocked(route) {
+		t.recordUseLocked(owner)
+	}
 	if t.routesByAddress[route.Address] != route || !t.isLeaseValidLocked(route) {
 		return route.Route, VerdictNoLease
 	}
@@ -258,7 +271,10 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 	}
 	agent.known, agent.sendTime = reply.Current, sendTime
 	for _, route := range agent.routes {
-		t.renewLeaseLocked(route, route.vouches[host])
+		if t.renewLeaseLocked(route, route.vouches[host]); t.isInUseLocked(route) {
+			agent.useTime = t.lastTick
+			t.recordUseLocked(route.Owner)
+		}
 	}
 }
 

@@ -119,7 +119,8 @@ func (v *Voucher) refreshLocked() {
 			OutgoingVoters: slices.Sorted(slices.Values(info.OutgoingVoters)),
 			ConfigIndex:    info.ConfigIndex,
 		})
-		if isNew {
+		// The record of a new VM has no route to offer, and no epoch to end.
+		if isNew && record.Epoch != 0 {
 			v.needsNudge = true
 			workqueue.Notify(v.changed)
 		}

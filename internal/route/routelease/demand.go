@@ -1,0 +1,74 @@
+package routelease
+
+import (
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
+)
+
+// In a large fleet, most agents have no part in the routes that one gateway uses. Such an idle agent gets only every
+// idleTickCount-th heartbeat. That still renews its leases without a gap, but leaves less time for a late reply.
+//
+// A route is in use if its address is in a pool of the gateway, or a packet has recently needed it. Its owner and voters are
+// not idle. Nothing here grants or extends a lease, so the invariant does not depend on it.
+const (
+	idleTickCount = 4
+	idleInterval  = idleTickCount * HeartbeatInterval
+	// maxSmallFleetSize agents are never idle. It is the number of hosts with which one host shares VMs.
+	maxSmallFleetSize = 96
+	// useRetention is how long a route is in use after its last packet.
+	useRetention = time.Minute
+)
+
+// isIdleHeartbeatDue reports whether an idle agent gets the heartbeat of dueTime. Its ID selects the tick, so that at any
+// moment most routes have recent leases.
+func isIdleHeartbeatDue(dueTime time.Time, agent ids.HostID) bool {
+	// The low bits of the ID select the slot within a tick.
+	return (uint64(dueTime.UnixNano()/int64(HeartbeatInterval))+uint64(agent)>>32)%idleTickCount == 0
+}
+
+func (t *Table) setPools(pools addresspool.Ranges) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.pools = pools
+}
+
+// isAgentIdle is false for an agent that has never answered.
+func (t *Table) isAgentIdle(host ids.HostID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.isIdleLocked(t.agents[host])
+}
+
+func (t *Table) isIdleLocked(agent *agentState) bool {
+	return agent != nil && len(t.agents) > maxSmallFleetSize && t.lastTick.Sub(agent.useTime) > LeaseDuration
+}
+
+func (t *Table) isInUseLocked(route *routeState) bool {
+	return t.lastTick.Sub(route.packetTime) < useRetention || t.pools.Contains(route.Address)
+}
+
+// recordPacketLocked ends the idleness of the hosts of route. It accepts a nil route.
+func (t *Table) recordPacketLocked(route *routeState) {
+	if route == nil {
+		return
+	}
+	wasInUse := t.isInUseLocked(route)
+	if route.packetTime = t.lastTick; !wasInUse {
+		for voter := range route.vouches {
+			t.recordUseLocked(voter)
+		}
+	}
+	// An agent sends its guests' output only to gateways whose heartbeats are recent.
+	t.recordUseLocked(route.Owner)
+}
+
+func (t *Table) recordUseLocked(host ids.HostID) {
+	if agent := t.agents[host]; agent != nil {
+		if t.isIdleLocked(agent) {
+			t.onIdlenessEnd(host)
+		}
+		agent.useTime = t.lastTick
+	}
+}
