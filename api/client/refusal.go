@@ -25,7 +25,7 @@ const (
 	RefusalOutdated Refusal = "outdated"
 	// RefusalDelayed means that the request may have been sent long before it arrived.
 	RefusalDelayed Refusal = "delayed"
-	// RefusalIsolated means that the agent is cut off from the cluster, or too slow for a change. It needs HeaderCanFailOver.
+	// RefusalIsolated means that the agent is cut off from the cluster, or too slow for the call. It needs HeaderCanFailOver.
 	RefusalIsolated Refusal = "isolated"
 )
 

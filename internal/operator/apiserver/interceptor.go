@@ -25,6 +25,9 @@ var unboundedProcedures = []string{
 	evacv1connect.EvacServiceListRetainedObjectsProcedure, evacv1connect.EvacServiceDeleteRetainedObjectsProcedure,
 }
 
+// surveyProcedures ask many hosts under short timeouts, so a slow agent would report healthy ones as silent.
+var surveyProcedures = []string{evacv1connect.EvacServiceGetStatusProcedure, evacv1connect.EvacServiceListVMsProcedure, evacv1connect.EvacServiceListHostsProcedure}
+
 // interceptor passes unary and streaming calls through Server.serveCall.
 type interceptor struct {
 	connect.UnaryInterceptorFunc
@@ -77,10 +80,11 @@ func (s *Server) serveCall(ctx context.Context, header http.Header, spec connect
 		return newRefusal(connect.CodeUnavailable, client.RefusalIsolated, "this agent cannot reach most catalog shards")
 	}
 	// An import validates its delay together with its revision.
-	if spec.StreamType == connect.StreamTypeUnary && spec.IdempotencyLevel != connect.IdempotencyNoSideEffects && spec.Procedure != evacv1connect.EvacServiceReadConsoleProcedure {
-		if header.Get(client.HeaderCanFailOver) != "" && s.isSlowerThanOthers() {
-			return newRefusal(connect.CodeUnavailable, client.RefusalIsolated, "this agent is slow")
-		}
+	isChange := spec.StreamType == connect.StreamTypeUnary && spec.IdempotencyLevel != connect.IdempotencyNoSideEffects && spec.Procedure != evacv1connect.EvacServiceReadConsoleProcedure
+	if (isChange || slices.Contains(surveyProcedures, spec.Procedure)) && header.Get(client.HeaderCanFailOver) != "" && s.isSlowerThanOthers() {
+		return newRefusal(connect.CodeUnavailable, client.RefusalIsolated, "this agent is slow")
+	}
+	if isChange {
 		if err := arrival.validateDelay(); err != nil {
 			return err
 		}
