@@ -19,6 +19,8 @@ import (
 // callTimeout bounds an API call that needs no consensus round with a timeout of its own.
 const callTimeout = 5 * time.Second
 
+const maxPromptPollTime, latePollMemory = 300 * time.Millisecond, 15 * time.Second
+
 var errNoReachableHost = errors.New("no host is running and connected")
 
 // node is the runner's view of a host or gateway.
@@ -46,6 +48,8 @@ type node struct {
 	triggerCount int
 	// hasMissedPoll is true if the latest GetHost failed.
 	hasMissedPoll bool
+	// latePollTime is the end of the latest GetHost that took longer than maxPromptPollTime.
+	latePollTime time.Time
 	// status is the latest reply to GetHost; nil while the node is not running.
 	status *evacv1.GetHostResponse
 	// notice is nil until the node is revoked.
@@ -94,6 +98,12 @@ func (n *node) hasKindOf(role scenario.Role) bool {
 func (n *node) isPreferredHost() bool {
 	isImpaired := n.partialFaultCount > 0 || n.slowdownCount > 0 || n.hasMissedPoll
 	return n.isConnectedHost() && n.notice == nil && !isImpaired && n.status.GetHost().GetState() != evacv1.HostState_HOST_STATE_DEGRADED
+}
+
+// isPromptHost is isPreferredHost for a node that has recently answered every poll in time. A machine that is short of CPU
+// time shows in that before its agents report it.
+func (n *node) isPromptHost() bool {
+	return n.isPreferredHost() && time.Since(n.latePollTime) > latePollMemory
 }
 
 func (n *node) requestPoll() { workqueue.Notify(n.pollRequests) }
@@ -157,9 +167,11 @@ func (r *runner) watchNode(ctx context.Context, name, zone string, linkBytesPerS
 
 // listPreferredHosts returns the hosts that are best asked about the cluster, in rotating order.
 func (r *runner) listPreferredHosts() []*node {
-	hosts := r.listNodes((*node).isPreferredHost)
-	if len(hosts) == 0 {
-		hosts = r.listNodes((*node).isConnectedHost)
+	var hosts []*node
+	for _, predicate := range []func(*node) bool{(*node).isPromptHost, (*node).isPreferredHost, (*node).isConnectedHost} {
+		if hosts = r.listNodes(predicate); len(hosts) > 0 {
+			break
+		}
 	}
 	if len(hosts) == 0 {
 		return nil

@@ -21,8 +21,7 @@ const (
 	phasePollInterval = 10 * time.Millisecond
 	// evacuationUsageInterval is the resolution of the link use of a host under notice.
 	evacuationUsageInterval = 250 * time.Millisecond
-	// statusIntervalPerHost spaces the calls of GetStatus in a large cluster, because each asks
-	// every host and reads the whole catalog.
+	// statusIntervalPerHost spaces the calls of GetStatus in a large cluster, because each asks every host.
 	statusIntervalPerHost = 10 * time.Millisecond
 	timedListingCount     = 5
 )
@@ -98,6 +97,7 @@ func (r *runner) recordHostStatus(ctx context.Context, n *node) (status *evacv1.
 	r.mu.Lock()
 	isAnswering, stopCount := n.isAnswering(), n.stopCount
 	r.mu.Unlock()
+	startTime := time.Now()
 	switch {
 	case !isAnswering:
 		err = fmt.Errorf("node %s is stopped or paused", n.name)
@@ -110,7 +110,11 @@ func (r *runner) recordHostStatus(ctx context.Context, n *node) (status *evacv1.
 		defer cancel()
 		status, err = r.cluster.GetClient(n.name).GetHost(ctx, &evacv1.GetHostRequest{})
 	}
-	r.updateNodes([]*node{n}, func(n *node) { n.hasMissedPoll = err != nil })
+	r.updateNodes([]*node{n}, func(n *node) {
+		if n.hasMissedPoll = err != nil; time.Since(startTime) > maxPromptPollTime {
+			n.latePollTime = time.Now()
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
