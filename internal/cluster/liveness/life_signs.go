@@ -12,8 +12,9 @@ import (
 // late echo, a heartbeat of a late tick, or the answer to a call. Earlier traffic does not count, so a crash
 // is detected no later. Neither do the heartbeats of a host that runs on time but receives nothing, because it cannot serve.
 //
-// TCP acknowledgments count only for a host that is known to be starved. Any other that sends only those is
-// frozen, and its VMs are better restarted.
+// TCP acknowledgments count only for a host that is known to be starved: it has said so, or its agent has run since it became
+// suspect. The heartbeats of a starved agent can be on time while its receivers wait for seconds. Any other host that sends
+// only acknowledgments is frozen, and its VMs are better restarted.
 const MaxLifeExtension = 15 * time.Second
 
 // HasLifeSign reports whether only a sign of life keeps the effective silence below FailureTimeout.
@@ -46,7 +47,8 @@ func (m *Monitor) RecordAnswer(host ids.HostID) {
 
 // checkAcknowledgmentsLocked records the latest TCP acknowledgment of a suspect, starved host as a sign of life.
 func (m *Monitor) checkAcknowledgmentsLocked(host ids.HostID, p *peer) {
-	if isStarved := p.status.Slow || p.latest.flags&flagLate != 0; !isStarved || !p.status.Suspect {
+	hasRun := max(p.latestTime, p.lifeSignTime) >= p.lastContact+SuspectTimeout
+	if isStarved := p.status.Slow || p.latest.flags&flagLate != 0 || hasRun; !isStarved || !p.status.Suspect {
 		return
 	}
 	if age, isKnown := m.transport.GetAckAge(host); isKnown && m.clock.elapsed-age >= p.lastContact+SuspectTimeout {

@@ -70,6 +70,7 @@ type peer struct {
 	watchCount        int
 	remoteWatchExpiry time.Duration
 	latest            heartbeat
+	latestTime        time.Duration
 	contactStart      time.Duration
 	// previousIncarnation identifies delayed heartbeats from before the peer's restart.
 	previousIncarnation ids.Incarnation
@@ -390,7 +391,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	if received.flags&flagSlowReplica != 0 {
 		m.slowness.slowReplicaExpiry = now + FailureTimeout
 	}
-	p.latest = received
+	p.latest, p.latestTime = received, now
 	if isWatching {
 		p.remoteWatchExpiry = now + remoteWatchTimeout
 	}

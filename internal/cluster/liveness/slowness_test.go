@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/base/ids"
+	"evac/internal/network/transport"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -54,6 +56,25 @@ func TestOnlyTrafficOfARunningHostIsASignOfLife(t *testing.T) {
 				time.Sleep(8 * time.Second)
 				if status := watcher.GetStatus(2); !status.Failed || status.HasLifeSign() != test.hasLifeSign {
 					t.Errorf("status is %+v, expected a failure with HasLifeSign %t", status, test.hasLifeSign)
+				}
+			})
+		})
+	}
+}
+
+func TestAcknowledgmentsCountOnlyWhileTheAgentHasRun(t *testing.T) {
+	for name, isFrozen := range map[string]bool{"receivers wait": false, "frozen": true} {
+		t.Run(name, func(t *testing.T) {
+			runPair(t, func(t *testing.T, _ *simnet.Network, watcher, watched *Monitor) {
+				if _, err := transport.PingMethod.Call(t.Context(), watcher.transport, 2, struct{}{}); err != nil {
+					t.Fatal(err)
+				}
+				watched.transport.HandleDatagram(func(ids.HostID, []byte) {})
+				watched.Watch(1) // Its heartbeats continue, although it hears no request for them.
+				watched.SetSuspended(isFrozen)
+				time.Sleep(8 * time.Second)
+				if status := watcher.GetStatus(2); !status.Failed || status.HasLifeSign() == isFrozen {
+					t.Errorf("status is %+v, expected a failure with HasLifeSign %t", status, !isFrozen)
 				}
 			})
 		})
