@@ -450,6 +450,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [Baseline](performance/baseline.md)
 - [What the correctness fixes cost](performance/cost-of-the-fixes.md)
 - [Pauses when CPU time is short](performance/cpu-shortage.md)
+- [Creations and listings in a large fleet](performance/creations-and-listings.md)
 - [Pauses and ratios under contention](performance/cutover-contention.md)
 - [Processor time of guest writes and rebuilds](performance/disk-speed.md)
 - [The full wave on 400 hosts](performance/full-wave.md)

@@ -78,9 +78,21 @@ The 32 s stall came from a peak that counted for up to a minute, whatever had ca
 A tracker held only "avoided", so one returned probe ended an evacuation. It now holds the severity that it has reached, unless most hosts become degraded. Slow hosts drain in batches by
 their rank among the gossiped ones. The existing limit for lost gateways was unsuitable: it stops all evacuations once more than 1% of the hosts have the condition.
 
-## A starvation that begins with a stop of over 4 s
+## A starvation that looked like a freeze
 
-With 1% of a CPU from the first moment, one of two further runs evicted 7 of 12 VMs. Its logs were not kept.
+With 1% of a CPU from the first moment, one of two further runs evicted 7 of 12 VMs. Its logs were not kept. The first explanation was a complete stop of over 4 s, which
+no peer can tell from a freeze. **That was wrong.** Three of seven new runs failed, and four of the seven had a trace of the agent's CPU time and of its peers' views:
 
-A crash can be told from it, because a starved host's kernel acknowledges. A freeze cannot: in both cases the kernel answers and no process of the host does, and a CPU limit
-on the agent's cgroup stops the keeper too. So the choice is between these VMs and a restart within 10 s of every freeze, which the scenarios require. The default stays. A VM's `failover_timeout` makes the other choice.
+- The agent ran in almost every period of 100 ms, about 40 ms in all during the 4 s before the eviction.
+- Its peers saw a current TCP acknowledgment throughout, but no flag for a late timer until 4.2 to 4.7 s.
+
+So its timer was less than 300 ms late. The likely cause is that Go runs a due timer at the next switch of goroutines, whereas the goroutine that reads the heartbeats waits behind all the disk work. The
+agent then sends heartbeats with an old echo, as a host does that receives nothing. The arrival of those heartbeats was not traced.
+
+| Option | Assessment |
+|---|---|
+| **Count the acknowledgments once the agent has run during the suspicion** | Chosen. A heartbeat shows that it runs, and an acknowledgment that it can receive. 8 of 8 runs passed. |
+| Count the acknowledgments of any host for 3 s | Every freeze would cost 7.8 s instead of 4.8, of the 10 s that the scenarios allow. Not built. |
+| Heartbeats from the keeper, which has no backlog | It would need the cluster's keys. Not built. |
+
+A host that does not run at all for 4 s still loses its VMs, unless it was slow before.

@@ -42,9 +42,21 @@ one packet when it continues. Closing this needs a deadline check in the kernel,
 A vouch for a new epoch arrives over TCP and can overtake the old owner's last packets in a
 backlogged UDP socket. They are then rejected and TCP retransmits them.
 
-Each gateway sends a heartbeat to every agent, so the total grows with the product of the two counts. Address pools do not remove that. A gateway's 500 VMs have 2,500 votes, which
-by arithmetic fall on 99.8% of 400 agents and on 92% of 1,000, and a gateway needs the other routes when it takes a pool over. Polling only the voters of its own pools was therefore not built.
-It pays off only if the VMs of one pool also share their neighborhood of hosts.
+## Heartbeats that grow with the fleet
+
+A heartbeat per gateway and agent makes the total grow with the product of the two counts. At first a gateway's 500 VMs had 2,500 votes all over the fleet. Since the VMs of adjacent pools
+share their neighborhood, a gateway with a quarter of a zone's pools uses, by arithmetic, the routes of about 150 of 400 agents.
+
+| Option | Assessment |
+|---|---|
+| Agents that collect the vouches of 16 others | Removes the product. But a third host could then forge or withhold vouches, and an agent would no longer learn from a heartbeat that its path to the gateway works. Not built. |
+| No heartbeat without a route in use | The first packet of a route waits for a round trip to voters that may have changed. A source would not redirect such a gateway. Not built. |
+| **Every fourth heartbeat without a route in use** | Chosen, above 96 agents. Every lease stays valid, with 1 s to spare instead of 2.5, so a gateway can still take over a pool at once. The proof is unchanged. |
+
+By the same arithmetic a gateway sends 420 instead of 800 heartbeats a second at 400 agents, and 700 instead of 2,000 at 1,000. **That is still linear in the fleet,** with a quarter of the slope.
+A test with 120 agents checks the two rates and the leases. The gateway's CPU time was not measured.
+
+The idle ticks depend on the agent's ID. In step, all leases would be older than 1.2 s for 40% of the time, and the gateway would stop claiming pools while the catalog is down.
 
 ## Tests
 
