@@ -16,20 +16,19 @@ func countLedGroups(host *Host, kind ids.GroupKind) int {
 	return len(slices.DeleteFunc(host.GetNode().API.Groups.ListLocalGroups(), func(info multiraft.GroupInfo) bool { return !info.IsLeader || info.Group.Kind != kind }))
 }
 
-func TestNewVMHasOneElectionPerGroup(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
-		countElections := func() (count int64) {
-			for _, host := range c.ListHosts() {
-				count += host.GetNode().API.Groups.GetStats().ElectionCount
-			}
-			return count
-		}
-		time.Sleep(10 * time.Second) // The catalog's shards find their voters.
-		initialCount := countElections()
-		names := createVMs(c, 4)
+func TestFirstLeaderOfANewVMHoldsNoDiskReplicaAndStays(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		api := getAPIHost(c)
+		c.RequireNoError(api.CreateVM(&evacv1.VMSpec{Name: "new"}))
+		first, err := api.GetVM("new")
+		c.RequireNoError(err)
 		time.Sleep(5 * time.Second)
-		if count := countElections() - initialCount; count != int64(3*len(names)) {
-			t.Errorf("%d new VMs had %d elections, expected one for each of their three groups", len(names), count)
+		later, err := api.GetVM("new")
+		c.RequireNoError(err)
+		leader := first.Groups[0].Leader
+		if slices.ContainsFunc(first.DiskReplicas, func(replica *evacv1.DiskReplica) bool { return replica.Host == leader }) ||
+			slices.ContainsFunc(later.Groups, func(group *evacv1.Group) bool { return group.Leader != leader }) {
+			t.Errorf("the first leader %s of the replicas %v is followed by %v, expected one leader without a replica", leader, first.DiskReplicas, later.Groups)
 		}
 	})
 }
