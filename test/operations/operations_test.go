@@ -124,14 +124,38 @@ func TestRestartCopiesNoWholeDisk(t *testing.T) {
 	t.Logf("the disk had three copies after %v", time.Since(start))
 }
 
+// startFullCluster starts three hosts, none of which has room for another's VM.
+func startFullCluster(t *testing.T, drainTimeout, suspendTimeout string) *cluster {
+	c := startCluster(t, 3, "--drain-timeout", drainTimeout)
+	for _, name := range []string{"first", "second", "third"} {
+		c.runEvac(0, "vm", "create", name, "--memory", "300MiB", "--option", "zero=1,compressible=0,random=0", "--suspend-timeout", suspendTimeout)
+	}
+	return c
+}
+
+func TestShutdownWithoutCapacitySuspendsTheVM(t *testing.T) {
+	if !enterSandbox(t) {
+		return
+	}
+	c := startFullCluster(t, "15s", "1h")
+	host := c.getVM("first").Host
+	c.expectOutput(8, "VMs to be suspended:", "host", "plan", host)
+	c.sendSIGTERM(host)
+	c.waitForExit(host, 0)
+	c.expectOutput(0, "first", "vm", "list", "--state", "suspended")
+	c.startNode(host)
+	c.waitUntilHealthy()
+	c.expectOutput(0, "resumed", "events", "--vm", "first")
+	if events := c.runEvac(0, "events"); strings.Contains(events, "restarted") {
+		t.Errorf("a VM has restarted:\n%s", events)
+	}
+}
+
 func TestDrainTimeoutEndsShutdownWithoutCapacity(t *testing.T) {
 	if !enterSandbox(t) {
 		return
 	}
-	c := startCluster(t, 3, "--drain-timeout", "3s")
-	for _, name := range []string{"first", "second", "third"} {
-		c.runEvac(0, "vm", "create", name, "--memory", "300MiB", "--option", "zero=1,compressible=0,random=0")
-	}
+	c := startFullCluster(t, "3s", "0")
 	host := c.getVM("first").Host
 	c.expectOutput(8, "1 (first)", "host", "plan", host)
 	c.sendSIGTERM(host)
