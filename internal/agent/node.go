@@ -107,8 +107,6 @@ type NodeConfig struct {
 	MigrationOptions                  migration.Options
 	StandbyOptions                    standby.Options
 	Failpoints                        *failpoint.Set
-	// UsesDiskLog replicates disks by the protocol of package diskprotocol; see diskservice.IsLogSelected.
-	UsesDiskLog bool
 	// OpenBucket replaces the S3 client unless it is nil.
 	OpenBucket objectstore.OpenBucketFunc
 	// Removals authorizes every removal of a disk replica or a Raft replica.
@@ -132,7 +130,7 @@ type Node struct {
 	Liveness   *liveness.Monitor
 	Groups     *multiraft.Node
 	Objects    *objectstore.Follower
-	Disks      diskservice.Service
+	Disks      *diskservice.Service
 	Standby    *standby.Manager
 	Supervisor *supervisor.Supervisor
 	Reconciler *reconciler.Reconciler
@@ -255,15 +253,12 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		GetObjectStore: n.Objects.GetStore, CheckpointInterval: config.CheckpointInterval,
-		ReadVM: func(ctx context.Context, vm ids.VMID) (vmrecord.Record, error) {
-			return vmrecord.Type.Read(ctx, n.Groups, vm)
-		},
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
-	}, config.UsesDiskLog)
+	})
 	if err != nil {
 		return err
 	}
-	n.cleanup.pushFallible(n.Disks.Close)
+	n.cleanup.pushCloser(n.Disks.Close)
 	network, err := config.StartNetwork(n.Groups)
 	if err != nil {
 		return err

@@ -23,7 +23,6 @@ import (
 	"evac/internal/control/notice"
 	"evac/internal/control/poolcontrol/provider"
 	"evac/internal/control/supervisor"
-	"evac/internal/disk/diskservice"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -188,13 +187,8 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	config.QEMU.User = config.GuestUser
 	var endpoint *overlay.Endpoint
 	var listener net.Listener
-	usesDiskLog, err := diskservice.IsLogSelected()
-	if err != nil {
-		return err
-	}
 	nodeConfig := NodeConfig{
-		UsesDiskLog: usesDiskLog,
-		FS:          files, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
+		FS: files, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
 		Drivers: map[string]driver.Driver{"process": process.NewWithUser(config.GuestPath, config.GuestUser), "qemu": qemu.New(config.QEMU)}, NewRegion: memory.NewRegion,
 		StartNetwork: func(groups *multiraft.Node) (_ Network, err error) {
 			shared, err := poller.GetShared()

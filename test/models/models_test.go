@@ -39,89 +39,10 @@ var configurations = []configuration{
 		weakenings: []string{"NO_SUSPENSION_CHECK"},
 	},
 	{
-		name:   "replicaset",
-		search: search{model: "replicaset.pml", defines: []string{"MAX_SET_VERSION=2"}, memoryMiB: 600},
-		weakenings: []string{
-			"NO_ACKNOWLEDGEMENT_BY_ALL", "NO_ATTACH_FENCE", "NO_CHAIN_CHECK", "NO_EPOCH_FENCE",
-			"NO_GENERATION_CHECK", "NO_INSTALL_STAMP_CHECK", "NO_PREPARE_FENCE",
-			"NO_READ_PROBE", "NO_READ_WAIT", "NO_REBUILD_SEAL", "NO_SET_VERSION_FENCE", "NO_WRITES_TO_REBUILDING",
-		},
-	},
-	{
-		name:       "resync",
-		search:     search{model: "replicaset.pml", defines: []string{"WRITER_COUNT=1", "MAX_SET_VERSION=5"}, memoryMiB: 600},
-		weakenings: []string{"NO_PROMOTION_VERSION_CHECK"},
-	},
-	{
-		name:       "rollback",
-		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "WRITER_COUNT=3"}, memoryMiB: 700},
-		weakenings: []string{"NO_EMPTY_BATCH", "NO_VERIFICATION", "NO_WRITER_VALIDATION"},
-	},
-	{
-		name:       "detach",
-		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "DETACH", "WRITE_COUNT=2"}, memoryMiB: 300},
-		weakenings: []string{"NO_DETACH_RESET", "NO_FINAL_STAMP"},
-	},
-	{
-		name:       "merge",
-		search:     search{model: "replicaset.pml", defines: []string{"MERGE", "WRITE_COUNT=2"}, memoryMiB: 300},
-		weakenings: []string{"NO_MERGE_CHAIN_CHECK", "NO_MERGE_GAP_CHECK", "NO_MERGE_RECHECK", "NO_MERGE_TAIL_BASE"},
-	},
-	{
-		name:       "copy-floor",
-		search:     search{model: "replicaset.pml", defines: []string{"COPY_FLOOR", "WRITER_COUNT=1", "MAX_SET_VERSION=5"}, memoryMiB: 300},
-		weakenings: []string{"NO_COPY_FLOOR", "NO_MERGE_OF_EARLIER_BATCH", "NO_REBUILDING_SOURCE", "NO_TAIL_RETENTION"},
-	},
-	{
-		name:       "copy-floor-gap",
-		search:     search{model: "replicaset.pml", defines: []string{"COPY_FLOOR", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 400},
-		weakenings: []string{"NO_GAP_START"},
-	},
-	{
-		name:       "merge-resync",
-		search:     search{model: "replicaset.pml", defines: []string{"MERGE", "RESYNC", "MAX_SET_VERSION=4"}, memoryMiB: 1000},
-		weakenings: []string{"NO_INSTALL_BOUND", "NO_WHOLE_PROGRESS"},
-	},
-	{
-		name:       "discard",
-		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "DISCARD", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 400},
-		weakenings: []string{"NO_LAGGING_REPLICA_AS_COPY", "NO_REPEATED_REQUEST"},
-	},
-	{
-		name:       "pipeline",
-		search:     search{model: "replicaset.pml", defines: []string{"BATCH_COUNT=2", "MAX_SET_VERSION=1"}, memoryMiB: 600},
-		weakenings: []string{"NO_BATCH_ORDER", "NO_MERGED_BATCH"},
-	},
-	{
-		name:       "confirmation",
-		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "CONFIRMATION"}, memoryMiB: 800},
-		weakenings: []string{"NO_CONTRADICTION_CHECK", "NO_FIRST_BATCH_CHECK", "NO_NEW_REPLICA_CHECK", "NO_REPEATED_BATCH_FENCE"},
-	},
-	{
-		name:       "pipeline-rollback",
-		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "CONFIRMATION", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 300},
-		weakenings: []string{"NO_LATER_DELIVERY_RESET", "NO_SET_VERSION_VALIDATION", "NO_VERIFICATION_FENCE", "VERIFY_DURING_ROUND"},
-	},
-	{
-		name: "verification",
-		search: search{
-			model: "replicaset.pml", defines: []string{"ROLLBACK", "CONFIRMATION", "FENCED_VERIFICATION", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 800,
-		},
-		weakenings: []string{"NO_CONFIRMATION_FENCE", "NO_CONFIRMATION_RESET"},
-	},
-	{
 		name:   "checkpoint",
 		search: search{model: "checkpoint.pml", memoryMiB: 600},
 		weakenings: []string{
-			"NO_ABSENCE_CHECK", "NO_BOUND_CHECK", "NO_CATCH_UP", "NO_CONFIRMATION",
-			"NO_PIN_OF_CONTENT", "NO_SOURCE_PROGRESS_CHECK", "NO_TAIL_START", "CONFIRM_BY_SUCCESSOR",
-		},
-	},
-	{
-		name:   "checkpoint-objects",
-		search: search{model: "checkpoint.pml", defines: []string{"OBJECTS", "BATCH_COUNT=2"}, memoryMiB: 600},
-		weakenings: []string{
-			"NO_DELETION_SUSPENSION", "NO_PIN_CHECK", "NO_PIN_SUSPENSION", "NO_REWRITE_AFTER_RECOVERY", "NO_UPLOAD_PROTECTION",
+			"NO_DELETION_SUSPENSION", "NO_PIN_CHECK", "NO_PIN_OF_CONTENT", "NO_PIN_SUSPENSION", "NO_REWRITE_AFTER_RECOVERY", "NO_UPLOAD_PROTECTION",
 			"NO_VERSION_CHECK", "PIN_EARLIER_CHECKPOINT",
 		},
 	},

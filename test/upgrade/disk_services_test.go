@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -33,18 +32,17 @@ type diskCluster struct {
 	members   *membership.Static
 	authority *pki.Authority
 	// bucket is nil without an object store.
-	bucket  *objectstoretest.Bucket
-	usesLog bool
-	hosts   []diskHost
+	bucket *objectstoretest.Bucket
+	hosts  []diskHost
 }
 
 type diskHost struct {
-	service diskservice.Service
+	service *diskservice.Service
 	groups  *multiraft.Node
 }
 
 func newDiskCluster(t *testing.T) *diskCluster {
-	c := &diskCluster{T: t, network: simnet.New(1), members: membership.NewStatic(), usesLog: true}
+	c := &diskCluster{T: t, network: simnet.New(1), members: membership.NewStatic()}
 	c.authority = c.network.GetAuthority()
 	t.Cleanup(c.network.Close)
 	return c
@@ -83,11 +81,12 @@ func (c *diskCluster) startHost(name, zone string, files vfs.FS, dataDirectory s
 		objects := c.bucket.OpenStore(scheduler)
 		config.GetObjectStore = func() *objectstore.Store { return objects }
 	}
-	service, err := diskservice.Open(config, c.usesLog)
+	service, err := diskservice.Open(config)
 	requireNoError(c.T, err)
 	c.hosts = append(c.hosts, diskHost{service, groups})
 	c.Cleanup(func() {
-		requireNoError(c.T, errors.Join(service.Close(), groups.Close()))
+		service.Close()
+		requireNoError(c.T, groups.Close())
 		monitor.Close()
 		peers.Close()
 		scheduler.Close()

@@ -26,7 +26,6 @@ import (
 
 var (
 	statePattern   = flag.String("disk-states", "testdata/version3/disk-states/*", "files of testdata/recorddisks that TestSimulatedStatesConvert opens")
-	usesOldDisks   = flag.Bool("first-protocol", false, "open those files with package blockstore, for comparison")
 	omitsDownHosts = flag.Bool("omit-down-hosts", false, "leave out the hosts that were down, which may make disks unavailable")
 )
 
@@ -84,7 +83,6 @@ func TestSimulatedStatesConvert(t *testing.T) {
 			requireNoError(t, cbor.NewDecoder(openCompressedFile(t, statePath)).Decode(&state))
 			synctest.Test(t, func(t *testing.T) {
 				c := newDiskCluster(t)
-				c.usesLog = !*usesOldDisks
 				c.startRecordedState(state)
 				for _, disk := range slices.Sorted(maps.Keys(state.Disks)) {
 					if err := c.checkRecordedDisk(disk, state.Disks[disk]); err != nil {

@@ -19,7 +19,6 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/diskclient"
-	"evac/internal/disk/diskservice"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
@@ -280,7 +279,7 @@ func (s *Service) undoCopy(ctx context.Context, request copyRequest, snapshot ch
 }
 
 // copyChanges overwrites the extents from first up to end, except the blocks that changes lacks and shared may have.
-func copyChanges(ctx context.Context, changes *checkpoint.Reader, shared checkpoint.Manifest, first, end int64, device diskservice.Device) error {
+func copyChanges(ctx context.Context, changes *checkpoint.Reader, shared checkpoint.Manifest, first, end int64, device *diskclient.Device) error {
 	blocks, err := changes.ReadExtents(ctx, first, end)
 	isShared := make([]bool, end-first)
 	for extent := first; extent < end; extent++ {
@@ -320,7 +319,7 @@ func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []di
 }
 
 // copyRanges writes zeros outside ranges. A failed read starts no further range, but interrupts no write.
-func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []diskclient.Range, device diskservice.Device, sizeBytes int64) error {
+func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []diskclient.Range, device *diskclient.Device, sizeBytes int64) error {
 	readCtx, cancelReads := context.WithCancelCause(ctx)
 	defer cancelReads(nil)
 	var copies errgroup.Group
@@ -350,7 +349,7 @@ func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []diskcli
 }
 
 // overwriteRange writes zeros from holeOffset up to offset, and data from there on.
-func overwriteRange(ctx context.Context, device diskservice.Device, holeOffset, offset int64, data []byte) error {
+func overwriteRange(ctx context.Context, device *diskclient.Device, holeOffset, offset int64, data []byte) error {
 	if length := offset + int64(len(data)) - holeOffset; length > 0 {
 		if err := device.DiscardRange(ctx, holeOffset, length); err != nil {
 			return err
@@ -360,7 +359,7 @@ func overwriteRange(ctx context.Context, device diskservice.Device, holeOffset, 
 }
 
 // writeNonZeroRuns keeps the disk as sparse as its source.
-func writeNonZeroRuns(ctx context.Context, device diskservice.Device, data []byte, offset int64) error {
+func writeNonZeroRuns(ctx context.Context, device *diskclient.Device, data []byte, offset int64) error {
 	const blockBytes = replicastore.BlockSize
 	var writes errgroup.Group
 	writes.SetLimit(copyConcurrency)

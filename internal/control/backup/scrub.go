@@ -17,7 +17,7 @@ import (
 )
 
 // This file reads back the snapshots and images. It repairs a manifest, and reports other damage, which
-// verification.go repairs if it can. Package blockstore scrubs the latest checkpoint of each disk.
+// verification.go repairs if it can. Package replicaserver scrubs the latest checkpoint of each disk.
 
 const (
 	// Each step lists all objects, and reads one of scrubStepCount parts of them.

@@ -70,7 +70,7 @@ type Config struct {
 	Catalog        *catalog.Client
 	Ledger         *placement.Ledger
 	Placer         *placement.Placer
-	Disks          diskservice.Service
+	Disks          *diskservice.Service
 	Objects        *objectstore.Follower
 	Standby        *standby.Manager
 	Supervisor     *supervisor.Supervisor

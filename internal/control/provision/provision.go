@@ -46,7 +46,7 @@ const (
 type Provisioner struct {
 	Groups  *multiraft.Node
 	Catalog *catalog.Client
-	Disks   diskservice.Service
+	Disks   *diskservice.Service
 	Placer  *placement.Placer
 	Images  *image.Registry
 	// InitialGroupSize is the one that the cluster was created with. See GetGroupSize.

@@ -9,7 +9,7 @@ import (
 	"evac/internal/vm/guestcheck"
 )
 
-// Disk is a guest's attachment to its disk; see diskservice.MovableDevice.
+// Disk is a guest's attachment to its disk; see diskclient.Device.
 type Disk interface {
 	driver.BlockDevice
 	WaitUntilReady(ctx context.Context) error

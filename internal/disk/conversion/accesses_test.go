@@ -11,7 +11,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"evac/internal/base/ids"
-	"evac/internal/disk/diskservice"
+	"evac/internal/disk/diskclient"
 )
 
 // access is one operation on one block. A discard writes the value 0.
@@ -34,7 +34,7 @@ type accessLog struct {
 
 // loggedDevice records the operations of one attachment.
 type loggedDevice struct {
-	diskservice.Device
+	*diskclient.Device
 	log   *accessLog
 	epoch ids.Epoch
 }

@@ -2,7 +2,6 @@ package conversion_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -24,6 +23,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -45,7 +45,7 @@ const (
 	diskDirectory    = "/disks"
 )
 
-// testCluster runs either protocol on the same files.
+// testCluster runs disk services on the files of a storedState.
 type testCluster struct {
 	*testing.T
 	network *simnet.Network
@@ -56,7 +56,6 @@ type testCluster struct {
 	epoch               ids.Epoch
 	authority           *pki.Authority
 	// These fields apply to the hosts that start.
-	usesLog  bool
 	linkRate int64
 	bucket   *objectstoretest.Bucket
 }
@@ -68,7 +67,7 @@ type testHost struct {
 	id        ids.HostID
 	name      string
 	isStalled atomic.Bool
-	service   diskservice.Service
+	service   *diskservice.Service
 	config    diskservice.Config
 	// stop is nil while the host is down.
 	stop func()
@@ -78,7 +77,7 @@ type testHost struct {
 func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, network: simnet.New(seed), members: membership.NewStatic(), random: rand.New(rand.NewPCG(seed, 1)), usesLog: true}
+		c := &testCluster{T: t, network: simnet.New(seed), members: membership.NewStatic(), random: rand.New(rand.NewPCG(seed, 1))}
 		defer c.network.Close()
 		for index := range storageHostCount + controlHostCount {
 			c.hosts = append(c.hosts, &testHost{name: fmt.Sprint("host", index), hostFiles: hostFiles{vfs.NewCrashableMem(), vfs.NewCrashableMem()}})
@@ -108,14 +107,6 @@ func (c *testCluster) newContext() context.Context {
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	c.Cleanup(cancel)
 	return ctx
-}
-
-// createDisk starts all hosts.
-func (c *testCluster) createDisk() {
-	c.startHosts(c.listAllHosts()...)
-	ctx, creator := c.newContext(), c.controlHosts[0]
-	c.requireSuccess(creator.service.CreateDisk(ctx, testDisk, testSizeBytes, listIDs(c.hosts[:3])))
-	c.requireSuccess(creator.config.Groups.SetMembers(ctx, testDisk.GetGroup(ids.KindDisk), listIDs(c.controlHosts)))
 }
 
 // startHosts skips those that run.
@@ -165,10 +156,11 @@ func (c *testCluster) startHost(host *testHost) {
 		objects := c.bucket.OpenStore(scheduler)
 		host.config.GetObjectStore = func() *objectstore.Store { return objects }
 	}
-	host.service, err = diskservice.Open(host.config, c.usesLog)
+	host.service, err = diskservice.Open(host.config)
 	c.requireSuccess(err)
 	host.stop = func() {
-		c.requireSuccess(errors.Join(host.service.Close(), groups.Close()))
+		host.service.Close()
+		c.requireSuccess(groups.Close())
 		monitor.Close()
 		peers.Close()
 		scheduler.Close()
@@ -204,7 +196,7 @@ func (c *testCluster) crashHosts(hosts ...*testHost) {
 	}
 }
 
-func (c *testCluster) attachDisk(host *testHost) diskservice.Device {
+func (c *testCluster) attachDisk(host *testHost) *diskclient.Device {
 	c.epoch++
 	return host.service.Attach(testDisk, testSizeBytes, c.epoch)
 }

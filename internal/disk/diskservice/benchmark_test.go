@@ -27,6 +27,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -54,7 +55,7 @@ var (
 type benchmarkCluster struct {
 	b        *testing.B
 	hosts    []ids.HostID
-	services []diskservice.Service
+	services []*diskservice.Service
 	groups   []*multiraft.Node
 	// allowsRebuilds lets the controllers add replicas.
 	allowsRebuilds atomic.Bool
@@ -65,8 +66,6 @@ type benchmarkCluster struct {
 func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 	c, members, directory := &benchmarkCluster{b: b}, membership.NewStatic(), b.TempDir()
 	authority, err := pki.CreateAuthority(pki.Settings{})
-	requireNoError(b, err)
-	usesLog, err := diskservice.IsLogSelected()
 	requireNoError(b, err)
 	logger := slog.New(slog.DiscardHandler)
 	var addresses sync.Map
@@ -108,16 +107,19 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 				}
 				return nil
 			},
-		}, usesLog)
+		})
 		requireNoError(b, err)
-		b.Cleanup(func() { requireNoError(b, errors.Join(service.Close(), groups.Close())) })
+		b.Cleanup(func() {
+			service.Close()
+			requireNoError(b, groups.Close())
+		})
 		c.hosts, c.services, c.groups = append(c.hosts, host), append(c.services, service), append(c.groups, groups)
 	}
 	return c
 }
 
 // createDisk returns a device on the first host for a new disk whose first dataBytes are written.
-func (c *benchmarkCluster) createDisk(disk ids.VMID, replicaCount int, dataBytes int64) diskservice.Device {
+func (c *benchmarkCluster) createDisk(disk ids.VMID, replicaCount int, dataBytes int64) *diskclient.Device {
 	requireNoError(c.b, c.services[0].CreateDisk(c.b.Context(), disk, benchmarkSizeBytes, c.hosts[:replicaCount]))
 	device, data := c.services[0].Attach(disk, benchmarkSizeBytes, 1), makeRandomData(1<<20)
 	requireNoError(c.b, device.WaitUntilReady(c.b.Context()))
@@ -247,7 +249,7 @@ func BenchmarkRebuild(b *testing.B) {
 }
 
 // startPacedWrites starts writeCount random writes every millisecond, whatever the latency of the others.
-func startPacedWrites(b *testing.B, device diskservice.Device, writeCount int) (stopWrites func() []time.Duration) {
+func startPacedWrites(b *testing.B, device *diskclient.Device, writeCount int) (stopWrites func() []time.Duration) {
 	var (
 		mu        sync.Mutex
 		latencies []time.Duration

@@ -89,7 +89,7 @@ type testHost struct {
 
 	failpoints failpoint.Set
 
-	service *logService
+	service *Service
 	config  Config
 	// stop is nil while the host is down.
 	stop func()
@@ -180,10 +180,11 @@ func (c *testCluster) startHost(host *testHost) {
 	if c.options.configure != nil {
 		c.options.configure(&host.config)
 	}
-	host.service, err = openLogService(host.config)
+	host.service, err = Open(host.config)
 	c.requireSuccess(err)
 	host.stop = func() {
-		c.requireSuccess(errors.Join(host.service.Close(), groups.Close()))
+		host.service.Close()
+		c.requireSuccess(groups.Close())
 		monitor.Close()
 		peers.Close()
 		scheduler.Close()

@@ -13,7 +13,6 @@ import (
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/network/transport"
@@ -40,8 +39,6 @@ type Config struct {
 	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
 	// GetObjectStore, if set, returns the store for checkpoints, or nil while there is none.
 	GetObjectStore func() *objectstore.Store
-	// ReadVM returns the committed record of a disk's VM. If it is nil, no disk has imports.
-	ReadVM func(context.Context, ids.VMID) (vmrecord.Record, error)
 	// CheckpointInterval is the time after which even a short tail is uploaded. Zero selects a minute.
 	CheckpointInterval time.Duration
 	// JournalSegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.

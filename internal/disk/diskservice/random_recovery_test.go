@@ -87,7 +87,7 @@ func (r *recoveryRun) interruptPlan(plan recovery.Plan) {
 		host.syncDelay.Store(int64(time.Duration(r.random.IntN(20)) * time.Millisecond))
 	}
 	ctx, cancel := context.WithCancel(r.newContext())
-	go func(service *logService) {
+	go func(service *Service) {
 		defer close(done)
 		_ = applyPlan(ctx, service, listIDs(running...), plan) // The next recovery shows the outcome.
 	}(operator.service)

@@ -84,7 +84,7 @@ func (c *recoveryCluster) planRecovery(ctx context.Context, operator *testHost, 
 	return plan
 }
 
-func applyPlan(ctx context.Context, service *logService, agents []ids.HostID, plan recovery.Plan) (err error) {
+func applyPlan(ctx context.Context, service *Service, agents []ids.HostID, plan recovery.Plan) (err error) {
 	if plan.Disk == nil {
 		return plan.Err
 	}

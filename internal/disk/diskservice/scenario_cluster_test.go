@@ -3,7 +3,6 @@ package diskservice_test
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -83,7 +82,7 @@ type scenarioHost struct {
 	// badSectorOffset, unless it is zero, fails the reads of a data file that begin there.
 	badSectorOffset atomic.Int64
 
-	service      diskservice.Service
+	service      *diskservice.Service
 	config       diskservice.Config
 	releaseSpace func()
 	deadline     time.Time
@@ -205,10 +204,11 @@ func (r *scenarioRun) startHost(host *scenarioHost) {
 		objects := r.bucket.OpenStore(scheduler)
 		host.config.GetObjectStore = func() *objectstore.Store { return objects }
 	}
-	host.service, err = diskservice.Open(host.config, true)
+	host.service, err = diskservice.Open(host.config)
 	r.requireSuccess(err)
 	host.stop = func() {
-		r.requireSuccess(errors.Join(host.service.Close(), groups.Close()))
+		host.service.Close()
+		r.requireSuccess(groups.Close())
 		monitor.Close()
 		peers.Close()
 		scheduler.Close()

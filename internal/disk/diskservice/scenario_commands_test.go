@@ -214,7 +214,7 @@ func (r *scenarioRun) runDiskCommand(name string, arguments []string) bool {
 		r.beginAttachment(r.hosts[arguments[0]])
 		r.requireSuccess(d.device.WaitUntilReady(r.newContext(requestTimeout)))
 	case "suspend": // as the source of a migration whose outcome is not decided
-		d.device.Device.(interface{ Suspend() diskrecord.Handoff }).Suspend()
+		d.device.Suspend()
 	case "close":
 		d.device.Close()
 	case "write", "discard": // BLOCKS [TIMEOUT]

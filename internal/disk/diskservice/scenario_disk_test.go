@@ -16,7 +16,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/coverage"
-	"evac/internal/disk/diskservice"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/replicastore"
 )
 
@@ -41,7 +41,7 @@ type scenarioDisk struct {
 }
 
 type attachment struct {
-	diskservice.Device
+	*diskclient.Device
 	epoch ids.Epoch
 }
 

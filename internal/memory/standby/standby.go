@@ -134,7 +134,7 @@ type Options struct {
 	FilesOnly bool
 }
 
-// Disk is the disk that copies share with disk replicas; see diskservice.Storage.
+// Disk is the disk that copies share with disk replicas; see replicaserver.Server.
 type Disk interface {
 	GetSyncLatency() time.Duration
 	GetUsage() replicaserver.Usage

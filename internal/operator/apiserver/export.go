@@ -10,7 +10,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/diskclient"
-	"evac/internal/disk/diskservice"
 )
 
 const exportChunkBytes = 512 << 10
@@ -54,7 +53,7 @@ func (s *Server) claimDisk(ctx context.Context, request *evacv1.ExportDiskReques
 	return vmrecord.Type.Propose(ctx, s.Groups, entry.Record.ID, vmrecord.ClaimDisk(entry.Record.Epoch))
 }
 
-func sendDisk(ctx context.Context, device diskservice.Device, sizeBytes int64, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
+func sendDisk(ctx context.Context, device *diskclient.Device, sizeBytes int64, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
 	listCtx, cancel := context.WithTimeout(ctx, diskRequestTimeout)
 	ranges, err := device.ListAllocatedRanges(listCtx, 0, sizeBytes)
 	cancel()

@@ -14,8 +14,8 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskprotocol"
-	"evac/internal/disk/diskservice"
 	"evac/internal/vm/driver"
 )
 
@@ -31,7 +31,7 @@ const (
 )
 
 // attachDisk attaches the disk under the epoch of record, so that a later epoch fences the device.
-func (s *Server) attachDisk(ctx context.Context, record vmrecord.Record) (diskservice.Device, error) {
+func (s *Server) attachDisk(ctx context.Context, record vmrecord.Record) (*diskclient.Device, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	attach := s.Provisioner.Disks.Attach

@@ -42,7 +42,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/diskservice"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
 	"evac/internal/network/transport/simnet"
@@ -69,8 +68,6 @@ type Options struct {
 	GroupSize int
 	// HasObjectStore gives the cluster a bucket, which receives a checkpoint of a written disk every checkpointInterval.
 	HasObjectStore bool
-	// UsesDiskLog is agent.NodeConfig.UsesDiskLog. EVAC_SIMULATION_DISK_LOG=1 sets it in every test.
-	UsesDiskLog bool
 	// AllowWaitingVMs lets a VM for which no host has room count as converged.
 	AllowWaitingVMs bool
 	// GatewayCount (2) gateways all receive every packet.
@@ -96,8 +93,6 @@ func (o Options) applyDefaults() Options {
 	o.MemoryBytes, o.DiskBytes = cmp.Or(o.MemoryBytes, 8<<20), cmp.Or(o.DiskBytes, 2<<20)
 	o.LinkBytesPerSecond, o.Workload = cmp.Or(o.LinkBytesPerSecond, 8e6), cmp.Or(o.Workload, IdleWorkload)
 	o.GroupSize, o.BlockStride = cmp.Or(o.GroupSize, placement.DefaultGroupSize), cmp.Or(o.BlockStride, 1)
-	isLogSelected, _ := diskservice.IsLogSelected() // An invalid value selects the first protocol.
-	o.UsesDiskLog = o.UsesDiskLog || isLogSelected || os.Getenv("EVAC_SIMULATION_DISK_LOG") != ""
 	o.LogLevel = cmp.Or[slog.Leveler](o.LogLevel, slog.LevelDebug)
 	return o
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestDiskLogGroupsAreLedByTheOwnerOrFromOutsideTheLog(t *testing.T) {
-	runParallelCluster(t, Options{UsesDiskLog: true, HostCount: 7, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{HostCount: 7, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
 		const vmCount = 8
 		createVMs(c, vmCount)
 		c.WaitUntil(ConvergenceTimeout, func() error {

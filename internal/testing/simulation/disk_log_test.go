@@ -12,7 +12,7 @@ import (
 
 // These scenarios run on the disk protocol of package diskprotocol. The oracle checks every read, and the files before every removal.
 
-var diskLogOptions = Options{UsesDiskLog: true, HostCount: 7, Workload: Workload{Interval: 40 * time.Millisecond, DirtyPageCount: 1}}
+var diskLogOptions = Options{HostCount: 7, Workload: Workload{Interval: 40 * time.Millisecond, DirtyPageCount: 1}}
 
 func requireDiskLog(c *Cluster) {
 	c.t.Helper()

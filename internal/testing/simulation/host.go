@@ -273,7 +273,7 @@ func (h *Host) startProcessLocked() error {
 		OnGuestMemory:   func(region *memory.Region) { p.newRegions <- region },
 		StartNetwork:    func(groups *multiraft.Node) (agent.Network, error) { return p.startEndpoint(peers, groups), nil },
 		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: member.ExpectedNotice, JournalSegmentBytes: journalSegmentBytes,
-		OpenBucket: c.bucket.Open, CheckpointInterval: checkpointInterval, UsesDiskLog: c.options.UsesDiskLog,
+		OpenBucket: c.bucket.Open, CheckpointInterval: checkpointInterval,
 		ScrubInterval: scrubInterval, Removals: removal.Gate{Observer: p.checkRemoval}, Failpoints: &p.failpoints, Logger: c.logger.With("host", h.Name),
 	}
 	if c.options.ConfigureNode != nil {

@@ -7,7 +7,7 @@
 #   disk_faults.sh moved_volume OUTPUT_DIRECTORY
 #     Returns the only volume with the last write under a new host ID, and expects that a recovery keeps that write.
 #
-# EVAC_DISK_LOG selects the protocol, and HAS_OBJECT_STORE=1 adds a local S3 server. Needs root, evac and promises on PATH,
+# HAS_OBJECT_STORE=1 adds a local S3 server. Needs root, evac and promises on PATH,
 # ip, unshare, nsenter, mkfs.ext4, jq and redis-cli. Exit status: 0 correct, 1 violation, 2 harness error.
 set -u
 if [ -z "${WORK_DIRECTORY:-}" ]; then

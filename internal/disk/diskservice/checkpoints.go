@@ -14,7 +14,7 @@ import (
 type checkpointClient = checkpointer.Client
 
 // CloneDisk creates empty replicas, which have a hole for the content of origin.
-func (s *logService) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, origin checkpoint.Manifest, hosts []ids.HostID, voters ...ids.HostID) error {
+func (s *Service) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, origin checkpoint.Manifest, hosts []ids.HostID, voters ...ids.HostID) error {
 	first, err := s.StoreOrigin(ctx, disk, sizeBytes, origin)
 	if err != nil {
 		return err
@@ -22,7 +22,8 @@ func (s *logService) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int
 	return s.CreateDiskFromRecord(ctx, disk, diskrecord.NewClonedLogRecord(sizeBytes, hosts, first), voters)
 }
 
-func (s *logService) IsBlank(ctx context.Context, disk ids.VMID, record diskrecord.Record) bool {
+// IsBlank reports whether a replica with every write of record stores no block.
+func (s *Service) IsBlank(ctx context.Context, disk ids.VMID, record diskrecord.Record) bool {
 	statuses, _ := s.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk}, nil)
 	for host, status := range statuses {
 		hasEveryWrite := record.Log.ReachesReplica(host, status.Incarnation) && !status.CompleteThrough.IsBefore(record.Log.Start) && status.HoleCount == 0
