@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-// applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu.
+// applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu. Only a record of an
+// earlier format can skip rows.
 func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err error) {
 	if err := r.applyGrowthLocked(c.GrownBytes); err != nil {
 		return nil, err
@@ -16,11 +17,7 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 	if c.Conversion != nil {
 		return nil, r.applyConversionLocked(c)
 	}
-	if c.State.Base != r.state.Base && !c.State.Base.IsZero() {
-		r.tail = tailMeter{} // The batches in the gap were not counted.
-	} else if c.State.Progress != r.state.Progress {
-		r.tail.countBatch(r.state.Progress, c)
-	}
+	// The remaining records are those of format versions 1 to 3, and the acceptance of lost ones.
 	r.files.applyKeystream(c.data, c.Nonce)
 	var undo *undoBatch
 	if c.KeepsUndo {

@@ -74,9 +74,8 @@ func (f *badSectorFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func TestBadSectorDamagesOnlyItsReplicaAndFailedDeviceDamagesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replica := createTestReplica(t, State{})
-		intact, err := replica.engine.CreateReplica(t.Context(), 2, testSizeBytes, State{})
-		requireNoError(t, err)
+		replica := createTestReplica(t)
+		intact := createReplica(t, replica.engine, 2)
 		writeBatches(t, intact, makeBatch(1, 3))
 		writeBatches(t, replica, makeBatch(1, 0, 1))
 		replica = reopenReplica(t, replica)
@@ -132,12 +131,12 @@ func checkBadSector(t *testing.T, faulty *badSectorFS) error {
 
 func TestWriteReplacesEntryPageInBadSector(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replica := createTestReplica(t, State{})
+		replica := createTestReplica(t)
 		writeBatches(t, replica, makeBatch(1, 0, 1))
 		replica = reopenReplica(t, replica)
 		file, offset := replica.files.locatePage(replica.table.getRow(0))
 		replica.engine.Close()
-		replica = createReplica(t, openEngine(t, &badSectorFS{FS: replica.engine.config.FS, name: file.name, offset: offset}), State{})
+		replica = createReplica(t, openEngine(t, &badSectorFS{FS: replica.engine.config.FS, name: file.name, offset: offset}), 1)
 		writeBatches(t, replica, makeBatch(2, 1))
 		if blocks := readAllBlocks(t, reopenReplica(t, replica)); !blocks[0].Corrupt || !isSameBlock(blocks[1], makeBlock(1, makeStamp(2))) {
 			t.Fatalf("block 0 has Corrupt=%t and block 1 has stamp %s, expected a corrupt block and batch 2", blocks[0].Corrupt, blocks[1].Stamp)

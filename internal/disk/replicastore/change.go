@@ -10,7 +10,6 @@ import (
 
 	"evac/internal/base/removal"
 	"evac/internal/base/runtimetune"
-	"evac/internal/cluster/ownership/diskrecord"
 )
 
 var errStalled = fmt.Errorf("change is not durable after its timeout: %w", ErrStorageFailed)
@@ -18,8 +17,7 @@ var errStalled = fmt.Errorf("change is not durable after its timeout: %w", ErrSt
 // change is a record on its way through the journal. Several changes of a replica can be in flight.
 // Each is validated against the status after its predecessors, and they are applied in order.
 type change struct {
-	record     record
-	generation uint64
+	record record
 	// timeout is the time after which the caller stops waiting.
 	timeout time.Duration
 	// permit is that of a deletion.
@@ -31,16 +29,13 @@ type change struct {
 	// done is closed when the remaining fields are final.
 	done chan struct{}
 	err  error
-	// skippedRows are those whose condition did not hold. Their slots still belong to the caller.
-	skippedRows []rowChange
 }
 
 func newChange(content record) *change {
 	return &change{record: content, timeout: stallTimeout, done: make(chan struct{})}
 }
 
-// prepareFunc may modify status, and reports whether the change needs its record. Without one, only
-// a higher fence takes effect. After ErrOutOfOrder it is called again with the next status.
+// prepareFunc may modify status, and reports whether the change needs its record.
 type prepareFunc func(status *Status) (needsRecord bool, err error)
 
 // commitChange returns when c, if it needs a record, and all earlier changes have been applied. The
@@ -48,22 +43,11 @@ type prepareFunc func(status *Status) (needsRecord bool, err error)
 func (r *Replica) commitChange(ctx context.Context, c *change, prepare prepareFunc) error {
 	timer := time.NewTimer(c.timeout)
 	defer timer.Stop()
-	for {
-		last, nextSubmission, err := r.submitChange(c, prepare)
-		switch {
-		case err == nil:
-			return last.waitUntilApplied(ctx, timer.C)
-		case nextSubmission == nil:
-			return err
-		}
-		select {
-		case <-nextSubmission:
-		case <-timer.C:
-			return err
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	last, err := r.submitChange(c, prepare)
+	if err != nil {
+		return err
 	}
+	return last.waitUntilApplied(ctx, timer.C)
 }
 
 // changeState is commitChange for a change without blocks.
@@ -71,33 +55,18 @@ func (r *Replica) changeState(ctx context.Context, prepare prepareFunc) error {
 	return r.commitChange(ctx, newChange(record{}), prepare)
 }
 
-func (r *Replica) submitChange(c *change, prepare prepareFunc) (last *change, nextSubmission <-chan struct{}, err error) {
+func (r *Replica) submitChange(c *change, prepare prepareFunc) (last *change, err error) {
 	r.submitMu.Lock()
 	defer r.submitMu.Unlock()
 	if err := r.validateOpenLocked(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	status := r.submitted
 	needsRecord, err := prepare(&status)
-	switch {
-	case errors.Is(err, ErrOutOfOrder):
-		if r.nextSubmission == nil {
-			r.nextSubmission = make(chan struct{})
-		}
-		return nil, r.nextSubmission, err
-	case err == nil && needsRecord:
+	if err == nil && needsRecord {
 		err = r.enqueueChangeLocked(c, status)
-	case err == nil:
-		r.raiseVolatileFenceLocked(status.Fence)
 	}
-	return r.lastChange, nil, err
-}
-
-// raiseVolatileFenceLocked requires r.submitMu. The next record makes fence durable.
-func (r *Replica) raiseVolatileFenceLocked(fence diskrecord.Version) {
-	if fence.Compare(r.submitted.Fence) > 0 {
-		r.submitted.Fence, r.volatileFence = fence, fence
-	}
+	return r.lastChange, err
 }
 
 // validateOpenLocked requires r.submitMu.
@@ -110,8 +79,7 @@ func (r *Replica) validateOpenLocked() error {
 
 // enqueueChangeLocked requires r.submitMu. status is the result of c.
 func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
-	status.MayLackRecords = status.MayLackRecords && !r.isVerified.Load()
-	c.record.Number, c.record.State, c.generation = r.submittedNumber+1, status.State, status.Generation
+	c.record.Number, c.record.State = r.submittedNumber+1, status.State
 	c.record.GrownBytes = r.GetGrownBytes()
 	err := r.journal.enqueue(journalEntry{
 		fileID: r.identity.FileID, header: AppendHeader(nil, &c.record), body: c.record.data,
@@ -128,10 +96,6 @@ func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
 		return err
 	}
 	c.isEnqueued, r.submitted, r.submittedNumber, r.lastChange = true, status, r.submittedNumber+1, c
-	if r.nextSubmission != nil {
-		close(r.nextSubmission)
-		r.nextSubmission = nil
-	}
 	return nil
 }
 
@@ -209,8 +173,7 @@ func (r *Replica) applyChange(c *change) (err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.generation = c.generation
-	if c.skippedRows, err = r.applyRecordLocked(&c.record); err != nil {
+	if _, err = r.applyRecordLocked(&c.record); err != nil {
 		r.setError(r.describeStorageFailure(err)) // Readers must not see the partial change.
 		return err
 	}

@@ -81,7 +81,7 @@ func (r *Replica) ConvertToCopy(ctx context.Context, plan ConversionPlan) error 
 			}
 		}
 	}
-	defer r.ReleaseFormerImage()
+	defer r.releaseFormerImage()
 	return c.commitRecord(ctx, true)
 }
 

@@ -52,7 +52,7 @@ func TestConversionSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 			expected modelDisk
 		)
 		memory, crashRandom := vfs.NewCrashableMem(), rand.New(rand.NewPCG(random.Uint64(), 0))
-		replica := openTestReplica(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		replica := createLegacyReplica(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()
 			if isActive && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -114,7 +114,7 @@ func TestConversionSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 }
 
 func TestUnfinishedConversionIsNotServed(t *testing.T) {
-	replica := createTestReplica(t, State{})
+	replica := createLegacyReplica(t, vfs.NewMem(), State{})
 	writeBatches(t, replica, makeBatch(1, 0), makeBatch(2, 0))
 	started := &replicaConversion{replica: replica, plan: planPrefix(1)}
 	requireNoError(t, started.commitRecord(t.Context(), false))
@@ -130,8 +130,8 @@ func TestUnfinishedConversionIsNotServed(t *testing.T) {
 }
 
 func TestAbsentBlocksBecomeOneHole(t *testing.T) {
-	replica := createTestReplica(t, State{Rebuilding: true})
-	requireNoError(t, replica.AdvanceToCheckpoint(t.Context(), makeStamp(5), Lineage{}))
+	replica := createLegacyReplica(t, vfs.NewMem(), State{Rebuilding: true})
+	makeBlocksAbsent(t, replica, makeStamp(5))
 	writeBatches(t, replica, makeBatch(6, 3, 7, 200))
 	converted := convertReplica(t, replica, planPrefix(6))
 	expected := coverage.NewSet(0, testBlockCount, coverage.Interval{Through: makeStamp(5)})
@@ -146,11 +146,11 @@ func TestAbsentBlocksBecomeOneHole(t *testing.T) {
 }
 
 func TestResyncKeepsOnlyProvenBlocksOfItsGap(t *testing.T) {
-	// Batch 2 is discarded, and the history continues with a batch of epoch 2 that the replica has missed.
-	later := Batch{Stamp: diskrecord.Stamp{Epoch: 2, Sequence: 2}, Previous: diskrecord.Stamp{Epoch: 2, Sequence: 1}}
+	// testBatch 2 is discarded, and the history continues with a batch of epoch 2 that the replica has missed.
+	later := testBatch{Stamp: diskrecord.Stamp{Epoch: 2, Sequence: 2}, Previous: diskrecord.Stamp{Epoch: 2, Sequence: 1}}
 	later.Blocks = []Block{makeBlock(2, later.Stamp)}
 	for _, hasUndoLog := range []bool{true, false} {
-		replica := createTestReplica(t, State{Rebuilding: true})
+		replica := createLegacyReplica(t, vfs.NewMem(), State{Rebuilding: true})
 		writeBatches(t, replica, makeBatch(1, 0, 1), makeBatch(2, 1), later)
 		expectedHole := coverage.Interval{After: makeStamp(1), Through: later.Previous}
 		if !hasUndoLog {
@@ -166,7 +166,7 @@ func TestResyncKeepsOnlyProvenBlocksOfItsGap(t *testing.T) {
 }
 
 func TestCorruptBlockStaysCorruptAndIsRepaired(t *testing.T) {
-	replica, source := createTestReplica(t, State{}), openCopy(t, vfs.NewMem(), testSizeBytes)
+	replica, source := createLegacyReplica(t, vfs.NewMem(), State{}), openCopy(t, vfs.NewMem(), testSizeBytes)
 	writeBatches(t, replica, makeBatch(1, 0, 1), makeBatch(2, 2))
 	commitEntries(t, source, makeEntry(1, 0, 1))
 	replica = reopenReplica(t, replica)

@@ -229,5 +229,5 @@ func (c *Copy) ExposeRollback() {
 		return
 	}
 	// A copy that cannot store the record cannot change either, so the next start exposes it again.
-	_, _, _ = r.submitChange(newChange(record{Copy: &copyChange{IsRolledBack: true}}), func(*Status) (bool, error) { return !r.journal.isReadOnly, nil })
+	_, _ = r.submitChange(newChange(record{Copy: &copyChange{IsRolledBack: true}}), func(*Status) (bool, error) { return !r.journal.isReadOnly, nil })
 }

@@ -38,7 +38,7 @@ func (c *Copy) Seal(ctx context.Context, writer diskrecord.Writer) (CopyStatus, 
 func (c *Copy) Probe(writer diskrecord.Writer, commitPoint diskrecord.Stamp) error {
 	r := c.replica
 	commit := newChange(record{Copy: &copyChange{CommitPoints: []diskrecord.Stamp{commitPoint}}})
-	_, _, err := r.submitChange(commit, func(*Status) (bool, error) {
+	_, err := r.submitChange(commit, func(*Status) (bool, error) {
 		if err := c.raiseFenceLocked(writer); err != nil {
 			return false, err
 		}

@@ -130,12 +130,6 @@ func closeReplicas(replicas []*Replica) {
 	}
 }
 
-// CreateReplica returns the replica of disk, which it creates with state if there is none.
-// A new replica is verified.
-func (e *Engine) CreateReplica(ctx context.Context, disk ids.VMID, sizeBytes int64, state State) (*Replica, error) {
-	return e.createReplica(ctx, disk, sizeBytes, state, record{})
-}
-
 // createReplica stores creation as the first record of a new replica.
 func (e *Engine) createReplica(ctx context.Context, disk ids.VMID, sizeBytes int64, state State, creation record) (*Replica, error) {
 	if err := ValidateSize(sizeBytes); err != nil {
@@ -165,7 +159,6 @@ func (e *Engine) registerReplica(disk ids.VMID, sizeBytes int64, state State, cr
 	}
 	identity := newReplicaIdentity(ids.New[fileID](), disk, sizeBytes)
 	replica := e.newReplica(e.journal, identity, state)
-	replica.isVerified.Store(true)
 	creation.Created = &identity
 	replica.creation = newChange(creation)
 	if err := replica.enqueueChangeLocked(replica.creation, replica.submitted); err != nil { // No other goroutine has the replica.

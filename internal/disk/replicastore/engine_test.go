@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,7 +32,7 @@ func TestConcurrentCreationsNeverExceedCapacity(t *testing.T) {
 			calls.Go(func() {
 				var err error
 				if index%2 == 0 {
-					_, err = engine.CreateReplica(t.Context(), ids.VMID(index+1), testSizeBytes, State{})
+					_, err = engine.CreateCopy(t.Context(), ids.VMID(index+1), testSizeBytes)
 				} else {
 					_, err = engine.ReserveSpace(testSizeBytes)
 				}
@@ -60,13 +61,13 @@ func TestEngineRecoversAfterFullDisk(t *testing.T) {
 				return nil
 			})))
 			defer engine.Close()
-			replica, err := engine.CreateReplica(t.Context(), 1, testSizeBytes, State{})
-			requireNoError(t, err)
-			sequence := uint64(0)
+			replica := createReplica(t, engine, 1)
+			sequence, incarnation := uint64(0), replica.copy.Load().GetIncarnation()
+			var err error
 			for err == nil && sequence < 100 {
 				sequence++
 				isFull.Store(sequence > 3)
-				err = replica.WriteBatch(t.Context(), testVersion, makeBatch(sequence, int64(sequence)), true)
+				err = writeBatch(t.Context(), replica, makeBatch(sequence, int64(sequence)))
 			}
 			requireError(t, err, ErrStorageFailed)
 			time.Sleep(2 * recoveryInterval)
@@ -74,24 +75,24 @@ func TestEngineRecoversAfterFullDisk(t *testing.T) {
 			time.Sleep(2 * recoveryInterval)
 			replica, err = engine.GetReplica(1)
 			requireNoError(t, err)
-			status, _ := replica.GetStatus()
-			if actual := readSequences(t, replica); uint64(len(actual)) < sequence-1 || !status.Verified {
+			status := getCopyStatus(t, replica.copy.Load())
+			if actual := readSequences(t, replica); uint64(len(actual)) < sequence-1 || status.Incarnation != incarnation {
 				t.Fatalf("%s: blocks are %v with status %+v after %d acknowledged batches", prefix, actual, status, sequence-1)
 			}
 		})
 	}
 }
 
-func TestReplayThatLosesBatchLeavesReplicaUnverified(t *testing.T) {
+func TestReplayThatLosesAnEntryEndsTheIncarnation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replica := createTestReplica(t, State{})
+		replica := createTestReplica(t)
 		older := readFiles(t, replica.engine.directory)[getJournalName(0)]
 		writeBatches(t, replica, makeBatch(1, 3))
 		requireNoError(t, replica.journal.files[0].writeRange(older, 0))
 		replica.journal.stop(syscall.EIO)
 		time.Sleep(2 * recoveryInterval)
-		if status := getStatus(t, replica.engine.ListReplicas()[0]); status.Verified || !status.Progress.IsZero() {
-			t.Fatalf("status is %+v, expected an unverified replica without a batch", status)
+		if status := getCopyStatus(t, replica.engine.ListCopies()[0]); status.Incarnation == replica.copy.Load().GetIncarnation() || !status.GetHead().IsZero() {
+			t.Fatalf("status is %+v, expected a new incarnation without an entry", status)
 		}
 	})
 }
@@ -117,9 +118,9 @@ func runOnRealFiles(t *testing.T, sizeBytes int64, test func(t *testing.T, repli
 		engine, err := Open(config)
 		requireNoError(t, err)
 		defer engine.Close()
-		replica, err := engine.CreateReplica(t.Context(), 1, sizeBytes, State{})
+		c, err := engine.CreateCopy(t.Context(), 1, sizeBytes)
 		requireNoError(t, err)
-		test(t, replica, config.Directory)
+		test(t, c.replica, config.Directory)
 	})
 }
 
@@ -127,7 +128,11 @@ func TestLargeDiskIsSparseAndPrivate(t *testing.T) {
 	const sizeBytes = 100 << 30
 	runOnRealFiles(t, sizeBytes, func(t *testing.T, replica *Replica, path string) {
 		writeBatches(t, replica, makeBatch(1, 0, sizeBytes/BlockSize-1))
-		if extents := summarizeReplica(t, reopenReplica(t, replica)).Extents; len(extents) != 2 || extents[1].Extent != replica.GetExtentCount()-1 {
+		var extents []int64
+		for extent := range reopenReplica(t, replica).table.iterateRows(0, replica.GetExtentCount()) {
+			extents = append(extents, extent)
+		}
+		if !slices.Equal(extents, []int64{0, replica.GetExtentCount() - 1}) {
 			t.Fatalf("extents are %v, expected the first and the last", extents)
 		}
 		if byteCount := sumAllocatedBytes(t, path); byteCount > 8<<20 {
@@ -137,20 +142,18 @@ func TestLargeDiskIsSparseAndPrivate(t *testing.T) {
 }
 
 func TestWholeExtentsBypassJournalAndSpaceIsReturned(t *testing.T) {
-	const extentCount, spareSlotCount = 16, 5 // The undo log holds one slot until its batch is acknowledged.
+	const extentCount, spareSlotCount = 16, 5 // A pending entry holds one slot.
 	runOnRealFiles(t, extentCount*ExtentBytes, func(t *testing.T, replica *Replica, path string) {
 		sequence := uint64(1)
 		for ; sequence <= 3*extentCount; sequence++ {
 			first := int64(sequence % extentCount * ExtentBlockCount)
 			writeBatches(t, replica, makeBatch(sequence, listIndexes(first, first+ExtentBlockCount)...))
-			releaseUndoLog(replica)
 			synctest.Wait()
 		}
 		if byteCount, limit := sumAllocatedBytes(t, path), int64(extentCount+spareSlotCount)*slotBytes; byteCount > limit {
 			t.Errorf("a disk that was written three times takes %d bytes, expected at most %d", byteCount, limit)
 		}
 		writeBatches(t, replica, makeDiscard(sequence, 0, extentCount*ExtentBlockCount))
-		releaseUndoLog(replica)
 		replica.engine.journal.requestCommit()
 		synctest.Wait()
 		if byteCount := sumAllocatedBytes(t, path); byteCount > spareSlotCount*slotBytes || len(readSequences(t, replica)) > 0 {
@@ -161,7 +164,7 @@ func TestWholeExtentsBypassJournalAndSpaceIsReturned(t *testing.T) {
 
 func TestDeletedReplicaLeavesNoReadableBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replica := createTestReplica(t, State{})
+		replica := createTestReplica(t)
 		writeBatches(t, replica, makeBatch(1, 200), makeBatch(2, listIndexes(0, ExtentBlockCount)...))
 		d := replica.engine.directory
 		key := readFiles(t, d)[getIndexName(replica.identity.FileID, 1)][:journalKeySize]
@@ -185,12 +188,12 @@ func TestFailedSyncCausesReplayAndLaterLossIsReported(t *testing.T) {
 			}
 			return nil
 		})))
-		replica := createReplica(t, engine, State{})
+		replica := createReplica(t, engine, 1)
 		loseWrites := func() { requireNoError(t, replica.files.data[0].writeRange(make([]byte, slotBytes), 0)) }
 		writeBatches(t, replica, makeBatch(1, 3))
 		loseWrites()
 		mustFailSync.Store(true)
-		requireError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(2, listIndexes(128, 256)...), true), ErrStorageFailed)
+		requireError(t, writeBatch(t.Context(), replica, makeBatch(2, listIndexes(128, 256)...)), ErrStorageFailed)
 		time.Sleep(2 * recoveryInterval)
 		replica = engine.ListReplicas()[0]
 		if sequences := readSequences(t, replica); sequences[3] != 1 {

@@ -36,24 +36,24 @@ func FuzzSplitFrames(f *testing.F) {
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	f.Add(EncodeMessage(makeDiscard(2, 1, 3), []Block{makeBlock(1, makeStamp(2)), {Index: 2, Corrupt: true}, {Index: 3, Unavailable: true}, {Index: 4}}))
+	f.Add(EncodeMessage(makeDiscardEntry(2, 1, 3), []Block{makeBlock(1, makeStamp(2)), {Index: 2, Corrupt: true}, {Index: 3, Unavailable: true}, {Index: 4}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if _, blocks, err := DecodeMessage[Batch](message); err == nil && !bytes.HasSuffix(message, AppendBlocks(nil, blocks)) {
+		if _, blocks, err := DecodeMessage[LogEntry](message); err == nil && !bytes.HasSuffix(message, AppendBlocks(nil, blocks)) {
 			t.Fatalf("the %d decoded blocks are not the body of %x", len(blocks), message)
 		}
 	})
 }
 
-// A peer's batch is either rejected, or leaves every block readable.
-func FuzzWriteBatch(f *testing.F) {
-	f.Add(EncodeMessage(makeDiscard(1, 1, 200), makeBatch(1, 4).Blocks))
+// A peer's entry is either rejected, or leaves every block readable.
+func FuzzAppend(f *testing.F) {
+	f.Add(EncodeMessage(makeDiscardEntry(1, 1, 200), makeBatch(1, 4).Blocks))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		batch, blocks, err := DecodeMessage[Batch](message)
+		entry, blocks, err := DecodeMessage[LogEntry](message)
 		if err != nil {
 			return
 		}
-		replica := createTestReplica(t, State{Rebuilding: true})
-		if batch.Blocks, batch.IsPipelined = blocks, false; replica.WriteBatch(t.Context(), testVersion, batch, false) != nil {
+		replica := createTestReplica(t)
+		if writeBatch(t.Context(), replica, testBatch{Stamp: entry.Stamp, Previous: entry.Previous, Ranges: entry.Discards, Blocks: blocks}) != nil {
 			return
 		}
 		stored := readAllBlocks(t, reopenReplica(t, replica))

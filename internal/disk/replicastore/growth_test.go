@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// growingDisk has the index that each batch has written. Batch n is element n-1.
+// growingDisk has the index that each batch has written. testBatch n is element n-1.
 type growingDisk []int64
 
 func (d growingDisk) requireContent(t *testing.T, replica *Replica) {
@@ -20,13 +20,13 @@ func (d growingDisk) requireContent(t *testing.T, replica *Replica) {
 		expected[index] = uint64(position + 1)
 	}
 	for _, index := range slices.Sorted(maps.Keys(expected)) {
-		blocks, _, err := replica.ReadBlocks(index, 1)
-		if requireNoError(t, err); !isSameBlock(blocks[0], makeBlock(index, makeStamp(expected[index]))) {
+		blocks := readStoredBlocks(t, replica, index/ExtentBlockCount)[index%ExtentBlockCount:]
+		if !isSameBlock(blocks[0], makeBlock(index, makeStamp(expected[index]))) {
 			t.Fatalf("block %d has stamp %s, expected the value of batch %d", index, blocks[0].Stamp, expected[index])
 		}
 	}
-	storedBytes, err := replica.GetStoredBytes()
-	if requireNoError(t, err); storedBytes != int64(len(expected))*BlockSize || replica.engine.GetUsedBytes() != replica.GetSizeBytes() {
+	storedBytes := getCopyStatus(t, replica.copy.Load()).StoredBytes
+	if storedBytes != int64(len(expected))*BlockSize || replica.engine.GetUsedBytes() != replica.GetSizeBytes() {
 		t.Fatalf("%d bytes are stored and %d used, expected %d blocks and %d bytes", storedBytes, replica.engine.GetUsedBytes(), len(expected), replica.GetSizeBytes())
 	}
 	if requireNoError(t, replica.VerifyIndex()); replica.GetDamagedExtentCount() > 0 {
@@ -37,7 +37,7 @@ func (d growingDisk) requireContent(t *testing.T, replica *Replica) {
 func TestGrowthSurvivesPowerLossAndTheLossOfTheManifest(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h, disk := newFaultyHost(t, random), growingDisk{0}
-		first := createReplica(t, openEngine(t, h.memory), State{})
+		first := createReplica(t, openEngine(t, h.memory), 1)
 		writeBatches(t, first, makeBatch(1, 0))
 		first.engine.Close()
 		h.acknowledged = makeStamp(1)

@@ -1,7 +1,6 @@
 package replicastore
 
 import (
-	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -16,11 +15,6 @@ type extentHealth struct {
 	mu sync.Mutex
 	// damaged has the extents in which a block is, or is suspected to be, corrupt or unreadable.
 	damaged bitset.BitSet
-	// rebuilt has the extents that a rebuild has copied or verified under rebuiltGeneration.
-	rebuilt           bitset.BitSet
-	rebuiltGeneration uint64
-	// equal has the extents that had the digest of a source under that generation, and no absent or damaged entry.
-	equal bitset.BitSet
 }
 
 // reportDamage records that extent needs a repair.
@@ -32,7 +26,6 @@ func (r *Replica) reportDamage(extent int64) {
 		return
 	}
 	h.damaged.Set(uint(extent))
-	h.rebuilt.Clear(uint(extent))
 	h.damagedCount.Add(1)
 	r.engine.damagedExtentCount.Add(1)
 	if notify := r.engine.config.OnDamage; notify != nil {
@@ -47,58 +40,6 @@ func (h *extentHealth) markIntact(extent int64) {
 		h.damaged.Clear(uint(extent))
 		h.damagedCount.Add(-1)
 	}
-}
-
-// getRebuiltLocked forgets the extents of any other generation.
-func (h *extentHealth) getRebuiltLocked(generation uint64) *bitset.BitSet {
-	if generation != h.rebuiltGeneration {
-		h.rebuilt, h.equal, h.rebuiltGeneration = bitset.BitSet{}, bitset.BitSet{}, generation
-	}
-	return &h.rebuilt
-}
-
-func (h *extentHealth) markRebuilt(generation uint64, extent int64) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.getRebuiltLocked(generation).Set(uint(extent))
-}
-
-func (h *extentHealth) isRebuilt(generation uint64, extent int64) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.getRebuiltLocked(generation).Test(uint(extent))
-}
-
-func (h *extentHealth) countRebuilt(generation uint64) int64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return int64(h.getRebuiltLocked(generation).Count())
-}
-
-func (h *extentHealth) markEqual(generation uint64, extent int64) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.getRebuiltLocked(generation)
-	h.equal.Set(uint(extent))
-}
-
-func (h *extentHealth) countRebuiltOrEqual(generation uint64) int64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return int64(h.getRebuiltLocked(generation).UnionCardinality(&h.equal))
-}
-
-// selectRebuiltOrEqual returns those of extents that countRebuiltOrEqual counts.
-func (h *extentHealth) selectRebuiltOrEqual(generation uint64, extents iter.Seq[int64]) map[int64]bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	selected := make(map[int64]bool)
-	for extent := range extents {
-		if generation == h.rebuiltGeneration && (h.rebuilt.Test(uint(extent)) || h.equal.Test(uint(extent))) {
-			selected[extent] = true
-		}
-	}
-	return selected
 }
 
 // GetDamagedExtentCount returns Status.DamagedExtentCount without waiting for a change.

@@ -2,9 +2,9 @@ package replicastore
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,24 +49,24 @@ func openEngine(t testing.TB, fileSystem vfs.FS) *Engine {
 	return engine
 }
 
-// createReplica returns the replica of disk 1.
-func createReplica(t testing.TB, engine *Engine, state State) *Replica {
+// testBatch is one entry, or one batch of format version 3.
+type testBatch struct {
+	Stamp, Previous, Acknowledged diskrecord.Stamp
+	Ranges                        []BlockRange
+	Blocks                        []Block
+}
+
+// createReplica returns the files of the copy of disk, which it creates if there is none.
+func createReplica(t testing.TB, engine *Engine, disk ids.VMID) *Replica {
 	t.Helper()
-	replica, err := engine.CreateReplica(t.Context(), 1, testSizeBytes, state)
+	c, err := engine.CreateCopy(t.Context(), disk, testSizeBytes)
 	requireNoError(t, err)
-	return replica
+	return c.replica
 }
 
-func createTestReplica(t testing.TB, state State) *Replica {
+func createTestReplica(t testing.TB) *Replica {
 	t.Helper()
-	return createReplica(t, openEngine(t, vfs.NewMem()), state)
-}
-
-// releaseUndoLog has the effect of an acknowledgement of every batch on the undo log of replica.
-func releaseUndoLog(replica *Replica) {
-	replica.mu.Lock()
-	defer replica.mu.Unlock()
-	replica.releaseUndoLocked(func(diskrecord.Stamp) bool { return true })
+	return createReplica(t, openEngine(t, vfs.NewMem()), 1)
 }
 
 // reopenReplica closes the engine of replica and returns the replica after a replay.
@@ -108,15 +108,15 @@ func makeBlock(index int64, stamp diskrecord.Stamp) Block {
 	return Block{Index: index, Stamp: stamp, Data: bytes.Repeat(pattern, BlockSize/len(pattern))}
 }
 
-func makeBatch(sequence uint64, indexes ...int64) Batch {
-	batch := Batch{Stamp: makeStamp(sequence), Previous: makeStamp(sequence - 1)}
+func makeBatch(sequence uint64, indexes ...int64) testBatch {
+	batch := testBatch{Stamp: makeStamp(sequence), Previous: makeStamp(sequence - 1)}
 	for _, index := range indexes {
 		batch.Blocks = append(batch.Blocks, makeBlock(index, batch.Stamp))
 	}
 	return batch
 }
 
-func makeDiscard(sequence uint64, first, count int64) Batch {
+func makeDiscard(sequence uint64, first, count int64) testBatch {
 	batch := makeBatch(sequence)
 	batch.Ranges = []BlockRange{{First: first, Count: count, Stamp: batch.Stamp}}
 	return batch
@@ -129,17 +129,38 @@ func listIndexes(first, end int64) (indexes []int64) {
 	return indexes
 }
 
-func writeBatches(t testing.TB, replica *Replica, batches ...Batch) {
+// writeBatch stores and commits batch.
+func writeBatch(ctx context.Context, replica *Replica, batch testBatch) error {
+	if replica.NeedsConversion() {
+		return replica.appendLegacyBatch(ctx, batch)
+	}
+	c, entry := replica.copy.Load(), LogEntry{Stamp: batch.Stamp, Previous: batch.Previous, Discards: batch.Ranges, Blocks: batch.Blocks}
+	if err := c.Append(ctx, batch.Stamp.GetWriter(), diskrecord.Stamp{}, entry); err != nil {
+		return err
+	}
+	return c.Commit(ctx, batch.Stamp)
+}
+
+func writeBatches(t testing.TB, replica *Replica, batches ...testBatch) {
 	t.Helper()
 	for _, batch := range batches {
-		requireNoError(t, replica.WriteBatch(t.Context(), testVersion, batch, false))
+		requireNoError(t, writeBatch(t.Context(), replica, batch))
 	}
 }
 
-func readAllBlocks(t testing.TB, replica *Replica) []Block {
+// readStoredBlocks returns the applied blocks of extent, with or without a proof.
+func readStoredBlocks(t testing.TB, replica *Replica, extent int64) []Block {
 	t.Helper()
-	blocks, _, err := replica.ReadBlocks(0, testBlockCount)
+	blocks, _, _, err := replica.readExtent(extent, acquireSlotBuffer(), selectAllBlocks)
 	requireNoError(t, err)
+	return blocks
+}
+
+func readAllBlocks(t testing.TB, replica *Replica) (blocks []Block) {
+	t.Helper()
+	for extent := range countExtents(testBlockCount) {
+		blocks = append(blocks, readStoredBlocks(t, replica, extent)...)
+	}
 	return blocks
 }
 
@@ -160,63 +181,6 @@ func readSequences(t testing.TB, replica *Replica) map[int64]uint64 {
 
 func isSameBlock(a, b Block) bool {
 	return a.Index == b.Index && a.Stamp == b.Stamp && a.Corrupt == b.Corrupt && a.Unavailable == b.Unavailable && bytes.Equal(a.Data, b.Data)
-}
-
-func summarizeReplica(t testing.TB, replica *Replica) Summary {
-	t.Helper()
-	summary, err := replica.SummarizeExtents(0, 1<<20)
-	requireNoError(t, err)
-	return summary
-}
-
-// requireEqualReplicas compares blocks, stamps and digests.
-func requireEqualReplicas(t testing.TB, actual, expected *Replica) {
-	t.Helper()
-	expectedBlocks := readAllBlocks(t, expected)
-	for index, block := range readAllBlocks(t, actual) {
-		if !isSameBlock(block, expectedBlocks[index]) {
-			t.Fatalf("block %d has stamp %s (intact: %t), expected the value with stamp %s", index, block.Stamp, block.IsIntact(), expectedBlocks[index].Stamp)
-		}
-	}
-	listDigests := func(replica *Replica) []ExtentSummary {
-		return slices.DeleteFunc(summarizeReplica(t, replica).Extents, func(listed ExtentSummary) bool { return listed.Digest == 0 })
-	}
-	if !slices.Equal(listDigests(actual), listDigests(expected)) {
-		t.Fatalf("extents are %v, expected %v", listDigests(actual), listDigests(expected))
-	}
-}
-
-// stageFrom performs all steps of a copy but the last.
-func stageFrom(t testing.TB, target, source *Replica, extent int64, limit diskrecord.Stamp, policy LossPolicy) []StagedExtent {
-	t.Helper()
-	inventory, err := target.InspectExtent(extent, limit)
-	requireNoError(t, err)
-	var staged StagedExtent
-	requireNoError(t, source.ReadDifference(inventory, func(difference Difference) error {
-		expected, sent := EncodeMessage(difference.Status, difference.Blocks), difference.EncodeInPlace(AppendHeader(nil, difference.Status))
-		if !bytes.Equal(sent, expected) {
-			t.Fatalf("EncodeInPlace and EncodeMessage differ for extent %d", extent)
-		}
-		received, err := inventory.ReserveResponse(len(sent))
-		requireNoError(t, err)
-		defer inventory.ReleaseResponse()
-		status, blocks, err := DecodeMessage[Status](append(received[:0], sent...))
-		requireNoError(t, err)
-		staged, err = target.StageExtent(inventory, blocks, status.Progress, policy)
-		return err
-	}))
-	return []StagedExtent{staged}
-}
-
-// copyAllExtents returns the number of blocks that are still missing.
-func copyAllExtents(t testing.TB, target, source *Replica, limit diskrecord.Stamp, policy LossPolicy) (missingCount int) {
-	t.Helper()
-	for extent := range target.GetExtentCount() {
-		staged := stageFrom(t, target, source, extent, limit, policy)
-		requireNoError(t, target.CommitExtents(t.Context(), staged))
-		missingCount += len(staged[0].Missing)
-	}
-	return missingCount
 }
 
 func readFiles(t testing.TB, d directory) map[string][]byte {

@@ -10,7 +10,7 @@ func TestIndexDamageOfOpenReplicaIsRepairedBeforeReplay(t *testing.T) {
 	for name, blocks := range map[string]struct{ first, count int64 }{"journal key": {0, 1}, "table chunk": {1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				replica := createTestReplica(t, State{})
+				replica := createTestReplica(t)
 				writeBatches(t, replica, makeBatch(1, 0, 1))
 				replica = reopenReplica(t, replica)
 				requireNoError(t, replica.VerifyIndex())

@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestRebuildDoesNotStallWritesDuringSlowTableCommits(t *testing.T) {
+func TestFillDoesNotStallWritesDuringSlowTableCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const installCount = 100
+		const mergeCount = 100
 		delaySync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, replicaNamePrefix) {
 				time.Sleep(2 * stallTimeout)
@@ -23,29 +23,26 @@ func TestRebuildDoesNotStallWritesDuringSlowTableCommits(t *testing.T) {
 		engine, err := Open(Config{FS: errorfs.Wrap(vfs.NewMem(), delaySync), Directory: "/disks", CapacityBytes: 2 * testSizeBytes, SegmentBytes: 64 * BlockSize})
 		requireNoError(t, err)
 		defer engine.Close()
-		written, err := engine.CreateReplica(t.Context(), 1, testSizeBytes, State{})
-		requireNoError(t, err)
-		rebuilding, err := engine.CreateReplica(t.Context(), 2, testSizeBytes, State{Rebuilding: true})
-		requireNoError(t, err)
-		writeBatches(t, rebuilding, makeBatch(10, 0))
-		inventory, err := rebuilding.InspectExtent(0, makeStamp(0))
-		requireNoError(t, err)
-		staged, err := rebuilding.StageExtent(inventory, makeBatch(4, 1, 2, 3, 4).Blocks, makeStamp(10), AcceptNoLoss)
+		written, filled, source := createReplica(t, engine, 1), createReplica(t, engine, 2).copy.Load(), openCopy(t, vfs.NewMem(), testSizeBytes)
+		commitEntries(t, source, makeEntry(1, 1, 2, 3, 4))
+		commitEntries(t, filled, makeEntry(2, 0))
+		request := filled.RequestFill(getCopyStatus(t, filled).Coverage.Holes, MaxOfferBytes)
+		offer, err := transferOffer(source, request)
 		requireNoError(t, err)
 
-		var rebuild sync.WaitGroup
-		defer rebuild.Wait()
-		rebuild.Go(func() {
-			for range installCount {
-				if err := rebuilding.CommitExtents(t.Context(), []StagedExtent{staged}); err != nil {
-					t.Errorf("rebuild failed: %v", err)
+		var fill sync.WaitGroup
+		defer fill.Wait()
+		fill.Go(func() {
+			for range mergeCount {
+				if err := filled.MergeOffer(t.Context(), request, offer); err != nil {
+					t.Errorf("fill failed: %v", err)
 					return
 				}
 			}
 		})
-		for sequence := uint64(1); sequence <= installCount; sequence++ {
+		for sequence := uint64(1); sequence <= mergeCount; sequence++ {
 			start := time.Now()
-			requireNoError(t, written.WriteBatch(t.Context(), testVersion, makeBatch(sequence, 0), true))
+			requireNoError(t, writeBatch(t.Context(), written, makeBatch(sequence, 0)))
 			if elapsed := time.Since(start); elapsed > 0 {
 				t.Fatalf("write %d waited for %v", sequence, elapsed)
 			}

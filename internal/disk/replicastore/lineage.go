@@ -3,7 +3,6 @@ package replicastore
 import (
 	"slices"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
@@ -49,18 +48,6 @@ func (l Lineage) listBranches(end diskrecord.Stamp) (branches []Branch) {
 		}
 	}
 	return branches
-}
-
-// ContinueChain returns the lineage of a device that attaches under record after head, the end of the chain of l. It begins a
-// branch if a recovery may lie between the two. A branch without a recovery does no harm.
-func (l Lineage) ContinueChain(head diskrecord.Stamp, record diskrecord.Record) Lineage {
-	// A recovery may know only a lower epoch than that of head, so half of the gap counts.
-	if record.Checkpoints.FirstVersion == l.FirstVersion && record.Epoch < head.Epoch+RecoveryEpochGap/2 && (l.BranchID != 0 || record.Epoch < RecoveryEpochGap) {
-		return l
-	}
-	continued := Lineage{BranchID: ids.New[uint64](), FirstVersion: record.Checkpoints.FirstVersion}
-	copy(continued.Ancestors[:], l.listBranches(head))
-	return continued
 }
 
 // FindCommonStamp returns a stamp up to which every batch of the chain of s is also on the chain of source, which ends at

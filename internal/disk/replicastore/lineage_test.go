@@ -21,16 +21,15 @@ func TestCommonStampCoversOnlySharedBatches(t *testing.T) {
 			index := random.IntN(len(chains))
 			chain := chains[index]
 			head := chain[len(chain)-1]
-			record := diskrecord.Record{Epoch: head.Progress.Epoch + 1, Checkpoints: diskrecord.Checkpoints{FirstVersion: head.Lineage.FirstVersion}}
+			epoch, lineage := head.Progress.Epoch+1, head.Lineage
 			if isRecovery := random.IntN(2) == 0; isRecovery {
 				chain = slices.Clone(chain[:1+random.IntN(len(chain))])
 				head, index, chains = chain[len(chain)-1], len(chains), append(chains, nil)
-				record.Epoch = max(head.Progress.Epoch+ids.Epoch(1+random.IntN(2)*RecoveryEpochGap), RecoveryEpochGap)
-				record.Checkpoints.FirstVersion = 1 + recoveryCount
+				epoch = max(head.Progress.Epoch+ids.Epoch(1+random.IntN(2)*RecoveryEpochGap), RecoveryEpochGap)
+				lineage = NewLineage(head.Lineage.BeginBranch(1+recoveryCount, head.Progress))
 			}
-			lineage := head.Lineage.ContinueChain(head.Progress, record)
 			for sequence := range uint64(3) {
-				chain = append(chain, &State{Progress: diskrecord.Stamp{Epoch: record.Epoch, Sequence: sequence}, Lineage: lineage})
+				chain = append(chain, &State{Progress: diskrecord.Stamp{Epoch: epoch, Sequence: sequence}, Lineage: lineage})
 			}
 			chains[index] = chain
 		}
@@ -48,17 +47,21 @@ func TestCommonStampCoversOnlySharedBatches(t *testing.T) {
 	}
 }
 
-func TestLineageDropsItsOldestBranches(t *testing.T) {
+func TestLongLineageKeepsItsFirstBranch(t *testing.T) {
 	states := []State{{Progress: diskrecord.Stamp{Epoch: 1}}}
-	for range maxAncestorCount + 1 {
+	for branchID := range uint64(maxAncestorCount + 1) {
 		head := states[len(states)-1]
-		record := diskrecord.Record{Epoch: head.Progress.Epoch + RecoveryEpochGap}
-		states = append(states, State{Progress: diskrecord.Stamp{Epoch: record.Epoch}, Lineage: head.Lineage.ContinueChain(head.Progress, record)})
+		lineage := NewLineage(head.Lineage.BeginBranch(1+branchID, head.Progress))
+		states = append(states, State{Progress: diskrecord.Stamp{Epoch: head.Progress.Epoch + RecoveryEpochGap}, Lineage: lineage})
 	}
 	last := states[len(states)-1]
 	for index, state := range states {
-		if _, isRelated := state.FindCommonStamp(last.Lineage, last.Progress); isRelated != (index > 0) {
-			t.Errorf("branch %d of %d has isRelated=%t", index, len(states), isRelated)
+		expected := state.Progress
+		if index == 1 { // That branch has been dropped.
+			expected = states[0].Progress
+		}
+		if common, isRelated := state.FindCommonStamp(last.Lineage, last.Progress); !isRelated || common != expected {
+			t.Errorf("branch %d has the common stamp %s and isRelated=%t, expected %s", index, common, isRelated, expected)
 		}
 	}
 }

@@ -23,13 +23,21 @@ func TestEveryReplicaThatLostAFrameIsMarked(t *testing.T) {
 		var frameOwners []ids.VMID
 		sequences := make(map[ids.VMID]uint64)
 		for disk := ids.VMID(1); disk <= diskCount; disk++ {
-			_, err := engine.CreateReplica(t.Context(), disk, testSizeBytes, State{})
-			requireNoError(t, err)
+			if disk%2 == 0 {
+				createReplica(t, engine, disk)
+			} else { // It is a replica of format version 3.
+				_, err := engine.createReplica(t.Context(), disk, testSizeBytes, State{}, record{})
+				requireNoError(t, err)
+			}
 		}
 		for range writeCount {
 			replica := engine.ListReplicas()[random.IntN(diskCount)]
 			sequences[replica.GetDisk()]++
-			writeBatches(t, replica, makeBatch(sequences[replica.GetDisk()], 0))
+			if sequence := sequences[replica.GetDisk()]; replica.NeedsConversion() {
+				writeBatches(t, replica, makeBatch(sequence, 0))
+			} else {
+				appendEntries(t, replica.copy.Load(), makeEntry(sequence, 0))
+			}
 			frameOwners = append(frameOwners, replica.GetDisk())
 		}
 		replica := engine.ListReplicas()[0]
@@ -50,6 +58,10 @@ func TestEveryReplicaThatLostAFrameIsMarked(t *testing.T) {
 		for _, replica := range reopenReplica(t, replica).engine.ListReplicas() {
 			disk, status := replica.GetDisk(), getStatus(t, replica)
 			isMarked, isBehind := status.HasLostRecords || status.MayLackRecords, status.Progress != makeStamp(sequences[disk])
+			if !replica.NeedsConversion() {
+				status := getCopyStatus(t, replica.copy.Load())
+				isMarked, isBehind = status.MayLackEntries, status.GetHead() != makeStamp(sequences[disk])
+			}
 			isProvablyWhole := !isBehind && (isAttributable && len(damaged) == 1 || slices.Contains(frameOwners[slices.Max(damaged):], disk))
 			if isBehind && !isMarked || isProvablyWhole && isMarked {
 				t.Errorf("disk %s has state %+v after the loss of frames %v of the disks %v", disk, status.State, damaged, frameOwners)

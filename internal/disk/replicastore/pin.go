@@ -1,8 +1,6 @@
 package replicastore
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 
 	"evac/internal/cluster/ownership/diskrecord"
@@ -40,17 +38,6 @@ type pinnedExtent struct {
 	// savedBlocks has the content of the pinned blocks that were overwritten in place.
 	savedBlocks map[int64][]byte
 	savedCount  int
-}
-
-// PinChanges pins the blocks of a complete replica whose stamps are greater than the result of getAfter for
-// their extent. It ends an earlier pin.
-func (r *Replica) PinChanges(getAfter func(extent int64) diskrecord.Stamp) (*Pin, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.state.Rebuilding {
-		return nil, fmt.Errorf("disk %s is rebuilding: %w", r.GetDisk(), ErrIncomplete)
-	}
-	return r.pinChangesLocked(getAfter), r.getError()
 }
 
 func (r *Replica) pinChangesLocked(getAfter func(extent int64) diskrecord.Stamp) *Pin {
@@ -98,7 +85,7 @@ func (p *Pin) readStoredBlocks(extent int64) ([]Block, error) {
 		return selectValueIf(after.IsBefore(block.Stamp) && (!p.stamp.IsBefore(block.Stamp) || !block.IsIntact()))
 	}, func(int64) {})
 	p.isExact = p.isExact && !p.stamp.IsBefore(view.row.Stamp)
-	return appendBlockCopies(nil, blocks), cmp.Or(err, view.status.ValidateGeneration(p.status.Generation))
+	return appendBlockCopies(nil, blocks), err
 }
 
 // readPinnedExtent does not delay writes while it reads. What they overwrite meanwhile fails its checksum, and is saved.

@@ -119,12 +119,8 @@ func (r *Replica) deleteWithoutRecord(ctx context.Context, deletion *change, pre
 func (r *Replica) inheritState(previous *Replica) {
 	previous.submitMu.Lock()
 	previous.setError(previous.journal.getError())
-	r.volatileFence = previous.volatileFence
 	previous.submitMu.Unlock()
 	if successor, predecessor := r.copy.Load(), previous.copy.Load(); successor != nil && predecessor != nil {
 		successor.inheritIncarnation(predecessor)
 	}
-	// The state in memory proves that the files have not been rolled back.
-	status, _ := previous.GetStatus() // The error is the one that caused the replay.
-	r.isVerified.Store(status.Verified && !r.state.Progress.IsBefore(status.Progress) && r.state.Fence.Compare(status.Fence) >= 0)
 }

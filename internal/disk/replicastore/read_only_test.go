@@ -13,15 +13,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"evac/internal/cluster/ownership/diskrecord"
 )
 
 func TestReadOnlyFileSystemServesEveryAcknowledgedBatch(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h := newFaultyHost(t, random)
 		initial := openEngine(t, h.memory)
-		createReplica(t, initial, State{})
+		createReplica(t, initial, 1)
 		initial.Close()
 		h.runUntilCrash()
 		engine := openEngine(t, errorfs.Wrap(h.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -56,35 +54,16 @@ func runOnFullFileSystem(t *testing.T, test func(t *testing.T, replica *Replica,
 			}
 			return nil
 		})))
-		replica := createReplica(t, engine, State{})
+		replica := createReplica(t, engine, 1)
 		writeBatches(t, replica, makeBatch(1, 3))
 		isFull.Store(true)
-		requireError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(2, 4), true), syscall.ENOSPC)
+		requireError(t, writeBatch(t.Context(), replica, makeBatch(2, 4)), syscall.ENOSPC)
 		time.Sleep(2*recoveryInterval + time.Second)
 		test(t, engine.ListReplicas()[0], func() {
 			isFull.Store(false)
 			time.Sleep(recoveryInterval)
 			requireNoError(t, engine.GetWriteError())
 		})
-	})
-}
-
-func TestReadOnlyReplicaConfirmsNoBatchAndKeepsItsFence(t *testing.T) {
-	runOnFullFileSystem(t, func(t *testing.T, replica *Replica, freeSpace func()) {
-		requireError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(1, 3), true), ErrStorageFailed)
-		probe := Batch{Previous: makeStamp(1)}
-		requireNoError(t, replica.WriteBatch(t.Context(), testVersion, probe, true))
-		_, err := replica.Seal(t.Context(), diskrecord.Version{Epoch: 2})
-		requireNoError(t, err)
-		requireError(t, replica.WriteBatch(t.Context(), testVersion, probe, true), diskrecord.ErrStaleEpoch)
-		freeSpace()
-		_, err = replica.Seal(t.Context(), diskrecord.Version{Epoch: 3})
-		requireError(t, err, ErrStorageFailed)
-		replica = replica.engine.ListReplicas()[0]
-		requireError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(2, 4), true), diskrecord.ErrStaleEpoch)
-		if status := getStatus(t, replica); !status.Verified || status.IsReadOnly {
-			t.Fatalf("status is %+v, expected a verified and writable replica", status)
-		}
 	})
 }
 
@@ -104,7 +83,7 @@ func TestDeletionOnFullFileSystemRemovesFilesPermanently(t *testing.T) {
 func TestDeletionOnFullFileSystemOutlastsPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := vfs.NewCrashableMem()
-		written := openTestReplica(t, memory, State{})
+		written := createReplica(t, openEngine(t, memory), 1)
 		writeBatches(t, written, makeBatch(1, 3))
 		written.engine.Close()
 		earlierFiles := readFiles(t, directory{memory, testDirectory})
@@ -126,7 +105,7 @@ func TestDeletionOnFullFileSystemOutlastsPowerLoss(t *testing.T) {
 		for name, content := range earlierFiles {
 			requireNoError(t, restored.replaceFile(name, content))
 		}
-		if sequences := readSequences(t, openTestReplica(t, restored.fs, State{})); sequences[3] != 1 {
+		if sequences := readSequences(t, createReplica(t, openEngine(t, restored.fs), 1)); sequences[3] != 1 {
 			t.Fatalf("the restored replica has the blocks %v, expected block 3", sequences)
 		}
 	})

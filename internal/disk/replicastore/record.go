@@ -32,9 +32,9 @@ type record struct {
 	// KeepsUndo adds what the record replaces to the undo log. UndoIndexes are those of its undoBatch.
 	KeepsUndo   bool    `cbor:"11,keyasint,omitempty"`
 	UndoIndexes []int64 `cbor:"12,keyasint,omitempty"`
-	// AmendsUndo makes Blocks replace values of the undo log instead of the current ones; see CopyUndoValues.
+	// AmendsUndo makes Blocks replace values of the undo log instead of the current ones.
 	AmendsUndo bool `cbor:"13,keyasint,omitempty"`
-	// CopiedUndoStart is set by narrowGap. The undo log has no outdated value for the batches from that stamp on.
+	// CopiedUndoStart means that the undo log has no outdated value for the batches from that stamp on.
 	CopiedUndoStart OptionalStamp `cbor:"14,keyasint,omitzero"`
 	// Copy is set in every record of a Copy, apart from its deletion. State and IsConditional then have no meaning.
 	Copy *copyChange `cbor:"15,keyasint,omitempty"`
@@ -71,7 +71,7 @@ type blockChange struct {
 
 // reserveBlocks precedes the first addBlock.
 func (c *record) reserveBlocks(blockCount int) {
-	c.pooledData = bufferpool.Acquire(2 * blockCount * BlockSize) // Each block may have undo data.
+	c.pooledData = bufferpool.Acquire(blockCount * BlockSize)
 	c.Blocks, c.data = make([]blockChange, 0, blockCount), c.pooledData.Bytes[:0]
 }
 
@@ -121,4 +121,18 @@ func isRangeValid(first, count, limit int64) bool {
 
 func countExtents(blockCount int64) int64 {
 	return (blockCount + ExtentBlockCount - 1) / ExtentBlockCount
+}
+
+// addBlocksOrRanges merges the consecutive blocks without data that have equal entries.
+func (c *record) addBlocksOrRanges(blocks []Block) {
+	for _, block := range blocks {
+		switch last := len(c.Ranges) - 1; {
+		case len(block.Data) > 0:
+			c.addBlock(block, diskrecord.Stamp{})
+		case last >= 0 && c.Ranges[last].First+c.Ranges[last].Count == block.Index && c.Ranges[last].Entry == newEntry(block):
+			c.Ranges[last].Count++
+		default:
+			c.Ranges = append(c.Ranges, rangeChange{First: block.Index, Count: 1, Entry: newEntry(block)})
+		}
+	}
 }

@@ -65,7 +65,7 @@ func (e *Engine) recoverState(writeErr error) error {
 		_ = removal.DeletionMarkers.RemoveFiles(e.directory.fs, e.directory.path) // The manifest no longer names their replicas.
 	}
 	for _, replica := range r.replicas {
-		replica.ReleaseFormerImage()
+		replica.releaseFormerImage()
 	}
 	r.installReplicas(orphans)
 	return nil
@@ -93,7 +93,6 @@ func (r *recovery) installReplicas(orphans []Orphan) {
 // publishReplicaLocked follows the replay of replica. It requires e.mu.
 func (e *Engine) publishReplicaLocked(replica *Replica) {
 	replica.submitted.State, replica.submittedNumber = replica.state, replica.recordNumber
-	replica.raiseVolatileFenceLocked(replica.volatileFence) // No other goroutine submits changes yet.
 	replica.needsSalvage.Store(replica.state.NeedsSalvage())
 	e.replicas[replica.GetDisk()] = replica
 	if e.config.OnDamage != nil && replica.health.damagedCount.Load() > 0 {

@@ -34,7 +34,7 @@ func TestOpenKeepsReplicaFileThatFailsValidation(t *testing.T) {
 				engine, err := Open(config)
 				requireNoError(t, err)
 				d := engine.directory
-				olderManifest, replica := readFiles(t, d)[manifestName], createReplica(t, engine, State{})
+				olderManifest, replica := readFiles(t, d)[manifestName], createReplica(t, engine, 1)
 				writeBatches(t, replica, makeBatch(1, listIndexes(0, testBlockCount)...))
 				if test.isReplayed {
 					replica = reopenReplica(t, replica)
@@ -88,7 +88,7 @@ func TestOpenKeepsReplicaFileThatFailsValidation(t *testing.T) {
 func TestOpenFailsWithoutValidManifestAndChangesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := openEngine(t, vfs.NewMem())
-		writeBatches(t, createReplica(t, engine, State{}), makeBatch(1, 5))
+		writeBatches(t, createReplica(t, engine, 1), makeBatch(1, 5))
 		engine.Close()
 		d := engine.directory
 		requireNoError(t, d.replaceFile(manifestName, append(encodeManifest(manifest{}), 0)))
@@ -118,9 +118,8 @@ func TestDamagedFrameAffectsOnlyItsReplica(t *testing.T) {
 		})))
 		defer close(released)
 		isCommitBlocked.Store(true)
-		replica := createReplica(t, engine, State{})
-		other, err := engine.CreateReplica(t.Context(), 2, testSizeBytes, State{})
-		requireNoError(t, err)
+		replica := createReplica(t, engine, 1)
+		other := createReplica(t, engine, 2)
 		for sequence := range uint64(engine.config.SegmentBytes/BlockSize + 1) {
 			writeBatches(t, replica, makeBatch(sequence+1, int64(sequence+1)))
 		}
@@ -132,10 +131,10 @@ func TestDamagedFrameAffectsOnlyItsReplica(t *testing.T) {
 
 		recovered := openEngine(t, crashed.fs).ListReplicas()
 		status := getStatus(t, recovered[0])
-		if sequences := readSequences(t, recovered[0]); uint64(len(sequences)) != status.Progress.Sequence || len(sequences) == 0 || !status.Rebuilding {
-			t.Fatalf("replica has status %+v and the blocks %v, expected it to need a resync from its last valid record", status, sequences)
+		if sequences := readSequences(t, recovered[0]); uint64(len(sequences)) != status.Progress.Sequence || len(sequences) == 0 || !getCopyStatus(t, recovered[0].copy.Load()).MayLackEntries {
+			t.Fatalf("replica has status %+v and the blocks %v, expected a copy that may lack the entries after its last valid record", status, sequences)
 		}
-		if sequences := readSequences(t, recovered[1]); sequences[9] != 1 || getStatus(t, recovered[1]).Rebuilding {
+		if sequences := readSequences(t, recovered[1]); sequences[9] != 1 || getCopyStatus(t, recovered[1].copy.Load()).MayLackEntries {
 			t.Fatalf("the other replica has status %+v and the blocks %v", getStatus(t, recovered[1]), sequences)
 		}
 		files := readFiles(t, crashed)

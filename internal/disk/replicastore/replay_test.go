@@ -4,21 +4,22 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The conditions of a copy refer to stamps and digests, which the lost table no longer has.
+// The conditions of a resync of format version 3 refer to stamps and digests, which the lost table no longer has.
 func TestReplayOfCopyWithoutTableLeavesNoOldValueOrBound(t *testing.T) {
 	for _, blockCount := range []int64{2, ExtentBlockCount} {
 		t.Run(fmt.Sprint("blocks=", blockCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				source, target := createTestReplica(t, State{}), createTestReplica(t, State{})
+				source, target := createTestReplica(t), createLegacyReplica(t, vfs.NewMem(), State{})
 				writeBatches(t, source, makeBatch(1, 0, 1), makeBatch(2), makeBatch(3, 0), makeBatch(4, listIndexes(0, blockCount)...), makeBatch(5, 2))
 				writeBatches(t, target, makeBatch(1, 0, 1), makeBatch(2))
 				target = reopenReplica(t, target)
 				writeBatches(t, target, makeBatch(3, 0))
-				requireNoError(t, target.BeginRebuild(t.Context(), testVersion))
 				writeBatches(t, target, makeBatch(5, 2))
-				requireNoError(t, target.CommitExtents(t.Context(), stageFrom(t, target, source, 0, makeStamp(0), AcceptNoLoss)))
+				resyncLegacyBlocks(t, target, readAllBlocks(t, source)[:blockCount])
 				requireNoError(t, target.files.index.writeRange(make([]byte, 2*BlockSize), BlockSize))
 
 				target = reopenReplica(t, target)

@@ -8,7 +8,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
-	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // Replica is the local copy of one disk. It is safe for concurrent use. After a deletion or an
@@ -26,16 +25,12 @@ type Replica struct {
 	health   extentHealth
 	// copy is set once, by the first record of a Copy or by its element of the manifest.
 	copy atomic.Pointer[Copy]
-	// formerImageLock is held while a frame is appended to the former image. It is a channel because a wait for a
-	// sync.Mutex during file I/O would stop the clock of package synctest.
-	formerImageLock chan struct{}
 
 	// sizeBytes changes under mu, after table.
 	sizeBytes atomic.Int64
 	// unchargedBytes is the part of sizeBytes that GrowFormerCopy has added.
 	unchargedBytes atomic.Int64
 
-	isVerified atomic.Bool
 	// needsSalvage repeats state.NeedsSalvage for callers that must not wait for a write.
 	needsSalvage atomic.Bool
 	isInManifest atomic.Bool
@@ -53,10 +48,6 @@ type Replica struct {
 	submitted       Status
 	submittedNumber uint64
 	lastChange      *change
-	// volatileFence is the last fence that was raised without a record. It outlasts a replay, but not the process.
-	volatileFence diskrecord.Version
-	// nextSubmission is closed by the next change. It is nil while nobody waits for that.
-	nextSubmission chan struct{}
 
 	queueMu sync.Mutex
 	// durableChanges wait to be applied. A goroutine works on the first of them.
@@ -65,7 +56,6 @@ type Replica struct {
 	// mu guards the remaining fields, which reflect only durable changes, and the writes in place.
 	mu           sync.RWMutex
 	state        State
-	generation   uint64
 	recordNumber uint64
 	// recordedBytes is the GrownBytes of the applied records.
 	recordedBytes int64
@@ -75,7 +65,6 @@ type Replica struct {
 	retiredSlots []retiredSlot
 	pin          *Pin
 	undo         undoLog
-	undoCopy     undoCopy
 	tail         tailMeter
 }
 
@@ -89,12 +78,12 @@ type cachedPage struct {
 
 func (e *Engine) newReplica(journal *journal, identity replicaIdentity, state State) *Replica {
 	r := &Replica{
-		engine: e, journal: journal, identity: identity, state: state, generation: ids.New[uint64](), formerImageLock: make(chan struct{}, 1),
+		engine: e, journal: journal, identity: identity, state: state,
 		slots: slotAllocator{files: make([]slotSet, identity.DataFileCount)}, pages: make(map[int64]*cachedPage),
 	}
 	r.sizeBytes.Store(identity.SizeBytes)
 	r.table = newTable(r.GetExtentCount())
-	r.submitted = Status{State: state, Generation: r.generation}
+	r.submitted = Status{State: state}
 	return r
 }
 
@@ -130,16 +119,9 @@ func (r *Replica) GetStatus() (Status, error) {
 
 func (r *Replica) getStatusLocked() Status {
 	return Status{
-		State: r.state, Generation: r.generation, Verified: r.isVerified.Load(),
+		State:      r.state,
 		IsReadOnly: r.journal.isReadOnly, DamagedExtentCount: r.GetDamagedExtentCount(), AbsentExtentCount: r.table.absentExtentCount,
 	}
-}
-
-// GetStoredBytes returns the size of the blocks that have data.
-func (r *Replica) GetStoredBytes() (int64, error) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.table.dataBlockCount * BlockSize, r.getError()
 }
 
 // Delete deletes the replica if authorize, which sees the status after all earlier changes, returns
@@ -147,7 +129,6 @@ func (r *Replica) GetStoredBytes() (int64, error) {
 func (r *Replica) Delete(ctx context.Context, authorize func(Status) (removal.Permit, error)) error {
 	deletion := newChange(record{Deleted: &r.identity})
 	prepare := func(status *Status) (_ bool, err error) {
-		status.Verified = r.isVerified.Load()
 		if deletion.permit, err = authorize(*status); err != nil {
 			return false, err
 		}

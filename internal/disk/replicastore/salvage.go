@@ -74,7 +74,7 @@ func (r *Replica) acceptLostRecords(ctx context.Context, isDryRun bool) (result 
 		if !status.NeedsSalvage() {
 			return false, fmt.Errorf("replica of disk %s needs no salvage: %w", r.GetDisk(), ErrNotFound)
 		}
-		status.State, status.Generation = status.acceptLostRecords(), ids.New[uint64]()
+		status.State = status.acceptLostRecords()
 		result = *status
 		return !isDryRun, nil
 	})

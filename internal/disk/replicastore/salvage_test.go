@@ -17,7 +17,7 @@ import (
 func TestSalvageAfterLossOfManifestKeepsAcknowledgedBatches(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h := newFaultyHost(t, random)
-		replica, head := createReplica(t, openEngine(t, h.memory), State{}), uint64(0)
+		replica, head := createReplica(t, openEngine(t, h.memory), 1), uint64(0)
 		for range 3 {
 			for range 1 + random.IntN(20) {
 				head++
@@ -52,7 +52,7 @@ func TestSalvageAfterLossOfManifestKeepsAcknowledgedBatches(t *testing.T) {
 
 func TestDescriptionIsDurableAtCreation(t *testing.T) {
 	memory := vfs.NewCrashableMem()
-	replica := createReplica(t, openEngine(t, memory), State{})
+	replica := createReplica(t, openEngine(t, memory), 1)
 	writeBatches(t, replica, makeBatch(1, 0))
 	crashed, d := memory.CrashClone(vfs.CrashCloneCfg{}), replica.engine.directory
 	requireNoError(t, crashed.Rename(d.getPath(manifestName), d.getPath(lostManifestName)))

@@ -70,10 +70,9 @@ func TestReleaseOfSpaceDoesNotStallOtherDisks(t *testing.T) {
 				fileSystem := &slowReleaseFS{FS: vfs.NewMem(), released: make(chan struct{})}
 				defer close(fileSystem.released)
 				engine := openEngine(t, fileSystem)
-				replica := createReplica(t, engine, State{})
+				replica := createReplica(t, engine, 1)
 				writeBatches(t, replica, makeBatch(1, listIndexes(0, testBlockCount)...))
-				other, err := engine.CreateReplica(t.Context(), 2, testSizeBytes, State{})
-				requireNoError(t, err)
+				other := createReplica(t, engine, 2)
 				fileSystem.isBlocking.Store(true)
 				releaseSpace(t, replica)
 				for sequence := range uint64(4 * engine.config.SegmentBytes / BlockSize) {

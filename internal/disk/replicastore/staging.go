@@ -10,15 +10,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
-// stageBatch fills c with the changes of batch. Whole extents become durable in free slots, and the
-// data of all other blocks is copied to c.
-func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error {
-	if err := r.waitUntilCreated(ctx); err != nil {
-		return err
-	}
-	return r.stageRecord(ctx, c, r.splitChanges(c, batch.Ranges, batch.Blocks))
-}
-
 // splitChanges returns the whole extents of written that go to free slots, and adds ranges and the other blocks to c.
 func (r *Replica) splitChanges(c *record, ranges []BlockRange, written []Block) (images []slotImage) {
 	for _, changed := range ranges {
@@ -38,19 +29,6 @@ func (r *Replica) splitChanges(c *record, ranges []BlockRange, written []Block) 
 		}
 	}
 	return images
-}
-
-// stageRecord completes the record of a batch, whose rows are those of images.
-func (r *Replica) stageRecord(ctx context.Context, c *record, images []slotImage) error {
-	err := r.cachePages(c)
-	if err == nil {
-		r.stageUndoData(c)
-	}
-	c.encryptData(r.files)
-	if err == nil && len(images) > 0 {
-		c.Rows, err = r.storeImages(ctx, images)
-	}
-	return err
 }
 
 // hasSpareSlots bounds the space of replaced slots while table commits lag. Without a spare slot, a

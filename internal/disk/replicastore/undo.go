@@ -8,13 +8,12 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
-// A takeover may discard every batch after State.Acknowledged. The values that such a batch has replaced are then the
-// acknowledged ones, and this replica may have their only other copy. The undo log keeps them until the batch is known to be
-// acknowledged. No read of the current content depends on it. It may lack a value that was itself in flight when it was
-// replaced, which the takeover that keeps it sends to every member. See journal/disks/undo-log.md.
+// Format version 3 applied a batch before its acknowledgement, and kept the replaced values in an undo log; see
+// journal/disks/undo-log.md. No new record has one. This file loads that log and rebuilds it in a replay, so that a conversion
+// can restore the values that a takeover would have restored.
 
-// MaxUndoExtentCount bounds the extents that the discards of one batch add to the undo log, at 16 GiB of the disk.
-const MaxUndoExtentCount = 1 << 15
+// maxUndoExtentCount bounds the extents that the discards of one batch add to the undo log, at 16 GiB of the disk.
+const maxUndoExtentCount = 1 << 15
 
 // undoLog is in the order of application. The replica's mu guards the slice, which is replaced but never modified.
 type undoLog []*undoBatch
@@ -34,13 +33,10 @@ type undoBatch struct {
 	Nonce   []byte  `cbor:"7,keyasint,omitempty"`
 	// HasGap reports that the replica had a gap. A copy may then have replaced the blocks that the batch has not changed.
 	HasGap bool `cbor:"8,keyasint,omitempty"`
-	// The remaining stored fields are the changes of the batch's record; see redo.go.
+	// The remaining stored fields are the changes of the batch's record.
 	WrittenRanges []rangeChange `cbor:"9,keyasint,omitempty"`
 	WrittenRows   []rowChange   `cbor:"10,keyasint,omitempty"`
 	WrittenBlocks []blockChange `cbor:"11,keyasint,omitempty"`
-
-	// rebuiltExtents has those of Extents that a rebuild is known to have copied or found equal before the batch.
-	rebuiltExtents map[int64]bool
 }
 
 // addData does nothing if data is empty.
@@ -67,57 +63,6 @@ type blockMask [ExtentBlockCount / 64]uint64
 func (m *blockMask) addBlock(index int64)     { m[index%ExtentBlockCount/64] |= 1 << (index % 64) }
 func (m blockMask) hasBlock(index int64) bool { return m[index%ExtentBlockCount/64]>>(index%64)&1 == 1 }
 
-// stageUndoData appends to c the content that its blocks will overwrite in place. It follows cachePages.
-func (r *Replica) stageUndoData(c *record) {
-	c.KeepsUndo = true
-	if r.acquireFiles() != nil {
-		return // The submission of c fails too.
-	}
-	defer r.users.Done()
-	runs := r.locateOverwrittenBlocks(c.Blocks)
-	for _, run := range runs[min(1, len(runs)):] {
-		_ = run.file.Prefetch(run.offset, run.count*BlockSize) // It only lets the device read the runs concurrently.
-	}
-	for _, run := range runs {
-		start := len(c.data)
-		c.data = append(c.data, make([]byte, run.count*BlockSize)...)
-		if run.file.readRange(c.data[start:], run.offset) != nil {
-			c.data = c.data[:start] // The guest must be able to overwrite an unreadable block.
-			continue
-		}
-		for index := range run.count {
-			c.UndoIndexes = append(c.UndoIndexes, run.first+index)
-		}
-	}
-}
-
-// blockRun locates consecutive blocks of one slot.
-type blockRun struct {
-	file                 *storageFile
-	offset, first, count int64
-}
-
-// locateOverwrittenBlocks returns the blocks of changes that may have content. An unacknowledged discard has left it in place.
-func (r *Replica) locateOverwrittenBlocks(changes []blockChange) (runs []blockRun) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	hasContent := func(stored entry) bool { return stored.hasData() || r.state.Acknowledged.IsBefore(stored.Stamp) }
-	for _, change := range changes {
-		extent := change.Index / ExtentBlockCount
-		slot, cached := r.table.getRow(extent).Slot, r.pages[extent]
-		if slot == noSlot || cached != nil && !hasContent(cached.content.getEntry(change.Index)) {
-			continue
-		}
-		if last := len(runs) - 1; last >= 0 && runs[last].first+runs[last].count == change.Index && change.Index%ExtentBlockCount != 0 {
-			runs[last].count++
-			continue
-		}
-		file, offset := r.files.locateSlot(slot)
-		runs = append(runs, blockRun{file: file, offset: offset + getOffsetInSlot(change.Index), first: change.Index, count: 1})
-	}
-	return runs
-}
-
 // captureUndoLocked precedes the changes of c, whose data has been decrypted.
 func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	batch := &undoBatch{
@@ -143,7 +88,7 @@ func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	}
 	for _, change := range c.Ranges {
 		for first, end := range splitRange(change.First, change.Count) {
-			if len(batch.Extents) >= MaxUndoExtentCount {
+			if len(batch.Extents) >= maxUndoExtentCount {
 				batch.IsTruncated = true
 				break
 			}
@@ -157,13 +102,12 @@ func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 		addBlocks(change.Index, change.Index+1, false)
 	}
 	if batch.HasGap {
-		batch.rebuiltExtents = r.health.selectRebuiltOrEqual(r.generation, maps.Keys(batch.Extents))
 		r.captureUnstagedDataLocked(batch, c.Blocks)
 	}
 	return batch
 }
 
-// captureUnstagedDataLocked adds the content that a copy or a batch in flight has written to the blocks of changes since stageUndoData.
+// captureUnstagedDataLocked adds the content that a copy or a batch in flight has written to the blocks of changes since the record read them.
 func (r *Replica) captureUnstagedDataLocked(batch *undoBatch, changes []blockChange) {
 	data := make([]byte, BlockSize)
 	for _, change := range changes {
@@ -268,72 +212,6 @@ func (r *Replica) loadUndoLog(stored []undoBatch) error {
 	return nil
 }
 
-// listBatchesBetween returns the batches that have led from previous to progress. ok is false if l lacks one of their changes.
-func (l undoLog) listBatchesBetween(previous, progress diskrecord.Stamp) (batches undoLog, ok bool) {
-	start := len(l)
-	for ; previous.IsBefore(progress); progress = l[start].Previous {
-		if start--; start < 0 || l[start].Stamp != progress || l[start].IsTruncated {
-			return nil, false
-		}
-	}
-	return l[start:], true
-}
-
-// getChangedBlocks returns the blocks of extent that any batch of l has changed.
-func (l undoLog) getChangedBlocks(extent int64) (changed blockMask) {
-	for _, batch := range l {
-		for position, word := range batch.Extents[extent].Changed {
-			changed[position] |= word
-		}
-	}
-	return changed
-}
-
-// revertBlocks takes the result of a read of view, with its buffer and selector. It replaces each block whose stamp exceeds its
-// bound by what that read would have returned before the write, if the replica had then reached requiredProgress.
-func (r *Replica) revertBlocks(view extentView, blocks []Block, buffer *slotBuffer, selector blockSelector,
-	getBounds func(index int64) (bound, requiredProgress diskrecord.Stamp),
-) []Block {
-	if r.acquireFiles() != nil {
-		return blocks
-	}
-	defer r.users.Done()
-	for position, batch := range view.undo {
-		captured, exists := batch.Extents[view.extent]
-		if !exists {
-			continue
-		}
-		content, err := r.loadUndoPage(view.extent, captured)
-		if err != nil || content == nil {
-			continue
-		}
-		reverted := blocks[:0]
-		for _, block := range blocks {
-			stored := content.getEntry(block.Index)
-			bound, requiredProgress := getBounds(block.Index)
-			isCaptured := !batch.HasGap || captured.Changed.hasBlock(block.Index)
-			if isCaptured && bound.IsBefore(block.Stamp) && !bound.IsBefore(stored.Stamp) && !batch.Previous.IsBefore(requiredProgress) {
-				switch earlier := stored.describeBlock(block.Index); selector(earlier) {
-				case selectNothing:
-					continue
-				case selectStamp:
-					block.Stamp, block.Corrupt, block.Unavailable = earlier.Stamp, earlier.Corrupt, !earlier.Corrupt
-				case selectValue:
-					if stored.hasData() {
-						earlier.Data = buffer.getBlocks(block.Index, 1)
-					}
-					if earlier.IsIntact() && (earlier.Data == nil || r.readUndoData(view.undo[position:], captured.Row.Slot, earlier, stored.Checksum)) {
-						block = earlier
-					}
-				}
-			}
-			reverted = append(reverted, block)
-		}
-		blocks = reverted
-	}
-	return blocks
-}
-
 // loadUndoPage returns nil if the stored entry page is lost, or has been reused since the release of captured.
 func (r *Replica) loadUndoPage(extent int64, captured undoExtent) (*page, error) {
 	switch {
@@ -376,4 +254,69 @@ func (b *undoBatch) findData(block Block, checksum uint64) bool {
 		}
 	}
 	return false
+}
+
+// listLastBatches returns the consecutive batches that end at progress. Only the first may follow a gap.
+func (l undoLog) listLastBatches(progress diskrecord.Stamp) undoLog {
+	start := len(l)
+	for start > 0 && l[start-1].Stamp == progress && (start == len(l) || !l[start].IsTruncated) {
+		start--
+		progress = l[start].Previous
+	}
+	return l[start:]
+}
+
+// amendUndoLocked applies a record with AmendsUndo, whose data has been decrypted. Its values replace those from before a
+// resync, which had skipped the blocks of the batches after its gap.
+func (r *Replica) amendUndoLocked(c *record) {
+	r.undo = slices.Clone(r.undo)
+	for position, batch := range r.undo {
+		if batch.Stamp.IsBefore(r.state.First) {
+			continue
+		}
+		amended, data := *batch, c.data
+		amended.Extents, amended.Indexes, amended.Data = maps.Clone(batch.Extents), slices.Clip(batch.Indexes), slices.Clip(batch.Data)
+		for changes := range splitByExtent(c.Blocks, func(change blockChange) int64 { return change.Index }) {
+			extent := changes[0].Index / ExtentBlockCount
+			captured, exists := batch.Extents[extent]
+			if exists {
+				captured.Page = r.loadUndoPageOrLost(extent, captured, batch.Stamp).clonePage()[:]
+				amended.Extents[extent] = captured
+			}
+			for _, change := range changes {
+				var value []byte
+				if change.Entry.hasData() {
+					value, data = data[:BlockSize], data[BlockSize:]
+				}
+				if captured.Changed.hasBlock(change.Index) && (*page)(captured.Page).getEntry(change.Index).Stamp.IsBefore(r.state.First) {
+					(*page)(captured.Page).setEntry(change.Index, change.Entry)
+					amended.addData(change.Index, value)
+				}
+			}
+		}
+		r.undo[position] = &amended
+	}
+}
+
+// releaseUncopiedUndoLocked precedes the change of r.state to that of c. A record that narrows the gap drops the batches
+// whose values have not been amended.
+func (r *Replica) releaseUncopiedUndoLocked(c *record) {
+	state, start := r.state, c.CopiedUndoStart.Stamp
+	isFilled := c.State.First.IsZero() || state.GapStart.Stamp.IsBefore(c.State.GapStart.Stamp)
+	if state.First.IsZero() || !isFilled && start.IsZero() {
+		return
+	}
+	r.releaseUndoLocked(func(stamp diskrecord.Stamp) bool {
+		if stamp.IsBefore(state.First) {
+			return isFilled
+		}
+		return start.IsZero() || stamp.IsBefore(start)
+	})
+	// The batch that opened the gap now has the values as of its end. No reader has the new slice yet.
+	for position, batch := range r.undo {
+		if !batch.Stamp.IsBefore(state.First) && batch.Previous.IsBefore(state.First) {
+			rebased := *batch
+			rebased.Previous, r.undo[position] = state.Base, &rebased
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -96,6 +95,7 @@ func TestMigrationSurvivesPowerLossAtEveryOperation(t *testing.T) {
 					t.Fatalf("%s contains a copy of a block", name)
 				}
 			}
+			convertReplica(t, replicas[0], planPrefix(2))
 			writeBatches(t, replicas[0], makeBatch(3, 0, 256))
 			if actual, expected := readSequences(t, replicas[0]), map[int64]uint64{0: 3, 1: 2, 128: 1, 129: 2, 256: 3}; !maps.Equal(actual, expected) {
 				t.Fatalf("blocks are %v, expected %v", actual, expected)
@@ -105,24 +105,20 @@ func TestMigrationSurvivesPowerLossAtEveryOperation(t *testing.T) {
 	})
 }
 
-// Version 1 read a zeroed entry as a block that was never written.
-func TestDamageFromBeforeMigrationIsFoundAndRepaired(t *testing.T) {
+// Version 1 read a zeroed entry as a block that was never written. The scrub of package replicaserver repairs such a block.
+func TestDamageFromBeforeMigrationShowsInTheDigests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := createVersion1Directory(t)
 		content := readFiles(t, d)[getReplicaName(1)]
 		clear(content[:2*BlockSize])
 		requireNoError(t, d.replaceFile(getReplicaName(1), content))
-		replica, peer := openEngine(t, d.fs).ListReplicas()[0], createTestReplica(t, State{})
-		writeBatches(t, peer, makeBatch(1, 0, 1, 128), makeBatch(2, 1, 129), makeBatch(3, 128))
-
-		mismatches, limit, err := replica.ListMismatches(summarizeReplica(t, peer))
-		if err != nil || !slices.Equal(mismatches, []PendingExtent{{Extent: 0}}) || limit != makeStamp(2) {
-			t.Fatalf("mismatches up to %s are %v, expected extent 0: %v", limit, mismatches, err)
-		}
-		copyAllExtents(t, peer, replica, limit, AcceptNoLoss) // The intact side takes nothing.
-		copyAllExtents(t, replica, peer, limit, AcceptNoLoss)
-		if actual, expected := readSequences(t, replica), map[int64]uint64{0: 1, 1: 2, 128: 1, 129: 2}; !maps.Equal(actual, expected) {
-			t.Fatalf("blocks are %v, expected %v", actual, expected)
+		replica, peer := openEngine(t, d.fs).ListReplicas()[0], createTestReplica(t)
+		writeBatches(t, peer, makeBatch(1, 0, 1, 128), makeBatch(2, 1, 129))
+		actual, err := convertReplica(t, replica, planPrefix(2)).ListDigests(0, 2)
+		requireNoError(t, err)
+		expected, err := peer.copy.Load().ListDigests(0, 2)
+		if requireNoError(t, err); actual.Extents[0].Digest == expected.Extents[0].Digest || actual.Extents[1] != expected.Extents[1] {
+			t.Fatalf("the digests are %v, expected to differ from %v only in extent 0", actual, expected)
 		}
 		if zeroed := new(page); !markInvalidEntries(zeroed, diskrecord.Stamp{}) || !zeroed.getEntry(0).describeBlock(0).Corrupt {
 			t.Fatal("a zeroed entry page of a written extent is not damaged")
@@ -144,8 +140,8 @@ func TestOverwrittenMigratedReplicaStaysWithinItsSize(t *testing.T) {
 		engine, err := Open(Config{FS: d.fs, Directory: d.path, CapacityBytes: sizeBytes})
 		requireNoError(t, err)
 		defer engine.Close()
+		convertReplica(t, engine.ListReplicas()[0], planPrefix(1))
 		writeBatches(t, engine.ListReplicas()[0], makeBatch(2, listIndexes(0, extentCount*ExtentBlockCount)...))
-		releaseUndoLog(engine.ListReplicas()[0])
 		engine.journal.requestCommit()
 		synctest.Wait()
 		if byteCount, limit := sumAllocatedBytes(t, d.path), int64(extentCount+spareSlotCount)*slotBytes; byteCount > limit {

@@ -15,7 +15,6 @@ type extentView struct {
 	// page is immutable. It is nil until it has been loaded.
 	page   *page
 	status Status
-	undo   undoLog
 }
 
 // blockSelection is the part of a block that a read returns.
@@ -42,7 +41,7 @@ func selectValueIf(isSelected bool) blockSelection {
 
 // getViewLocked requires r.mu for reading.
 func (r *Replica) getViewLocked(extent int64) extentView {
-	view := extentView{extent: extent, row: r.table.getRow(extent), status: r.getStatusLocked(), undo: r.undo}
+	view := extentView{extent: extent, row: r.table.getRow(extent), status: r.getStatusLocked()}
 	if cached := r.pages[extent]; cached != nil {
 		if view.page = cached.content; !cached.isFrozen {
 			view.page = cached.content.clonePage()
@@ -228,4 +227,21 @@ func (r *Replica) cachePages(c *record) error {
 		}
 	}
 	return nil
+}
+
+// appendBlockCopies appends blocks with copies of their data.
+func appendBlockCopies(destination, blocks []Block) []Block {
+	length := 0
+	for _, block := range blocks {
+		length += len(block.Data)
+	}
+	storage := make([]byte, 0, length)
+	for _, block := range blocks {
+		if len(block.Data) > 0 {
+			storage = append(storage, block.Data...)
+			block.Data = storage[len(storage)-BlockSize : len(storage) : len(storage)]
+		}
+		destination = append(destination, block)
+	}
+	return destination
 }
