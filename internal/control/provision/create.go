@@ -162,7 +162,7 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 		return err
 	}
 	summary.Record.Spec.Name = c.entryName
-	summary.SetDisk(diskrecord.NewRecord(c.Spec.DiskBytes, diskHosts))
+	summary.SetDisk(diskrecord.NewLogRecord(c.Spec.DiskBytes, diskHosts))
 	registerEntry := p.Catalog.Register
 	if c.needsPoolAddress() || c.keptAddress != "" {
 		registerEntry = p.Catalog.RegisterWithoutAddress

@@ -42,8 +42,7 @@ func drawHistories(random *rand.Rand) []modelHistory {
 			history.writes = slices.Clone(parent.writes[:1+random.IntN(len(parent.writes))])
 			end := history.writes[len(history.writes)-1].stamp
 			epoch = end.Epoch + epochGap + ids.Epoch(random.IntN(2))
-			history.lineage = getLineage(histories, history.writes).ContinueChain(end, diskrecord.Record{Epoch: epoch})
-			history.lineage.BranchID = branchID
+			history.lineage = replicastore.NewLineage(getLineage(histories, history.writes).BeginBranch(branchID, end))
 		}
 		for sequence := range uint64(2 + random.IntN(5)) {
 			history.writes = append(history.writes, modelWrite{branchID, diskrecord.Stamp{Epoch: epoch, Sequence: sequence + 1}})

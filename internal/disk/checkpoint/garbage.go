@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -124,37 +123,6 @@ func ListManifests(names []string) (manifestNames []string) {
 		}
 	}
 	return slices.Compact(manifestNames)
-}
-
-// ErrNoneReadable reports that the store has answered, and has no suitable checkpoint with all its objects.
-var ErrNoneReadable = errors.New("no checkpoint is readable")
-
-// OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
-// them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
-func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
-	return OpenLatestMatching(ctx, store, disk, func(*Reader) bool { return true }, priority)
-}
-
-// OpenLatestMatching is OpenLatestStored among the checkpoints that satisfy isAccepted. Without any, it returns ErrNoneReadable.
-func OpenLatestMatching(ctx context.Context, store *objectstore.Store, disk ids.VMID, isAccepted func(*Reader) bool, priority objectstore.Priority) (*Reader, error) {
-	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range ListManifests(names) {
-		reader, err := Open(ctx, store, name, priority)
-		if err == nil {
-			if !isAccepted(reader) {
-				continue
-			}
-			err = reader.Verify(ctx)
-		}
-		// An outage is no reason to go back to an older state.
-		if !objectstore.IsObjectLost(err) {
-			return reader, err
-		}
-	}
-	return nil, fmt.Errorf("disk %s: %w: %w", disk, ErrNoneReadable, objectstore.ErrUnavailable)
 }
 
 // DeleteObjects takes objects that no committed manifest lists, or ever will.

@@ -115,13 +115,6 @@ func (r *Reader) WithSize(sizeBytes int64) *Reader {
 	return resized
 }
 
-// WithStamp returns a reader that shares the cache of r, and whose manifest has another stamp.
-func (r *Reader) WithStamp(stamp diskrecord.Stamp) *Reader {
-	limited := r.WithPriority(r.priority)
-	limited.Manifest.Stamp = stamp
-	return limited
-}
-
 // SplitObjects returns the objects of r that earlier, a checkpoint of the same disk, also lists, and a reader of the others.
 func (r *Reader) SplitObjects(earlier Manifest) (shared Manifest, changes *Reader) {
 	isShared := map[string]bool{}

@@ -142,11 +142,6 @@ func hasLostObjects(record diskrecord.Record) bool {
 	return !record.Lost && record.Checkpoints.NeedsRewrite && !record.Checkpoints.IsSuspended() && len(record.ListFullHosts()) == 0
 }
 
-// PinLatestCheckpoint is PinCheckpoint without an upload. It returns diskrecord.ErrNoCheckpoint if there is none.
-func (c *Client) PinLatestCheckpoint(ctx context.Context, disk ids.VMID, id string) (diskrecord.Checkpoint, error) {
-	return c.addPin(ctx, disk, id, 0)
-}
-
 func (c *Client) addPin(ctx context.Context, disk ids.VMID, id string, minVersion uint64) (diskrecord.Checkpoint, error) {
 	command := diskrecord.AddPin(id, minVersion)
 	command.PinTime = time.Now()

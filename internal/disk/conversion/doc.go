@@ -1,5 +1,5 @@
-// Package conversion turns a disk of package blockstore into one of package diskprotocol. It relies on every host of the
-// cluster having stopped the former, so that the stored states no longer change.
+// Package conversion turns a disk of format versions 1 to 3 into one of package diskprotocol. It relies on every host of the
+// cluster having stopped its earlier release, so that the stored states no longer change.
 //
 //  1. The leader of the disk's group collects a Report from the recorded replicas and the former hosts. Decide selects the
 //     end of the history, and the leader commits it with diskrecord.ConvertRecord. The result has a closed log.

@@ -2,16 +2,14 @@
 //
 // # Model
 //
-// The writes of a disk form a chain of batches, each of which names its predecessor. A replica
-// that is not rebuilding accepts only the successor of its last batch, so its blocks always equal
-// the result of the chain up to State.Progress. A rebuilding replica also accepts a batch after a
-// gap. It then has every batch from State.First on, and copies the older blocks from its peers.
+// A Copy is a replica of the protocol of package diskprotocol. It applies an entry only after its commit, and
+// describes what it lacks by holes; see copy.go. A Replica is the files below a Copy.
 //
-// A Copy is a replica of the protocol of package diskprotocol. It uses the same files, but applies an entry
-// only after its commit, and describes what it lacks by holes; see copy.go. conversion.go makes a Copy of any other replica.
+// A Replica that is no Copy is one of format versions 1 to 3, whose writes formed a chain of batches; see State.
+// It can only be replayed, salvaged, deleted and converted; see conversion.go and undo.go.
 //
 // Every block has the stamp of the batch that last wrote or discarded it, and one of the states
-// zero, data, absent (held by a checkpoint) and damaged. A hole in a file means nothing.
+// zero, data, absent (held by a checkpoint, only before a conversion) and damaged. A hole in a file means nothing.
 //
 // # Files (format version 2, little-endian)
 //
@@ -21,7 +19,7 @@
 //	replica-ID[.N]   data files: slots of one entry page and then the 128 blocks of one extent
 //	index-ID-DISK    journal key | two positions per table chunk | description | an alternate entry page per slot
 //	replica-ID.8     what the index file lacks room for after the disk has grown; see growth.go
-//	former-ID        the values that an unfinished resync has replaced; see former_image.go
+//	former-ID        only of format version 3; see former_image.go
 //	deleted-ID       empty; marks a deletion that no record or manifest has; see read_only.go
 //	entry page       128 times: epoch (8) | sequence (8) | checksum of index, stamp and data (8) | state (8)
 //	table chunk      128 rows, one per extent; see table.go
@@ -41,8 +39,6 @@
 //  3. Entry pages and table chunks change in memory. When a journal segment ends, a table commit
 //     writes them to their other positions, syncs the files and replaces the manifest.
 //  4. Only then are replaced slots and the journal segment reused.
-//
-// What a batch replaces and writes is kept until that batch is acknowledged; see undo.go and redo.go.
 //
 // After an I/O error the replicas can only be read, sealed and deleted, until a replay of the journal
 // succeeds. Block data in the journal and the manifest is encrypted with a key that only the replica's index file

@@ -18,7 +18,7 @@ func TestDiskOfFailedCreateIsNotReportedLost(t *testing.T) {
 			hosts = append(hosts, host.GetID())
 		}
 		vm, groups := ids.New[ids.VMID](), getAPIHost(c).GetNode().Groups
-		c.RequireNoError(diskrecord.Type.Create(t.Context(), groups, vm, hosts, diskrecord.NewRecord(DefaultDiskBytes, hosts)))
+		c.RequireNoError(diskrecord.Type.Create(t.Context(), groups, vm, hosts, diskrecord.NewLogRecord(DefaultDiskBytes, hosts)))
 		time.Sleep(10 * time.Second)
 		if record, err := diskrecord.Type.Read(t.Context(), groups, vm); err != nil || record.Lost {
 			t.Errorf("Lost is %t and the error %v, expected false and nil", record.Lost, err)

@@ -56,7 +56,6 @@ func (o *oracle) recordAgentKill(p *process, captureFiles func()) {
 		p.host.orphans = append(p.host.orphans, orphan)
 	}
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
-		g.vm.hasLostWriter = true
 		g.terminateLocked()
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -31,38 +30,23 @@ func (c *Cluster) addObjectStore() {
 	})
 }
 
-// storedCheckpoint has every block of a disk as of stamp, or none if the bucket has no intact checkpoint.
-type storedCheckpoint struct {
-	stamp  diskrecord.Stamp
-	blocks []replicastore.Block
-}
-
-// readStoredCheckpoint returns the latest one in the bucket, whatever the record says and whatever faults are set.
+// readStoredCheckpoint returns the blocks of the latest intact one in the bucket, whatever the record says and whatever faults are set.
 // It must not sleep: checkRemoval calls it under a mutex of the replica, and a goroutine that waits for a mutex
 // stops simulated time.
-func (c *Cluster) readStoredCheckpoint(disk ids.VMID) storedCheckpoint {
-	ctx := objectstore.WithoutRetries(context.Background())
-	reader, err := checkpoint.OpenLatestStored(ctx, c.bucket.CloneObjects().OpenStore(nil), disk, oraclePriority)
-	if err != nil {
-		return storedCheckpoint{}
+func (c *Cluster) readStoredCheckpoint(disk ids.VMID) []replicastore.Block {
+	ctx, store := objectstore.WithoutRetries(context.Background()), c.bucket.CloneObjects().OpenStore(nil)
+	names, _ := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(disk)) // The clone has no faults.
+	for _, name := range checkpoint.ListManifests(names) {
+		if reader, err := checkpoint.Open(ctx, store, name, oraclePriority); err == nil && reader.Verify(ctx) == nil {
+			blocks, _ := readAllBlocks(ctx, reader) // A failed read returns no blocks.
+			return blocks
+		}
 	}
-	blocks, _ := readAllBlocks(ctx, reader) // A failed read returns no blocks.
-	return storedCheckpoint{reader.Manifest.Stamp, blocks}
+	return nil
 }
 
 func readAllBlocks(ctx context.Context, reader *checkpoint.Reader) ([]replicastore.Block, error) {
 	return reader.ReadExtents(ctx, 0, (reader.Manifest.SizeBytes-1)/replicastore.ExtentBytes+1)
-}
-
-// resolveBlock returns what a fetch would make of an absent block, or a value that has replaced it.
-func (s storedCheckpoint) resolveBlock(absent replicastore.Block) replicastore.Block {
-	if len(s.blocks) == 0 || s.stamp.IsBefore(absent.Stamp) {
-		return absent
-	}
-	if absent.Index >= int64(len(s.blocks)) { // The disk has grown.
-		return replicastore.Block{Index: absent.Index}
-	}
-	return s.blocks[absent.Index]
 }
 
 // WaitUntilCheckpointsIntact fails the test fatally unless every disk can be pinned within ConvergenceTimeout, and

@@ -52,8 +52,6 @@ type vmModel struct {
 	mayRestart bool
 	// mayLoseDisk is true if a fault since the last convergence has stopped the hosts of all complete replicas.
 	mayLoseDisk bool
-	// hasLostWriter is true if a fault since the last convergence may have ended a device with a batch in flight.
-	hasLostWriter bool
 	// isDiskDeleted is true once a host has removed a disk replica because the VM's deletion was committed.
 	isDiskDeleted bool
 	// successors have run under the name or the address of this VM after its deletion.
@@ -133,7 +131,7 @@ func (o *oracle) recordFault(p *process) {
 	defer o.mu.Unlock()
 	o.faulty[p] = true
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
-		g.vm.mayRestart, g.vm.hasLostWriter = true, true
+		g.vm.mayRestart = true
 	}
 }
 
@@ -180,7 +178,7 @@ func (o *oracle) recordCrash(p *process, captureFiles func()) {
 	captureFiles()
 	p.crash()
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
-		g.vm.mayRestart, g.vm.hasLostWriter = true, true
+		g.vm.mayRestart = true
 		g.terminateLocked()
 	}
 	for _, kept := range p.keptGuests {
@@ -200,7 +198,7 @@ func (o *oracle) recordConvergence(records []vmrecord.Record) {
 		}
 	}
 	for _, vm := range o.vms {
-		vm.mayRestart, vm.mayLoseDisk, vm.hasLostWriter = len(vm.guests) == 0, false, false
+		vm.mayRestart, vm.mayLoseDisk = len(vm.guests) == 0, false
 	}
 }
 

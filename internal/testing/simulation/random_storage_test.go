@@ -1,11 +1,7 @@
 package simulation
 
 import (
-	"fmt"
 	"time"
-
-	"evac/internal/base/ids"
-	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // planSilentDamage damages the replicas of one host, while it runs or while it is down.
@@ -38,27 +34,6 @@ func (e *episode) planDamageAndDataLoss() {
 	e.isBudgetExhausted = true
 	e.planDamageOfRunningHost()
 	e.planDataLoss()
-}
-
-// recoverAmbiguousDisks follows the runbook for the one state in which docs/guarantees.md requires an operator after
-// damage. The disk must be reported lost first, and the oracle still expects every acknowledged write.
-func (e *episode) recoverAmbiguousDisks() {
-	e.t.Helper()
-	e.WaitUntil(ConvergenceTimeout, func() error {
-		for _, id := range e.listAmbiguousDisks(e.hasRestarted) {
-			leader, _ := e.takeSnapshot().getLeader(id.GetGroup(ids.KindDisk))
-			if leader == nil {
-				return fmt.Errorf("the group of the ambiguous disk %s has no leader", id)
-			}
-			if disk, _, _ := diskrecord.Type.GetLocal(leader.node.Groups, id); !disk.Lost {
-				return fmt.Errorf("disk %s is ambiguous, but not reported lost: %+v", id, disk)
-			}
-			if err := e.recoverDisk(id); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // planStorageFaults makes the storage of many hosts full, stalled or slow, on and off.

@@ -192,7 +192,6 @@ func (e *episode) restoreHosts() {
 	}
 	setCordoned(e.Cluster, false, e.ListHosts()...) // A host that was down has kept its cordon.
 	e.Heal()
-	e.recoverAmbiguousDisks()
 	e.WaitUntilConverged()
 	e.WaitUntilReplicasIntact()
 	e.WaitUntilCheckpointsIntact()

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,8 +66,6 @@ type storedCopy struct {
 	host *Host
 	// isBacked reports that hasValue relies on the bucket.
 	isRebuilding, isBacked bool
-	// progress is the last batch, and corruptStamp is the highest stamp of a corrupt block.
-	progress, corruptStamp diskrecord.Stamp
 	// hasValue is true for each block that is intact and has a value that its model allows.
 	hasValue []bool
 }
@@ -93,30 +90,41 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 		model.discards = o.vms[disk].disk.discards
 		o.mu.Unlock()
 		if local, err := engine.GetCopy(disk); err == nil {
-			copies[disk] = compareLogCopy(local, model, func() storedCheckpoint { return h.cluster.readStoredCheckpoint(disk) })
-		} else if replica, err := engine.GetReplica(disk); err == nil {
-			copies[disk] = compareReplica(replica, model, func() storedCheckpoint { return h.cluster.readStoredCheckpoint(disk) })
+			copies[disk] = compareCopy(local, model, func() []replicastore.Block { return h.cluster.readStoredCheckpoint(disk) })
 		}
 	}
 	return copies
 }
 
-func compareReplica(replica *replicastore.Replica, disk diskModel, readCheckpoint func() storedCheckpoint) storedCopy {
-	readCheckpoint = sync.OnceValue(readCheckpoint)
-	replica.Grow(int64(len(disk.blocks)) * replicastore.BlockSize) // The new blocks of an older copy were never written.
-	result := storedCopy{hasValue: make([]bool, len(disk.blocks))}
+// compareCopy compares local with the model. A value counts whether or not the copy can prove
+// it, and also if it is still in a pending entry. A copy with holes has the values of the checkpoint too.
+func compareCopy(local *replicastore.Copy, disk diskModel, readCheckpoint func() []replicastore.Block) storedCopy {
+	local.Grow(int64(len(disk.blocks)) * replicastore.BlockSize) // The new blocks of an older copy were never written.
+	status, _ := local.GetStatus()                               // A failed copy has no blocks either.
+	result := storedCopy{isRebuilding: len(status.Coverage.Holes) > 0, hasValue: make([]bool, len(disk.blocks))}
+	var blocks []replicastore.Block
 	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
-		// A failed read returns no blocks.
-		blocks, status, _ := replica.ReadBlocks(int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
-		result.isRebuilding, result.progress = status.Rebuilding, status.Progress
-		for _, block := range blocks {
-			if block.Unavailable {
-				result.isBacked, block = true, readCheckpoint().resolveBlock(block)
+		applied, _ := local.ReadBlocks(diskrecord.Stamp{}, int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
+		blocks = append(blocks, applied...)
+	}
+	for _, pending := range status.Pending {
+		entry, _ := local.ReadEntry(pending.Through) // An unreadable entry is empty.
+		blocks = append(blocks, entry.Blocks...)
+		for _, discard := range entry.Discards {
+			for index := range min(discard.Count, int64(len(disk.blocks))) {
+				blocks = append(blocks, replicastore.Block{Index: discard.First + index})
 			}
-			if block.Corrupt {
-				result.corruptStamp = replicastore.GetLaterStamp(result.corruptStamp, block.Stamp)
+		}
+	}
+	for _, block := range slices.DeleteFunc(blocks, func(block replicastore.Block) bool { return block.Index >= int64(len(disk.blocks)) }) {
+		result.hasValue[block.Index] = result.hasValue[block.Index] || disk.allowsBlock(block)
+	}
+	if result.isRebuilding && slices.Contains(result.hasValue, false) {
+		for _, block := range readCheckpoint() {
+			isLacking := block.Index < int64(len(disk.blocks)) && !result.hasValue[block.Index]
+			if isLacking && len(status.Coverage.Holes.GetStamps(block.Index)) > 0 && disk.allowsBlock(block) {
+				result.hasValue[block.Index], result.isBacked = true, true
 			}
-			result.hasValue[block.Index] = disk.allowsBlock(block)
 		}
 	}
 	return result
@@ -256,19 +264,4 @@ func (c *Cluster) AllowWritesLostWithStoppedHosts() {
 			c.oracle.mu.Unlock()
 		}
 	}
-}
-
-// listAmbiguousDisks returns the disks whose last batch is stored only as corrupt blocks, and whose preceding batch is on
-// one other whole copy, whose host has restarted. The files would be the same if that copy had acknowledged the batch and had
-// been rolled back. A holder or a writer that has kept running knows that it was not, so its disk must return unaided.
-func (c *Cluster) listAmbiguousDisks(hasRestarted func(*Host) bool) (ambiguous []ids.VMID) {
-	disks := c.oracle.copyDisks(func(id ids.VMID) bool { return !c.oracle.vms[id].isDiskDeleted && c.oracle.vms[id].hasLostWriter })
-	for id, copies := range listStoredCopies(c.ListHosts(), disks) {
-		copies = slices.DeleteFunc(copies, func(stored storedCopy) bool { return stored.isRebuilding })
-		slices.SortFunc(copies, func(a, b storedCopy) int { return b.progress.Compare(a.progress) })
-		if len(copies) >= 2 && hasRestarted(copies[1].host) && copies[1].progress.IsBefore(copies[0].corruptStamp) && (len(copies) == 2 || copies[2].progress != copies[1].progress) {
-			ambiguous = append(ambiguous, id)
-		}
-	}
-	return ambiguous
 }

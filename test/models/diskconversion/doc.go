@@ -3,7 +3,7 @@
 //	go test -tags cluster ./test/models/diskconversion
 //	go test -tags cluster ./test/models/diskconversion -long -timeout 30m
 //
-// The model enumerates what the hosts and the record of package blockstore can have stored. In each such state the test
+// The model enumerates what the hosts and the record of format versions 1 to 3 can have stored. In each such state the test
 // stops all hosts, may roll one back, and runs the real conversion.Decide for every set of hosts that answer. It then converts
 // one block on every host, also the silent ones, by the real conversion.PlanReplica, with and without an undo log. It checks that
 //

@@ -132,16 +132,6 @@ func (r Record) IsLaterThan(other Record) bool {
 	return order > 0 || order == 0 && r.Checkpoints.Revision > other.Checkpoints.Revision
 }
 
-// NewClonedRecord returns the record of a disk that starts from origin, whose stamp is OriginStamp.
-func NewClonedRecord(sizeBytes int64, hosts []ids.HostID, origin Checkpoint) Record {
-	record := NewRecord(sizeBytes, hosts)
-	record.Acknowledged, record.Checkpoints.Latest = OriginStamp, origin
-	for index := range record.Replicas {
-		record.Replicas[index].Backing = OriginStamp
-	}
-	return record
-}
-
 // CommitCheckpoint makes checkpoint the latest one. Its objects are stored, and its batch has reached every
 // recorded replica. It is rejected with ErrStaleCheckpoint unless it has the next version, and uploader is
 // still a complete replica. isRewritten reports that it shares no object with an earlier checkpoint.
@@ -150,12 +140,6 @@ func CommitCheckpoint(uploader Replica, checkpoint Checkpoint, isRewritten bool)
 		Operation: operationCommitCheckpoint, Hosts: []ids.HostID{uploader.Host}, Expected: Version{SetVersion: uploader.JoinVersion},
 		Checkpoint: checkpoint, IsRewritten: isRewritten,
 	}
-}
-
-// PromoteBackedReplica marks the replica on host as complete, although it lacks blocks that no batch after
-// backing has written. backing is the stamp of a committed checkpoint. PromoteReplica later makes it full.
-func PromoteBackedReplica(expected Version, host ids.HostID, backing Stamp) Command {
-	return Command{Operation: operationPromoteBackedReplica, Expected: expected, Hosts: []ids.HostID{host}, Checkpoint: Checkpoint{Stamp: backing}}
 }
 
 // AddPin pins the latest checkpoint, unless the pin id exists. It is rejected with ErrNoCheckpoint if that

@@ -10,7 +10,7 @@ import (
 // operationConvertRecord is part of the disk and wire formats.
 const operationConvertRecord Operation = 160
 
-// Conversion is what is known of the history that a disk had under package blockstore. It never changes, so a host
+// Conversion is what is known of the history that a disk had in format versions 1 to 3. It never changes, so a host
 // converts its files by it however late it starts. Package conversion has the rules.
 type Conversion struct {
 	// End is the last batch of that history.
@@ -23,7 +23,7 @@ type Conversion struct {
 	BranchID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
-// ConvertRecord turns a record of package blockstore into one whose log is closed at conversion.End, and lists the existing
+// ConvertRecord turns a record without a log into one whose log is closed at conversion.End, and lists the existing
 // copies on hosts as further replicas.
 func ConvertRecord(expected Version, conversion Conversion, isImporting bool, hosts []ids.HostID) Command {
 	return Command{Operation: operationConvertRecord, Expected: expected, Hosts: hosts, Conversion: &conversion, Log: LogArguments{IsImporting: isImporting}}

@@ -113,7 +113,7 @@ func (h History) suspendHistory(branchID uint64) History {
 
 // isRecoveryApplied reports whether change repeats the latest recovery of r, or precedes it.
 func (r Record) isRecoveryApplied(change RecoveryChange) bool {
-	isResolution := r.Log.History.IsUndecided && change.Log != nil && change.Log.Expected == r.GetVersion()
+	isResolution := r.Log.History.IsUndecided && change.Log.Expected == r.GetVersion()
 	return r.Recovery.Epoch > change.Epoch || r.Recovery.Epoch == change.Epoch && !isResolution
 }
 

@@ -36,7 +36,7 @@ type Answer struct {
 
 // Log is the part of a Record that describes the log of the latest writer. Package diskprotocol has its invariants.
 type Log struct {
-	// IsEnabled is false for a disk of package blockstore, whose other fields are all zero.
+	// IsEnabled is false for a disk of format versions 1 to 3, whose other fields are all zero.
 	IsEnabled bool `cbor:"1,keyasint,omitempty"`
 	// Writer is the last writer that has opened the log. No later one has issued an entry.
 	Writer Writer `cbor:"2,keyasint,omitzero"`
@@ -55,7 +55,7 @@ type Log struct {
 	CommitLimit    Stamp `cbor:"16,keyasint,omitzero"`
 	// Answers has at most one element for each of Members, and ends with them.
 	Answers []Answer `cbor:"17,keyasint,omitempty"`
-	// Conversion is nil unless the disk was one of package blockstore.
+	// Conversion is nil unless the disk was one of format versions 1 to 3.
 	Conversion *Conversion `cbor:"20,keyasint,omitempty"`
 	History    History     `cbor:"30,keyasint,omitzero"`
 }
@@ -74,8 +74,10 @@ const (
 
 // NewLogRecord returns the record of an empty disk with a closed log and a replica on each of hosts.
 func NewLogRecord(sizeBytes int64, hosts []ids.HostID) Record {
-	record := NewRecord(sizeBytes, hosts)
-	record.Log.IsEnabled = true
+	record := Record{SizeBytes: sizeBytes, SetVersion: 1, Log: Log{IsEnabled: true}}
+	for _, host := range hosts {
+		record.Replicas = append(record.Replicas, Replica{Host: host, Complete: true, JoinVersion: 1})
+	}
 	return record
 }
 

@@ -139,7 +139,7 @@ func SetImporting(expected Version, isImporting bool) Command {
 	return Command{Operation: operationSetImporting, Expected: expected, Log: LogArguments{IsImporting: isImporting}}
 }
 
-// applyLogCommand is applyCommand for a record with Log.IsEnabled. Every change but those of Checkpoints and of Log.CommitLimit
+// applyLogCommand applies command to a record with Log.IsEnabled. Every change but those of Checkpoints and of Log.CommitLimit
 // increments the version, so a compare-and-swap that has been rejected once is rejected for good.
 func (r *Record) applyLogCommand(command Command) error {
 	switch {

@@ -4,13 +4,11 @@
 // Invariants:
 //   - Epoch never decreases, and one epoch has one owner.
 //   - Every change to the replica set is a compare-and-swap on Version and increments SetVersion.
-//   - The set always contains a complete replica, even if its host no longer exists.
-//   - Only DiscardReplicas lowers Record.CountCopies below MinCopyCount.
-//   - The stamp of the latest checkpoint decreases only in a forced recovery, and never exceeds Record.Acknowledged.
+//   - The stamp of the latest checkpoint decreases only in a forced recovery.
 //   - A command that is applied twice has no further effect.
 //
-// A record with Log.IsEnabled follows the invariants of package diskprotocol in place of the third to the fifth, and accepts
-// only the commands that applyLogCommand lists. Replica.Complete is then a report, which no safety rule reads.
+// Package diskprotocol has the invariants of Record.Log. Replica.Complete is a report, which no safety rule reads. A record of
+// format versions 1 to 3 has no log until its conversion; see legacy.go.
 package diskrecord
 
 import (
@@ -35,14 +33,14 @@ const (
 	maxFormerHostCount = 8
 )
 
-// Replica is one member of the replica set. Every member receives every write.
+// Replica is one element of the replica set.
 type Replica struct {
 	Host ids.HostID `cbor:"1,keyasint" v1:"Host"`
 	// Complete is false while the replica is copying the blocks written before it was added.
 	Complete bool `cbor:"2,keyasint" v1:"Complete"`
 	// JoinVersion is the SetVersion that added the replica.
 	JoinVersion uint64 `cbor:"3,keyasint" v1:"JoinVersion"`
-	// HoldsTail is set on a rebuilding replica that was in the set when the second-last complete
+	// HoldsTail is set, before a conversion, on a rebuilding replica that was in the set when the second-last complete
 	// one was removed. It has every batch that the removed one lacks, so the two can be merged.
 	HoldsTail bool `cbor:"4,keyasint,omitempty"`
 	// TailBase is the last batch that the writer had acknowledged at that removal. It is zero if
@@ -99,22 +97,13 @@ type Record struct {
 	Deleted bool `cbor:"11,keyasint" v1:"Deleted"`
 	// RemovalVersion is the SetVersion at which a replica last left the set.
 	RemovalVersion uint64 `cbor:"12,keyasint,omitempty"`
-	// Detached reports that the latest device has stopped, and that Acknowledged is its last batch.
+	// Detached reports, before a conversion, that the latest device has stopped, and that Acknowledged is its last batch.
 	Detached    bool        `cbor:"13,keyasint,omitempty"`
 	Checkpoints Checkpoints `cbor:"14,keyasint,omitzero"`
 	Log         Log         `cbor:"40,keyasint,omitzero"`
 	// Ends has the last committed stamp of each closed log that has one, in ascending order, until two replicas have
 	// applied every write up to it.
 	Ends []Stamp `cbor:"41,keyasint,omitempty"`
-}
-
-// NewRecord returns the record of an empty disk with a complete replica on each of hosts.
-func NewRecord(sizeBytes int64, hosts []ids.HostID) Record {
-	record := Record{SizeBytes: sizeBytes, SetVersion: 1}
-	for _, host := range hosts {
-		record.Replicas = append(record.Replicas, Replica{Host: host, Complete: true, JoinVersion: 1})
-	}
-	return record
 }
 
 // GetVersion returns the value that set changes compare against.

@@ -11,40 +11,30 @@ import (
 type Recovery struct {
 	// Epoch exceeds that of every write before the recovery, and precedes that of every write after it.
 	Epoch ids.Epoch `cbor:"1,keyasint,omitempty"`
-	// End is the last write that the recovery has kept, if the disk has a log or an operator has named its source, and otherwise zero.
+	// End is the last write that the recovery has kept.
 	End Stamp `cbor:"2,keyasint,omitzero"`
 }
 
 // RecoveryChange is the effect of one forced recovery on a record.
 type RecoveryChange struct {
 	Epoch ids.Epoch `cbor:"1,keyasint,omitempty"`
-	// Acknowledged is a write that the recovered disk must have. With Replacement it is the last one.
+	// Acknowledged is the last write of the recovered disk, or of an undecided one a write that it must have.
 	Acknowledged Stamp    `cbor:"2,keyasint,omitzero"`
 	SizeBytes    int64    `cbor:"3,keyasint,omitempty"`
 	DroppedPins  []string `cbor:"4,keyasint,omitempty"`
-	// FirstVersion, unless it is zero, suspends the checkpoints. The next one has at least this version.
+	// FirstVersion suspends the checkpoints. The next one has at least this version.
 	FirstVersion uint64 `cbor:"5,keyasint,omitempty"`
 	// Checkpoint, unless it is zero, is a stored one that becomes the latest, so that it can supply blocks.
 	Checkpoint Checkpoint `cbor:"6,keyasint,omitzero"`
-	// Replacement, unless it is nil, takes the place of the replica set. It needs FirstVersion.
-	Replacement *ReplicaSet `cbor:"7,keyasint,omitempty"`
-	// Log, unless it is nil, gives the record a closed log that ends at Acknowledged. It needs FirstVersion.
+	// Log gives the record a closed log that ends at Acknowledged.
 	Log *LogRecovery `cbor:"8,keyasint,omitempty"`
-}
-
-// ReplicaSet holds the fields of a Record with the same names.
-type ReplicaSet struct {
-	SetVersion  uint64       `cbor:"1,keyasint,omitempty"`
-	Replicas    []Replica    `cbor:"2,keyasint,omitempty"`
-	FormerHosts []ids.HostID `cbor:"3,keyasint,omitempty"`
-	Lost        bool         `cbor:"4,keyasint,omitempty"`
 }
 
 // WasRecovered reports whether the disk may have had a forced recovery, and so may have forked copies.
 func (r Record) WasRecovered() bool { return r.Recovery.Epoch > 0 || r.Checkpoints.FirstVersion > 0 }
 
-// ApplyRecovery has no effect on a deleted disk, or one whose latest recovery has reached change.Epoch. A change with
-// a Replacement is rejected with ErrStaleEpoch once a writer has attached after that epoch.
+// ApplyRecovery has no effect on a deleted disk, or one whose latest recovery has reached change.Epoch. It is
+// rejected with ErrStaleEpoch once a writer has attached after that epoch.
 func ApplyRecovery(change RecoveryChange) Command {
 	return Command{Operation: operationApplyRecovery, Recovery: &change}
 }
@@ -56,12 +46,11 @@ func SetForked(expected Version, host ids.HostID, isForked bool) Command {
 
 func (r *Record) applyRecovery(change *RecoveryChange) error {
 	switch {
-	case change == nil, change.Log == nil && r.Log.IsEnabled, change.Log != nil && change.FirstVersion == 0,
-		change.Replacement != nil && (change.FirstVersion == 0 || len(change.Replacement.Replicas) == 0):
+	case change == nil, change.Log == nil, change.FirstVersion == 0:
 		return fmt.Errorf("the recovery %+v is incomplete: %w", change, ErrInvalidCommand)
 	case r.Deleted, r.isRecoveryApplied(*change):
 		return nil
-	case change.Log != nil && change.Log.Expected != Version{} && change.Log.Expected != r.GetVersion():
+	case change.Log.Expected != Version{} && change.Log.Expected != r.GetVersion():
 		return fmt.Errorf("expected version %s, record has %s: %w", change.Log.Expected, r.GetVersion(), ErrVersionMismatch)
 	}
 	c := &r.Checkpoints
@@ -69,38 +58,11 @@ func (r *Record) applyRecovery(change *RecoveryChange) error {
 	r.SetVersion++
 	c.Revision++
 	c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return slices.Contains(change.DroppedPins, pin.ID) })
-	if change.Log != nil && r.Log.IsEnabled && !c.IsSuspended() {
+	if r.Log.IsEnabled && !c.IsSuspended() {
 		c.ProvenVersion = c.Latest.Version // An undecided history still descends from it.
 	}
-	if change.FirstVersion > 0 {
-		c.suspendCheckpoints(change.FirstVersion)
-	}
-	if change.Log != nil {
-		return r.applyLogRecovery(*change)
-	} else if change.Replacement != nil {
-		return r.replaceReplicaSet(*change)
-	}
-	r.adoptCheckpoint(change.Checkpoint, 0)
-	r.applyRecoveryReport(ReportAcknowledged(change.Acknowledged))
-	return nil
-}
-
-func (r *Record) replaceReplicaSet(change RecoveryChange) error {
-	if err := r.setOwner(0, change.Epoch); err != nil {
-		return err
-	}
-	set := change.Replacement
-	r.Replicas, r.FormerHosts, r.Lost = slices.Clone(set.Replicas), slices.Clone(set.FormerHosts), set.Lost
-	r.SetVersion = max(r.SetVersion, set.SetVersion)
-	r.RemovalVersion, r.Recovery.End = r.SetVersion, change.Acknowledged
-	r.Acknowledged, r.Detached = change.Acknowledged, false
-	r.ForkedHosts = slices.DeleteFunc(slices.Clone(r.ForkedHosts), func(host ids.HostID) bool {
-		return r.HasReplica(host) || slices.Contains(r.FormerHosts, host)
-	})
-	if c := &r.Checkpoints; change.Checkpoint.Version > 0 || r.Acknowledged.IsBefore(c.Latest.Stamp) {
-		c.Latest = change.Checkpoint
-	}
-	return nil
+	c.suspendCheckpoints(change.FirstVersion)
+	return r.applyLogRecovery(*change)
 }
 
 func (c *Checkpoints) suspendCheckpoints(firstVersion uint64) {

@@ -22,7 +22,7 @@ func TestRecoveryFromANamedSourceIsOneIdempotentChange(t *testing.T) {
 	record.ForkedHosts = []ids.HostID{4, 5}
 	command := ApplyRecovery(RecoveryChange{
 		Epoch: 1029, Acknowledged: end, SizeBytes: 8192, DroppedPins: []string{"deleted"}, FirstVersion: 1,
-		Replacement: &ReplicaSet{SetVersion: 2000, Replicas: []Replica{{Host: 4, Complete: true}}},
+		Log: &LogRecovery{History: History{BranchID: 1}, Hosts: []ids.HostID{4}},
 	})
 	attached := record
 	if err := errors.Join(Apply(&attached, Attach(1, 1030, 1, 0)), Apply(&record, command)); err != nil {
@@ -41,14 +41,6 @@ func TestRecoveryFromANamedSourceIsOneIdempotentChange(t *testing.T) {
 	}
 	if err := Apply(&attached, command); !errors.Is(err, ErrStaleEpoch) {
 		t.Errorf("the recovery after a later attachment returned %v, expected ErrStaleEpoch", err)
-	}
-}
-
-func TestBackedReplicaIsAdoptedInOneCommand(t *testing.T) {
-	record := newCheckpointedRecord()
-	err := Apply(&record, AdoptReplica(record.GetVersion(), 4, true))
-	if replica, _ := record.GetReplica(4); err != nil || !replica.Complete || !replica.IsBacked() {
-		t.Errorf("the replica is %+v after the error %v, expected a complete and backed one", replica, err)
 	}
 }
 
