@@ -211,7 +211,7 @@ func buildSelection(e *Evidence, plan Plan, choice sourceChoice) *diskcopy.Selec
 	selection := &diskcopy.Selection{
 		Epoch: plan.Epoch, AttachedEpoch: e.getAttachedEpoch(), SizeBytes: max(plan.Outcome.DiskBytes, plan.Outcome.Settings.Spec.DiskBytes),
 		IsUnused: isDiskUnused(e), RequiredHosts: listCopyHosts(e), Acknowledged: choice.acknowledged,
-		LastCheckpointVersion: e.Bucket.LastVersion, Source: choice.source, Base: choice.base, Merge: choice.merge, IsNamed: choice.isNamed,
+		LastCheckpointVersion: e.Bucket.LastVersion, Source: choice.source, Merge: choice.merge, IsNamed: choice.isNamed,
 	}
 	if choice.isNamed {
 		selection.Acknowledged = selection.GetEnd()

@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/replicastore"
 )
@@ -42,7 +43,7 @@ func drawHistories(random *rand.Rand) []modelHistory {
 			history.writes = slices.Clone(parent.writes[:1+random.IntN(len(parent.writes))])
 			end := history.writes[len(history.writes)-1].stamp
 			epoch = end.Epoch + epochGap + ids.Epoch(random.IntN(2))
-			history.lineage = replicastore.NewLineage(getLineage(histories, history.writes).BeginBranch(branchID, end))
+			history.lineage = replicastore.NewLineage(getLineage(histories, history.writes).BeginBranch(branchID, end, end))
 		}
 		for sequence := range uint64(2 + random.IntN(5)) {
 			history.writes = append(history.writes, modelWrite{branchID, diskrecord.Stamp{Epoch: epoch, Sequence: sequence + 1}})
@@ -61,6 +62,7 @@ func drawCopy(random *rand.Rand, histories []modelHistory, isCheckpoint bool) (d
 	writes = writes[:len(writes)-random.IntN(len(writes))*random.IntN(2)]
 	model := modelCopy{history: writes, stored: writes, acknowledged: writes}
 	report := diskcopy.Report{Lineage: getLineage(histories, writes), Last: writes[len(writes)-1].stamp, SizeBytes: int64(1+random.IntN(3)) * testDiskBytes}
+	report.LastValue, report.Coverage.Applied = report.Last, report.Last
 	if !isCheckpoint {
 		model.acknowledged = writes[:max(1, len(writes)-random.IntN(2))]
 		report.FenceEpoch, report.IsStale = report.Last.Epoch, random.IntN(5) == 0
@@ -68,10 +70,11 @@ func drawCopy(random *rand.Rand, histories []modelHistory, isCheckpoint bool) (d
 	if !isCheckpoint && random.IntN(4) == 0 {
 		end := 1 + random.IntN(len(writes))
 		start := random.IntN(end)
-		model.stored, report.Holes = slices.Concat(writes[:start], writes[end:]), []diskcopy.Hole{{Through: writes[end-1].stamp}}
+		hole := coverage.Interval{Through: writes[end-1].stamp}
 		if start > 0 {
-			report.Holes[0].After = writes[start-1].stamp
+			hole.After = writes[start-1].stamp
 		}
+		model.stored, report.Coverage.Holes = slices.Concat(writes[:start], writes[end:]), coverage.NewDiskSet(hole)
 	}
 	report.Acknowledged = model.acknowledged[len(model.acknowledged)-1].stamp
 	return report, model
@@ -97,7 +100,9 @@ func drawCase(random *rand.Rand) (*Evidence, Request, map[string]modelCopy) {
 	}
 	request := Request{IsForOneVM: random.IntN(2) == 0}
 	if copies := e.listCopies(); request.IsForOneVM && len(copies) > 0 && random.IntN(2) == 0 {
-		request.Sources = []string{e.getCopyName(copies[random.IntN(len(copies))])}
+		if request.Sources = []string{e.getCopyName(copies[random.IntN(len(copies))])}; random.IntN(10) == 0 {
+			request.Sources[0] = "unknown"
+		}
 	}
 	return e, request, models
 }
@@ -105,13 +110,15 @@ func drawCase(random *rand.Rand) (*Evidence, Request, map[string]modelCopy) {
 // listRecoveredWrites returns the history that plan yields, or an error if the selected copies lack one of its writes.
 func listRecoveredWrites(e *Evidence, plan Plan, models map[string]modelCopy) ([]modelWrite, error) {
 	source := models[getSourceName(e, plan)]
-	available := source.stored
-	if plan.Disk.Base != nil {
-		available = slices.Concat(available, models[e.getCopyName(*plan.Disk.Base)].stored)
+	var available []modelWrite
+	for _, report := range plan.Disk.Merge.Copies {
+		available = append(available, models[e.getCopyName(report)].stored...)
 	}
 	end := slices.IndexFunc(source.history, func(write modelWrite) bool { return write.stamp == plan.Disk.GetEnd() })
 	if recovered := source.history[:end+1]; end >= 0 && hasAllWrites(available, recovered) {
 		return recovered, nil
+	} else if end >= 0 && plan.Disk.IsNamed && !plan.Disk.Merge.IsExact() && len(plan.Losses) > 0 {
+		return nil, nil // The operator has accepted the newest surviving values.
 	}
 	return nil, fmt.Errorf("the copies have the writes %v, which are not all of %v up to %s", available, source.history, plan.Disk.GetEnd())
 }

@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/replicastore"
 )
@@ -23,7 +24,14 @@ func makeStamp(sequence uint64) diskrecord.Stamp {
 
 // makeReplica returns a replica of the first branch, which knows that all of its writes were acknowledged.
 func makeReplica(host ids.HostID, last uint64) diskcopy.Report {
-	return diskcopy.Report{Host: host, Last: makeStamp(last), Acknowledged: makeStamp(last), FenceEpoch: 1, SizeBytes: testDiskBytes}
+	return advanceReport(diskcopy.Report{Host: host, SizeBytes: testDiskBytes}, makeStamp(last))
+}
+
+// advanceReport gives report every write up to last.
+func advanceReport(report diskcopy.Report, last diskrecord.Stamp) diskcopy.Report {
+	report.Last, report.LastValue, report.Acknowledged, report.FenceEpoch = last, last, last, last.Epoch
+	report.Coverage = coverage.Coverage{Applied: last}
+	return report
 }
 
 func makeCheckpoint(version, last uint64) diskcopy.Report {
@@ -36,9 +44,7 @@ func makeCheckpoint(version, last uint64) diskcopy.Report {
 func moveToBranch(report diskcopy.Report, branchID, end uint64) diskcopy.Report {
 	report.Lineage = replicastore.Lineage{BranchID: branchID}
 	report.Lineage.Ancestors[0] = replicastore.Branch{End: makeStamp(end)}
-	report.Last = diskrecord.Stamp{Epoch: epochGap + ids.Epoch(branchID), Sequence: 1}
-	report.Acknowledged, report.FenceEpoch = report.Last, report.Last.Epoch
-	return report
+	return advanceReport(report, diskrecord.Stamp{Epoch: epochGap + ids.Epoch(branchID), Sequence: 1})
 }
 
 // makeEvidence returns that of a running VM whose three groups have lost their majorities, with one replica on host-1.
@@ -65,10 +71,11 @@ func addCheckpoints(reports ...diskcopy.Report) func(*Evidence) {
 }
 
 func addHole(report diskcopy.Report, after, through uint64) diskcopy.Report {
-	report.Holes = []diskcopy.Hole{{Through: makeStamp(through)}}
+	hole := coverage.Interval{Through: makeStamp(through)}
 	if after > 0 {
-		report.Holes[0].After = makeStamp(after)
+		hole.After = makeStamp(after)
 	}
+	report.Coverage.Holes = coverage.NewDiskSet(hole)
 	return report
 }
 
@@ -95,9 +102,9 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 	removeReplicas := func(e *Evidence) { e.Disk.Replicas = nil }
 	// The replica and the checkpoint are from a recovery at format version 2, and no record has survived.
 	removeLineages := func(e *Evidence) {
-		e.Disk.Replicas[0].Last.Epoch, e.Disk.Replicas[0].NeedsCheckpoint = 2*epochGap, true
-		e.Bucket.Checkpoints = []diskcopy.Report{makeCheckpoint(7, 5)}
-		e.Bucket.Checkpoints[0].Last.Epoch, e.Bucket.Checkpoints[0].Defect = 2*epochGap, "is of format version 2"
+		e.Disk.Replicas[0] = advanceReport(e.Disk.Replicas[0], diskrecord.Stamp{Epoch: 2 * epochGap, Sequence: 10})
+		e.Bucket.Checkpoints = []diskcopy.Report{advanceReport(makeCheckpoint(7, 5), diskrecord.Stamp{Epoch: 2 * epochGap, Sequence: 5})}
+		e.Disk.Replicas[0].NeedsCheckpoint, e.Bucket.Checkpoints[0].Defect = true, "is of format version 2"
 	}
 	one := Request{IsForOneVM: true}
 	nameSources := func(sources ...string) Request { return Request{IsForOneVM: true, Sources: sources} }
@@ -147,8 +154,8 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 		{"stale replica", []change{markStale}, one, ActionAwaitDisk, "", "had left the replica set"},
 		{"consent to a stale replica", []change{markStale}, Request{IsForOneVM: true, AllowsStaleCopy: true}, ActionRecover, "host-1", "had left the replica set"},
 		{"consent covers no proven loss", []change{markStale, func(e *Evidence) { e.Disk.Acknowledged = makeStamp(11) }}, Request{IsForOneVM: true, AllowsStaleCopy: true}, ActionAwaitDisk, "", "lacks acknowledged"},
-		{"unfinished copy of the later writes", []change{removeReplicas, addReplicas(addHole(makeReplica(2, 20), 10, 15))}, one, ActionAwaitDisk, "", "up to 1.a"},
-		{"consent to that loss", []change{removeReplicas, addReplicas(addHole(makeReplica(2, 20), 10, 15))}, nameSources("host-2"), ActionRecover, "host-2", "after 1.a, up to 1.14"},
+		{"unfinished copy of the later writes", []change{removeReplicas, addReplicas(addHole(makeReplica(2, 20), 10, 15))}, one, ActionAwaitDisk, "", "lacks writes after 1.a"},
+		{"consent to that loss", []change{removeReplicas, addReplicas(addHole(makeReplica(2, 20), 10, 15))}, nameSources("host-2"), ActionRecover, "host-2", "no crash-consistent image"},
 		{"replica that missed the last start", []change{func(e *Evidence) { e.Disk.HasRecord, e.Record.Booted, e.Record.RecoveredBootEpoch = false, false, 2 }}, one, ActionAwaitDisk, "", "last start"},
 		{"checkpoint without a lineage", []change{removeLineages}, one, ActionAwaitDisk, "", "second --source"},
 		{"named replica and checkpoint", []change{removeLineages}, nameSources("checkpoint", "host-1"), ActionRecover, "host-1", ""},
@@ -160,7 +167,8 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 		{"checkpoint in a silent store", []change{silenceStore}, nameSources("checkpoint"), ActionRefuse, "", "timeout"},
 		{"two hosts", []change{addReplicas(makeReplica(2, 20))}, nameSources("host-1", "host-2"), ActionRefuse, "", "more than one"},
 		{"checkpoint for a full replica", []change{addCheckpoints(makeCheckpoint(7, 5))}, nameSources("host-1", "checkpoint"), ActionRefuse, "", "name only one"},
-		{"source without an image", []change{addReplicas(addHole(makeReplica(2, 20), 0, 15))}, nameSources("host-2"), ActionRefuse, "", "no whole image"},
+		{"source without an image", []change{addReplicas(addHole(makeReplica(2, 20), 0, 15))}, nameSources("host-2"), ActionRecover, "host-2", "lacks writes after 1.a"},
+		{"unreadable source", []change{addCheckpoints(damaged)}, nameSources("checkpoint"), ActionRefuse, "", "no whole image"},
 		{"checkpoint over a healthy disk", []change{heal, addCheckpoints(makeCheckpoint(7, 10))}, nameSources("checkpoint"), ActionRefuse, "", "never replaces current data"},
 		{"missed recovery", []change{func(e *Evidence) { e.HasSupersededMajority = true }}, Request{}, ActionRefuse, "", "missed an earlier recovery"},
 		{"unlisted VM", []change{func(e *Evidence) { e.IsUnlisted = true }}, Request{}, ActionRefuse, "", "may have been deleted"},

@@ -21,8 +21,8 @@ const maxInitialVoterCount = 3
 type sourceChoice struct {
 	// keepsDisk is true if the disk needs no recovery. The other fields are then zero.
 	keepsDisk bool
-	// source, base, merge and isNamed are those of diskcopy.Selection.
-	source, base *diskcopy.Report
+	// source, merge and isNamed are those of diskcopy.Selection.
+	source       *diskcopy.Report
 	merge        *diskcopy.Merge
 	isNamed      bool
 	acknowledged diskrecord.Stamp
@@ -46,7 +46,7 @@ func chooseSource(e *Evidence, request Request) (sourceChoice, error) {
 		choice.isNamed = index >= 0
 	}
 	if index >= 0 {
-		choice.source, choice.base, choice.merge = current[index].source, current[index].base, current[index].merge
+		choice.source, choice.merge = current[index].source, current[index].merge
 		return choice, nil
 	}
 	if isDiskUnused(e) && e.Disk.HasRecord || len(e.Disk.SalvageHosts) > 0 {
@@ -98,6 +98,8 @@ func findConflict(e *Evidence) []diskcopy.Report {
 // findDoubt returns why only an operator may choose report, as the predicate of a sentence, or "".
 func findDoubt(e *Evidence, report diskcopy.Report) string {
 	switch {
+	case lacksProvenCheckpoint(e, report):
+		return "reads its older blocks from a checkpoint, and nothing proves from which; name that as a second --source"
 	case report.Defect != "":
 		return report.Defect
 	case report.IsForked:
@@ -112,8 +114,6 @@ func findDoubt(e *Evidence, report diskcopy.Report) string {
 		return ""
 	case !e.Disk.HasRecord && report.FenceEpoch < e.getAttachedEpoch():
 		return "has missed the last start of the VM"
-	case lacksProvenCheckpoint(e, report):
-		return "reads its older blocks from a checkpoint, and nothing proves from which; name that as a second --source"
 	}
 	return ""
 }
@@ -121,7 +121,7 @@ func findDoubt(e *Evidence, report diskcopy.Report) string {
 // canAdvanceReplica reports whether checkpoint is the latest, and better than a replica that would otherwise be chosen.
 func canAdvanceReplica(e *Evidence, checkpoint diskcopy.Report) bool {
 	return e.getCopyName(checkpoint) == LatestCheckpointName && slices.ContainsFunc(e.Disk.Replicas, func(replica diskcopy.Report) bool {
-		return replica.Last.IsBefore(checkpoint.Last) && len(replica.Holes) == 0 && findDoubt(e, replica) == ""
+		return replica.Last.IsBefore(checkpoint.Last) && findDoubt(e, replica) == ""
 	})
 }
 
@@ -136,9 +136,7 @@ func lacksProvenCheckpoint(e *Evidence, replica diskcopy.Report) bool {
 	})
 }
 
-func (c sourceChoice) getEnd() diskrecord.Stamp {
-	return diskcopy.Selection{Source: c.source, Base: c.base, Merge: c.merge}.GetEnd()
-}
+func (c sourceChoice) getEnd() diskrecord.Stamp { return c.merge.End }
 
 // isPartial reports whether the choice yields a state that the disk may never have had.
 func (c sourceChoice) isPartial() bool { return c.merge != nil && !c.merge.IsExact() }
@@ -151,7 +149,7 @@ func listDonors(e *Evidence) []diskcopy.Report {
 	return slices.Concat(e.listCopies(), e.Bucket.Origins)
 }
 
-// mergeSource is completeSource for any number of donors.
+// mergeSource returns the latest state of the disk that report yields together with donors.
 func mergeSource(report diskcopy.Report, donors []diskcopy.Report) (_ sourceChoice, isUsable bool) {
 	merge := diskcopy.ComputeMerge(report, donors)
 	if !merge.IsExact() {
@@ -174,31 +172,15 @@ func (c sourceChoice) isImporting(e *Evidence) bool {
 	return source != nil && source.IsImporting
 }
 
-// completeSource returns the latest state of the disk that report yields, together with another replica.
-func completeSource(e *Evidence, report diskcopy.Report) (_ sourceChoice, isUsable bool) {
-	if e.Disk.MergesCopies {
-		return mergeSource(report, listDonors(e))
-	}
-	choice := sourceChoice{source: &report}
-	for _, other := range e.Disk.Replicas {
-		isBetter := choice.base == nil || choice.base.GetImageStamp().IsBefore(other.GetImageStamp())
-		if len(report.Holes) > 0 && other.Host != report.Host && other.CanFillHoles(report) && isBetter {
-			choice.base = &other
-		}
-	}
-	hasImage := len(report.Holes) == 0 || choice.base != nil || diskrecord.OriginStamp.IsBefore(report.GetImageStamp())
-	return choice, hasImage && !report.IsUnreadable
-}
-
 // listCandidates returns the usable copies, exact states first, and then the latest. Among equals, those come first that need no other copy.
 func listCandidates(e *Evidence) (candidates []sourceChoice) {
 	for _, report := range e.listCopies() {
-		if candidate, isUsable := completeSource(e, report); isUsable {
+		if candidate, isUsable := mergeSource(report, listDonors(e)); isUsable {
 			candidates = append(candidates, candidate)
 		}
 	}
 	getCost := func(c sourceChoice) int {
-		return slices.Index([]bool{c.source.IsCheckpoint(), len(c.source.Holes)+len(c.source.Coverage.Holes) > 0, c.source.NeedsCheckpoint, true}, true)
+		return slices.Index([]bool{c.source.IsCheckpoint(), len(c.source.Coverage.Holes) > 0, c.source.NeedsCheckpoint, true}, true)
 	}
 	slices.SortStableFunc(candidates, func(a, b sourceChoice) int { return cmp.Or(b.getEnd().Compare(a.getEnd()), getCost(b)-getCost(a)) })
 	exact := slices.DeleteFunc(slices.Clone(candidates), sourceChoice.isPartial)
@@ -221,8 +203,8 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 		return sourceChoice{}, fmt.Errorf("%w: %v names more than one host or more than one checkpoint", ErrInvalidSource, names)
 	}
 	named := slices.Concat(replicas, checkpoints)
-	choice, isUsable := completeSource(e, named[0])
-	if e.Disk.MergesCopies && len(named) == 2 {
+	choice, isUsable := mergeSource(named[0], listDonors(e))
+	if len(named) == 2 {
 		base := named[1]
 		base.Defect = "" // The operator vouches for its history.
 		choice, isUsable = mergeSource(named[0], append(slices.Clone(e.Disk.Replicas), base))
@@ -232,7 +214,7 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 	case !isUsable:
 		return sourceChoice{}, fmt.Errorf("%w: %s has no whole image of the disk", ErrInvalidSource, e.getCopyName(named[0]))
 	case len(named) == 2:
-		if choice.base = &named[1]; !choice.usesBase() {
+		if !choice.usesCheckpoint() {
 			return sourceChoice{}, fmt.Errorf("%w: %s does not read its older blocks from %s; name only one of them", ErrInvalidSource, e.getCopyName(named[0]), e.getCopyName(named[1]))
 		}
 	case isDiskIntact(e) && !named[0].IsStale && !named[0].IsForked && !named[0].IsCheckpoint():
@@ -243,12 +225,9 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 	return choice, nil
 }
 
-// usesBase reports whether the source can read its older blocks from the base, which is a checkpoint.
-func (c sourceChoice) usesBase() bool {
-	if c.merge != nil {
-		return (c.source.NeedsCheckpoint || len(c.source.Coverage.Holes) > 0) && c.merge.GetCheckpoint().Manifest != ""
-	}
-	return c.source.NeedsCheckpoint && len(c.source.Holes) == 0 && !c.source.Last.IsBefore(c.base.Last) && !c.base.IsUnreadable
+// usesCheckpoint reports whether the source reads its older blocks from a checkpoint of the merge.
+func (c sourceChoice) usesCheckpoint() bool {
+	return (c.source.NeedsCheckpoint || len(c.source.Coverage.Holes) > 0) && c.merge.GetCheckpoint().Manifest != ""
 }
 
 func findCopy(e *Evidence, name string) (diskcopy.Report, error) {
@@ -310,7 +289,11 @@ func adviseSources(e *Evidence) string {
 	if len(names) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("choose one of the copies %v with evac vm recover %s --source COPY, which --dry-run compares", names, e.Record.Spec.Name)
+	advice := fmt.Sprintf("choose one of the copies %v with evac vm recover %s --source COPY, which --dry-run compares", names, e.Record.Spec.Name)
+	if slices.ContainsFunc(e.Disk.Replicas, func(replica diskcopy.Report) bool { return lacksProvenCheckpoint(e, replica) }) {
+		advice += "; name the checkpoint with a replica's older blocks as a second --source"
+	}
+	return advice
 }
 
 func describeLostDisk(e *Evidence, acknowledged diskrecord.Stamp) error {

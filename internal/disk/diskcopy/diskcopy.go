@@ -7,7 +7,6 @@ package diskcopy
 
 import (
 	"fmt"
-	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -22,11 +21,6 @@ func (e *SilenceError) Error() string {
 	return fmt.Sprintf("the hosts %v have copies of the disk, and do not answer", e.Hosts)
 }
 
-// Hole is the interval of writes with stamps greater than After and at most Through.
-type Hole struct {
-	After, Through diskrecord.Stamp
-}
-
 // Report describes one copy.
 type Report struct {
 	// Host is zero for a checkpoint, and Checkpoint is zero for a replica.
@@ -37,8 +31,6 @@ type Report struct {
 	Lineage replicastore.Lineage
 	// Last is the stamp of the latest entry that the copy has.
 	Last diskrecord.Stamp
-	// Holes has the writes before Last that the copy lacks, in ascending order.
-	Holes []Hole
 	// Acknowledged is the latest write that the copy knows to have been acknowledged to the guest. It is after Last
 	// if the host knows that the files were rolled back.
 	Acknowledged diskrecord.Stamp
@@ -46,7 +38,7 @@ type Report struct {
 	FenceEpoch ids.Epoch
 	SizeBytes  int64
 
-	// With Survey.MergesCopies, Coverage and Pending replace Holes. Pending has the entries that may be uncommitted.
+	// Coverage describes the applied writes, and Pending has the entries that may be uncommitted.
 	Coverage coverage.Coverage
 	Pending  []coverage.Interval
 	// LastValue is not before the stamp of any block. The copy can belong to any state from that stamp on.
@@ -73,14 +65,6 @@ func (r Report) IsCheckpoint() bool { return r.Checkpoint.Manifest != "" }
 
 // IsWritten is false for a copy of a disk as it was created.
 func (r Report) IsWritten() bool { return diskrecord.OriginStamp.IsBefore(r.Last) }
-
-// GetImageStamp returns the latest stamp up to which r lacks no write.
-func (r Report) GetImageStamp() diskrecord.Stamp {
-	if len(r.Holes) > 0 {
-		return r.Holes[0].After
-	}
-	return r.Last
-}
 
 // GetLastWrite is Last, but omits the empty entry with which a writer attaches.
 func (r Report) GetLastWrite() diskrecord.Stamp {
@@ -111,17 +95,8 @@ func (r Report) HasWritesMissingFrom(other Report) bool {
 	return r.IsWritten() && common.IsBefore(r.GetLastWrite())
 }
 
-// CanFillHoles reports whether r has every write in the holes of other.
-func (r Report) CanFillHoles(other Report) bool {
-	common, _ := r.FindCommonStamp(other)
-	supplied := replicastore.GetEarlierStamp(common, r.GetImageStamp())
-	return !r.IsUnreadable && !slices.ContainsFunc(other.Holes, func(hole Hole) bool { return supplied.IsBefore(hole.Through) })
-}
-
 // Survey is what some agents know of one disk.
 type Survey struct {
-	// MergesCopies is true if the protocol merges any number of copies; see ComputeMerge.
-	MergesCopies bool
 	// RecordedCheckpoint is empty, or has the latest checkpoint of the record's history, which may no longer be stored.
 	RecordedCheckpoint []Report
 	// Replicas is in ascending order of host.
@@ -162,9 +137,7 @@ type Selection struct {
 
 	// Source is the copy from which the disk continues, or nil if there is none.
 	Source *Report
-	// Base, unless it is nil, supplies the older blocks that Source lacks. Without it, Source loses the writes after its first hole.
-	Base *Report
-	// Merge replaces Base under Survey.MergesCopies.
+	// Merge has Source and the copies that supply what it lacks. It is nil without Source.
 	Merge *Merge
 	// IsNamed is true if an operator has chosen Source. The disk then continues from it whatever other copies have.
 	// Otherwise the protocol may use any copy that has Acknowledged, and refuses if it knows of a later write.
@@ -172,11 +145,4 @@ type Selection struct {
 }
 
 // GetEnd returns the stamp of the last write that the disk keeps. Source must not be nil.
-func (s Selection) GetEnd() diskrecord.Stamp {
-	if s.Merge != nil {
-		return s.Merge.End
-	} else if s.Base != nil {
-		return s.Source.Last
-	}
-	return s.Source.GetImageStamp()
-}
+func (s Selection) GetEnd() diskrecord.Stamp { return s.Merge.End }

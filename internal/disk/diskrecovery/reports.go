@@ -165,7 +165,7 @@ func (e evidence) hasRecordedHistory() bool {
 func (e evidence) buildSurvey(agents []ids.HostID) diskcopy.Survey {
 	record := e.record
 	survey := diskcopy.Survey{
-		MergesCopies: true, Replicas: e.listReports(), RecordedCheckpoint: e.listRecordedCheckpoint(),
+		Replicas: e.listReports(), RecordedCheckpoint: e.listRecordedCheckpoint(),
 		HasRecord: e.hasRecord(), Checkpoints: record.Checkpoints, Epoch: max(record.Epoch, record.Recovery.Epoch),
 		Acknowledged: replicastore.GetLaterStamp(record.Acknowledged, record.Log.Start),
 	}

@@ -74,7 +74,7 @@ func (c *capacity) getReserveBytes() int64 {
 // getMissingBytes returns the part of claim that the engine does not count yet.
 func (c *capacity) getMissingBytes(claim spaceClaim) int64 {
 	if replica, err := c.replicas.engine.GetReplica(claim.disk); err == nil {
-		return max(claim.sizeBytes-replica.GetChargedBytes(), 0)
+		return max(claim.sizeBytes-replica.GetSizeBytes(), 0)
 	}
 	return claim.sizeBytes
 }

@@ -233,7 +233,7 @@ func (e *Engine) GetUsedBytes() int64 {
 func (e *Engine) getUsedBytesLocked() int64 {
 	usedBytes := e.reservedBytes
 	for _, replica := range e.replicas {
-		usedBytes += replica.GetChargedBytes()
+		usedBytes += replica.GetSizeBytes()
 	}
 	for _, orphan := range e.orphans {
 		// An orphan's disk once fit. Its size may be unknown, and its files include metadata, which no replica is charged.

@@ -18,24 +18,12 @@ const maxChunkCount = MaxSizeBytes / ExtentBytes / chunkRowCount
 
 // Grow raises the size to sizeBytes, which the disk's record has had, whatever the free capacity. It writes nothing.
 func (r *Replica) Grow(sizeBytes int64) {
-	if r.GrowFormerCopy(sizeBytes); sizeBytes == r.GetSizeBytes() {
-		r.unchargedBytes.Store(0)
-	}
-}
-
-// GrowFormerCopy is Grow for a replica that receives no writes. Its new blocks take no capacity until Grow is called.
-func (r *Replica) GrowFormerCopy(sizeBytes int64) {
 	if sizeBytes > r.GetSizeBytes() && ValidateSize(sizeBytes) == nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		addedBytes := max(sizeBytes-r.GetSizeBytes(), 0)
 		r.growLocked(sizeBytes)
-		r.unchargedBytes.Add(addedBytes)
 	}
 }
-
-// GetChargedBytes returns the capacity that the replica takes.
-func (r *Replica) GetChargedBytes() int64 { return r.GetSizeBytes() - r.unchargedBytes.Load() }
 
 func (r *Replica) growLocked(sizeBytes int64) {
 	if sizeBytes > r.GetSizeBytes() {

@@ -26,7 +26,7 @@ func TestCommonStampCoversOnlySharedBatches(t *testing.T) {
 				chain = slices.Clone(chain[:1+random.IntN(len(chain))])
 				head, index, chains = chain[len(chain)-1], len(chains), append(chains, nil)
 				epoch = max(head.Progress.Epoch+ids.Epoch(1+random.IntN(2)*RecoveryEpochGap), RecoveryEpochGap)
-				lineage = NewLineage(head.Lineage.BeginBranch(1+recoveryCount, head.Progress))
+				lineage = NewLineage(head.Lineage.BeginBranch(1+recoveryCount, head.Progress, head.Progress))
 			}
 			for sequence := range uint64(3) {
 				chain = append(chain, &State{Progress: diskrecord.Stamp{Epoch: epoch, Sequence: sequence}, Lineage: lineage})
@@ -51,7 +51,7 @@ func TestLongLineageKeepsItsFirstBranch(t *testing.T) {
 	states := []State{{Progress: diskrecord.Stamp{Epoch: 1}}}
 	for branchID := range uint64(maxAncestorCount + 1) {
 		head := states[len(states)-1]
-		lineage := NewLineage(head.Lineage.BeginBranch(1+branchID, head.Progress))
+		lineage := NewLineage(head.Lineage.BeginBranch(1+branchID, head.Progress, head.Progress))
 		states = append(states, State{Progress: diskrecord.Stamp{Epoch: head.Progress.Epoch + RecoveryEpochGap}, Lineage: lineage})
 	}
 	last := states[len(states)-1]

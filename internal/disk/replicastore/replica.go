@@ -28,8 +28,6 @@ type Replica struct {
 
 	// sizeBytes changes under mu, after table.
 	sizeBytes atomic.Int64
-	// unchargedBytes is the part of sizeBytes that GrowFormerCopy has added.
-	unchargedBytes atomic.Int64
 
 	// needsSalvage repeats state.NeedsSalvage for callers that must not wait for a write.
 	needsSalvage atomic.Bool

@@ -36,13 +36,23 @@ func (c *Cluster) addObjectStore() {
 func (c *Cluster) readStoredCheckpoint(disk ids.VMID) []replicastore.Block {
 	ctx, store := objectstore.WithoutRetries(context.Background()), c.bucket.CloneObjects().OpenStore(nil)
 	names, _ := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(disk)) // The clone has no faults.
+	var latest *checkpoint.Reader
+	var latestVersion uint64
 	for _, name := range checkpoint.ListManifests(names) {
-		if reader, err := checkpoint.Open(ctx, store, name, oraclePriority); err == nil && reader.Verify(ctx) == nil {
-			blocks, _ := readAllBlocks(ctx, reader) // A failed read returns no blocks.
-			return blocks
+		if checkpoint.GetVersion(name) < latestVersion {
+			break
+		}
+		// An upload whose commit has failed leaves a manifest with the version of its successor.
+		reader, err := checkpoint.Open(ctx, store, name, oraclePriority)
+		if err == nil && reader.Verify(ctx) == nil && (latest == nil || latest.Manifest.Stamp.IsBefore(reader.Manifest.Stamp)) {
+			latest, latestVersion = reader, checkpoint.GetVersion(name)
 		}
 	}
-	return nil
+	if latest == nil {
+		return nil
+	}
+	blocks, _ := readAllBlocks(ctx, latest) // A failed read returns no blocks.
+	return blocks
 }
 
 func readAllBlocks(ctx context.Context, reader *checkpoint.Reader) ([]replicastore.Block, error) {

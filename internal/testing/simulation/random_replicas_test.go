@@ -126,9 +126,6 @@ func receivesWrites(record diskrecord.Record, host ids.HostID) bool {
 
 // listTailHolders returns the incomplete members of a log that has fewer than two complete ones.
 func listTailHolders(record diskrecord.Record) []ids.HostID {
-	if !record.Log.IsEnabled {
-		return record.ListTailHolders()
-	}
 	members := slices.DeleteFunc(record.ListHosts(), func(host ids.HostID) bool { return !record.Log.HasMember(host) })
 	incomplete := slices.DeleteFunc(slices.Clone(members), func(host ids.HostID) bool { return slices.Contains(record.ListCompleteHosts(), host) })
 	if len(members)-len(incomplete) >= diskrecord.MinCopyCount {
