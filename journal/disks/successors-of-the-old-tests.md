@@ -71,7 +71,7 @@ All three passed at the first run.
 | The four `HeldOwner` tests | `TestHeldWriterSendsAWriteThatAReplicaRejects` |
 | `OnlyRepairUsesDiskReserve`, `PreparedReplicaIsFreedWhenItsGroupCannotBeReached`, `CreateAndDeleteLeaveNothingBehind` | `TestOnlyReplicasOfExistingDisksUseTheReserve`, `TestPreparedCopyThatNoRecordAddsIsDeleted`, `TestDeletionFailsTheDeviceAndFreesEveryHost` |
 | `RevokedHostKeepsLastFullReplicaUntilDeadlineIsNear` | The scenario `HoldersAreReleasedAfterCopyingOnlyTheTail` |
-| `OnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery`, `SurvivingRecordProvesCheckpointWithoutLineage` | **Not ported.** They need forged manifests. Both protocols share package `checkpointer`, and the simulation's tests of recoveries cover a part. They need successors before `blockstore` is deleted. |
+| `OnlyAnOperatorContinuesCheckpointsAfterThoseOfAnotherRecovery`, `SurvivingRecordProvesCheckpointWithoutLineage` | They have scenarios of the same names. |
 | `LateReplicaStaysWhileAllDisksAreSlow`, `WriterKeepsReplicaThatIsSuspectOnlyFromEndedPartition`, `FailedWriteOfWholeExtentMakesReplicasReadOnly`, `UndeletableReplicaIsNotCountedOnceItIsRedundant`, `HostRefusesThirdCopiesForGrowingTimeAfterStorageFailures`, `ControllerFixesZoneSpreadOnce`, `ZoneSpreadReturnsWithin30SecondsOfLongCordon` | Not ported. They concern placement and churn, and lose no data. |
 | `RepairYieldsToMigrationsOnlyForSmallDiskWithTwoSafeReplicas`, `LastCopyTimeCoversOnlyDisksWithoutAStableReplica`, `LastCopyKeepsItsSlotBesideEarlierOnes`, `CopyThatWaitsForUplinkKeepsItsExtentsInFlight`, `SecondCopiesUseEveryUplinkUntilTheLastEnds`, `StreamsAndWindowFollowLinkRateAndRoundTrip`, `WindowLimitFollowsOnlySlowLinks`, `BatchEndsAtExtentBoundaryUnlessThatDelaysWrites`, `WriteDoesNotWaitForTheBatchBeforeIt`, `HostReadsOneCheckpointAtATime`, `ScrubOfFullHostEndsWithinHours`, `RebuildOfLargeSparseDiskSpansSummaries` | Not ported. They concern speed and the old implementation's parameters. |
 
@@ -96,4 +96,16 @@ or left a disk unrecoverable after the loss of a manifest.
 
 My first oracle read the files at the stamp `Applied`, and so missed acknowledged writes that were still pending entries. It now tries each pending entry as the commit point.
 
-All scenarios take about 150 s of CPU time. The race detector leaves the package one thread, so it runs only `takeovers.txt`.
+All scenarios take about 150 s of CPU time. `make disk-scenario-test` runs them.
+
+## After the independent comparison
+
+[It found](independent-check-of-the-gate.md#successors-that-are-weaker-than-their-originals) more scenarios weaker than their originals. They now require what those did, apart from these:
+
+| Scenario | Remaining difference | Reason |
+|---|---|---|
+| `FullCopySuppliesLostObjectsAfterRecoveryFromBackedReplica` | The first recovery must fail, and a second one succeeds. | A replica whose objects are lost is no whole disk. The original bypassed the planner, and reported success. |
+| `CopyOfIndependentRecoverySuppliesNoOutdatedBlock`, `OperatorMergesSnapshotsOfCompleteAndRebuildingReplica` | The recovery without a source must fail, and a named one succeeds. | The planner sees two histories, or high-water marks after both copies. |
+| `WitnessDoesNotConfirmReplicaBehindDamagedOne` | After the loss of the table beside a rolled-back replica, the last write may be unreadable. | That is damage and a rollback. The undo log had the block only until the next write. |
+| `BackedReplicaUsesItsCheckpointAfterSecondRecovery` | No variant has manifests of version 2. | A copy in a later branch cannot have written them. The planner's table test has the converted case. |
+| `PinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction` | The variant that waits for the collection does not delete the disk. | The other variant does. |
