@@ -108,4 +108,5 @@ All scenarios take about 150 s of CPU time. `make disk-scenario-test` runs them.
 | `CopyOfIndependentRecoverySuppliesNoOutdatedBlock`, `OperatorMergesSnapshotsOfCompleteAndRebuildingReplica` | The recovery without a source must fail, and a named one succeeds. | The planner sees two histories, or high-water marks after both copies. |
 | `WitnessDoesNotConfirmReplicaBehindDamagedOne` | After the loss of the table beside a rolled-back replica, the last write may be unreadable. | That is damage and a rollback. The undo log had the block only until the next write. |
 | `BackedReplicaUsesItsCheckpointAfterSecondRecovery` | No variant has manifests of version 2. | A copy in a later branch cannot have written them. The planner's table test has the converted case. |
+| `NoticeToAllHoldersMovesDiskWithoutStall` | The files are read after every sixteenth write, and the record after each. | Time. The original read only the record. |
 | `PinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction` | The variant that waits for the collection does not delete the disk. | The other variant does. |
