@@ -36,7 +36,7 @@ Every one of these rules was designed for one bad path and was cheap for one. Th
 ## Results
 
 Datagrams per host and second in the simulated network, with transport, heartbeats and health checks only. Each host watches all others. Nine seconds of 40% loss are followed by a link that carries about four times the healthy rate.
-These are single runs of `go test ./internal/control/health -v -run 'Fleet|ZoneCut' -fleet-hosts 121 -fleet-peers 120`. The runs with 19 hosts in CI vary by about 15%.
+The healthy rate is two heartbeats per peer. The others are single runs of `go test ./internal/control/health -v -run 'Fleet|ZoneCut' -fleet-hosts 121 -fleet-peers 120`. The runs with 19 hosts in CI vary by about 15%.
 
 | 121 hosts | Healthy | First 6 s of loss | Next 3 s | 5 s after the loss | Suspect watches then | Two zones cut |
 |---|---|---|---|---|---|---|
@@ -56,6 +56,7 @@ The pause of standby copies has a unit test, but no measurement on a congested l
 - A host that is lossy and also cut from many peers finds relays for few of them, and suspects the others.
 - A host with 50 paths of too small an MTU needs about 15 s to limit them all, by arithmetic.
 
-## A wrong guess
+## Wrong guesses
 
-The 3,288 changes of disk members looked like a second loop. Two thirds were in one burst of 4 s, no disk had more than seven, and they had almost ended when the collapse began.
+- The 3,288 changes of disk members looked like a second loop. No disk had more than seven, and 617 only ended a commit limit.
+- The collapse seemed to begin when 6,800 standby copies were lost within 12 s. That was the end of their leases of 45 s. It began earlier, when 1,900 disks lost a replica within 4 s.
