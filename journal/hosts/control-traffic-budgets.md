@@ -41,7 +41,7 @@ The healthy rate is two heartbeats per peer. The others are single runs of `go t
 | 121 hosts | Healthy | First 6 s of loss | Next 3 s | 5 s after the loss | Suspect watches then | Two zones cut |
 |---|---|---|---|---|---|---|
 | Before | 240 | 4,817 | 5,389 | 6,580 | 11,353 of 14,520 | 1,206 |
-| After | 240 | 1,151 | 426 | 243 | 0 | 472 |
+| After | 240 | 1,167 | 388 | 241 | 0 | 472, with an earlier definition of a lossy host |
 
 The first seconds spend the bursts, which a zone cut needs to keep every peer from becoming suspect.
 
