@@ -404,6 +404,7 @@ func TestStartThatWaitsForItsDiskIsPending(t *testing.T) {
 		for _, host := range c.holders {
 			host.SetReplicasStalled(true)
 		}
+		c.waitUntilProblem(problems.KindDiskStalled, vmName) // The next attachment must store the write in flight.
 		c.KillGuests(vmName, nil)
 		if problem := c.waitUntilProblem(problems.KindStartBlocked, vmName); strings.Contains(problem.Remedy, "recover") {
 			c.t.Errorf("every host answers, but %v advises a recovery", problem)
