@@ -36,12 +36,12 @@ Every one of these rules was designed for one bad path and was cheap for one. Th
 ## Results
 
 Datagrams per host and second in the simulated network, with transport, heartbeats and health checks only. Each host watches all others. Nine seconds of 40% loss are followed by a link that carries about four times the healthy rate.
-The healthy rate is two heartbeats per peer. The others are single runs of `go test ./internal/control/health -v -run 'Fleet|ZoneCut' -fleet-hosts 121 -fleet-peers 120`. The runs with 19 hosts in CI vary by about 15%.
+The healthy rate is two heartbeats per peer. The others are single runs of `go test ./internal/control/health -v -run 'Fleet|ZoneCut' -fleet-hosts 121 -fleet-peers 120`. CI runs them with 19 hosts.
 
 | 121 hosts | Healthy | First 6 s of loss | Next 3 s | 5 s after the loss | Suspect watches then | Two zones cut |
 |---|---|---|---|---|---|---|
 | Before | 240 | 4,817 | 5,389 | 6,580 | 11,353 of 14,520 | 1,206 |
-| After | 240 | 1,167 | 388 | 241 | 0 | 472, with an earlier definition of a lossy host |
+| After | 240 | 1,167 | 388 | 241 | 0 | 443 |
 
 The first seconds spend the bursts, which a zone cut needs to keep every peer from becoming suspect.
 
