@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -45,6 +46,9 @@ type Filler struct {
 	watches     diskpeers.Watches
 	checkpoints Checkpoints
 	objects     objectFindings
+	// stallTime, unless it is nil, is when the store first failed a job since it last supplied anything. Checkpoints.GetReadFailure
+	// misses that if other reads succeed in between.
+	stallTime atomic.Pointer[time.Time]
 }
 
 // NewFiller returns the filler of disk. getRecord must not block, and may return an outdated record.
@@ -59,6 +63,7 @@ func (f *Filler) Close() {
 		f.objects.forgetObjects()
 	}
 	f.startTime = time.Time{}
+	f.stallTime.Store(nil)
 	f.receiver.removeFill(f.disk)
 	f.watches.SetHosts(f.receiver.node.Hosts.Liveness, nil)
 }

@@ -91,6 +91,9 @@ func (p *pass) refreshSituation() situation {
 		// The host's last request may have been long ago, so each fill tries the store.
 		current.storeFailureTime = max(min(now.Sub(failure.StartTime), now.Sub(p.startTime)), time.Nanosecond)
 	}
+	if stallTime := p.stallTime.Load(); stallTime != nil {
+		current.storeFailureTime = max(current.storeFailureTime, now.Sub(*stallTime))
+	}
 	return current
 }
 
@@ -154,7 +157,9 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	}
 	inFlightBytes := int64(requestCount*len(sources)) * max(offerBytes, replicastore.ExtentBytes)
 	t := &transfer{target: p.target, maxOfferBytes: offerBytes, hedgeDelay: minHedgeDelay + node.EstimateLinkTime(inFlightBytes), onMerge: func(offer replicastore.Offer) {
-		p.receiver.countOffer(offer)
+		if p.receiver.countOffer(offer); planned.usesOnlyStore && len(offer.Covered) > 0 {
+			p.stallTime.Store(nil)
+		}
 		r.remainingBytes.Add(-sumDataBytes(offer))
 	}}
 	t.isSparse, t.isUrgent = !planned.needed.GetBounds().After.IsZero(), planned.rank == copyrank.First
@@ -167,6 +172,8 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
+	} else if err != nil && planned.usesOnlyStore {
+		p.stallTime.CompareAndSwap(nil, new(time.Now()))
 	}
 	hasRepaired := (planned.isRepair || planned.isFallback) && p.countRepairs(p.target, planned.needed.Intersect(p.situation.lost)) > 0
 	return hasRepaired || len(planned.needed.Intersect(p.situation.holes).Subtract(p.target.GetCoverage(diskrecord.Stamp{}).Holes)) > 0, err
