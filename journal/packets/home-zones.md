@@ -45,3 +45,7 @@ All 66 moves with pools stayed in their zone. With a warm-up of 120 s, 7 of the 
 
 With the present rule and a warm-up of 240 s, **migration between zones fell to 83 MB per revocation**. All 71 moves stayed in their zone, and the worst evacuation took 4.3 s.
 Eight moves after the evacuations loaded from another zone, which accounts for those bytes. The quiet gateway hop was again 1.8 kB per host and second. No run measured that hop with zoned gateways and no pools.
+
+A later run with [packing](packing.md) passed on a saturated machine. All 47 moves stayed in their zone, so no VM had to return. Hosts sent 1.8 kB a second and 0.15 MB per revocation to gateways of other zones.
+Times the scale, doubled for the other direction and at $0.02 per GB, that is **$0.80 per host and day**. All migration between zones, which would include any return, was 308 MB per revocation and 2.5 kB per quiet second,
+or $2.92 at three revocations a day. The scenario has no shortage at home, so it does not measure what returns cost after one.

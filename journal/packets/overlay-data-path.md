@@ -67,6 +67,8 @@ the process guest's constant IP identification would not survive them. They are 
 
 ### Steering
 
+[Packing by host pair](packing.md) has since replaced the channel per VM with one per host, and the agent's queues with one.
+
 | Option | Outcome |
 |---|---|
 | `SO_REUSEPORT` by address and port | Spreads hosts, not VMs. A source's last packets and its target's announcement would race in two queues. |

@@ -21,4 +21,8 @@ The agent translates. Its table of outbound flows lies in memory that outlives i
 
 **Tests.** `TestPlayersKeepTheirConnections` keeps inbound TCP and UDP and outbound TCP open on a QEMU guest through two moves, an agent restart and a frozen gateway, from a network without a route to the VMs.
 `TestDrillFencesStaleOwnersAtPublicAddresses` checked 12,672 packets at the public addresses, and gateways rejected 170 stale ones. Its first version used a one-way partition, which provoked no stale packet
-and so proved nothing; it now freezes the owner. No distribution's guest and no cloud has been tried.
+and so proved nothing; it now freezes the owner. No cloud has been tried.
+
+`TestDebianGuestKeepsItsPlayers` passed in one run, on a saturated machine: 200 WebSockets behind nginx, a UDP echo and an outbound `psql` session kept their connections through ten moves, an agent restart and the
+crash of their gateway. PostgreSQL's longest of 2,272 exchanges took 2.1 s. The emulated guest's Python server was slow: a WebSocket waited up to 7.9 s, and 61 UDP requests had no answer within a second, against 199 that had.
+Whether those were late or lost was not determined.
