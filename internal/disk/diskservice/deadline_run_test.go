@@ -34,7 +34,6 @@ type deadlineRun struct {
 	*scenarioRun
 	timers        []timedAction
 	guestHost     *scenarioHost
-	guestDevice   movableDevice
 	isGuestActive bool
 	writeInterval time.Duration
 	// guestTime is since when the guest has needed another host, or zero.
@@ -51,12 +50,6 @@ type deadlineRun struct {
 
 func newDeadlineRun(t *testing.T) *deadlineRun {
 	return &deadlineRun{scenarioRun: newScenarioRun(t, nil), ended: map[*scenarioHost]bool{}, stopLoad: func() {}}
-}
-
-type movableDevice interface {
-	Suspend() diskrecord.Handoff
-	Resume()
-	Close()
 }
 
 type timedAction struct {
@@ -136,9 +129,8 @@ func (r *deadlineRun) startGuest(host *scenarioHost, handoff diskrecord.Handoff)
 	d := r.disk
 	d.lastEpoch++
 	r.logger.Info("COMMAND start guest", "host", host.name, "epoch", d.lastEpoch)
-	attached := host.service.AttachAfterHandoff(d.id, d.getSizeBytes(), d.lastEpoch, handoff)
-	device, blockCount := attachment{attached, d.lastEpoch}, int64(len(d.blocks))
-	d.device, r.guestDevice, r.guestHost, r.guestTime, r.isGuestActive = device, attached, host, time.Time{}, true
+	device, blockCount := attachment{host.service.AttachAfterHandoff(d.id, d.getSizeBytes(), d.lastEpoch, handoff), d.lastEpoch}, int64(len(d.blocks))
+	d.device, r.guestHost, r.guestTime, r.isGuestActive = device, host, time.Time{}, true
 	ctx, cancel := context.WithCancel(r.Context())
 	previous := r.stopLoad
 	r.stopLoad = func() { cancel(); previous() }
@@ -199,7 +191,7 @@ func (r *deadlineRun) accessBlock(ctx context.Context, device attachment, blockC
 
 // migrateGuest suspends the source for pause, and then resumes it or attaches on target.
 func (r *deadlineRun) migrateGuest(target *scenarioHost, pause time.Duration, isAborted bool) {
-	source := r.guestDevice
+	source := r.disk.device
 	handoff, epoch := source.Suspend(), r.disk.lastEpoch
 	r.guestTime = time.Now()
 	r.scheduleAction(pause, func() {
