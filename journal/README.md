@@ -204,6 +204,7 @@ describes today's product, and the [glossary](../docs/glossary.md#older-terms) t
 - [A tail holder that blocked the second copy](disks/resync-beside-tail-holder.md)
 - [A resync whose gap no live member covers](disks/resync-without-gap-source.md)
 - [A confirmation that outlived a rollback](disks/rollback-during-write.md)
+- [A second independent check of the disk protocol](disks/second-check-of-the-gate.md)
 - [A copied tail that could not leave its host](disks/second-tail-copy.md)
 - [A stalled tail holder that blocks a resync](disks/stalled-tail-holder.md)
 - [Copies of the tail got no share of the link](disks/starved-tail-copy.md)
