@@ -85,11 +85,6 @@ func (d loggedDevice) writeBlocks(ctx context.Context, first, count int64) error
 	return d.recordAccesses(first, slices.Repeat([]uint64{uint64(callTime)}, int(count)), true, callTime, err)
 }
 
-func (d loggedDevice) discardBlocks(ctx context.Context, first, count int64) error {
-	callTime := d.log.advanceClock()
-	return d.recordAccesses(first, make([]uint64, count), true, callTime, d.DiscardRange(ctx, first*blockSize, count*blockSize))
-}
-
 func (d loggedDevice) readBlocks(ctx context.Context, first, count int64) (values []uint64, err error) {
 	callTime, data := d.log.advanceClock(), make([]byte, count*blockSize)
 	err = d.ReadAt(ctx, data, first*blockSize)

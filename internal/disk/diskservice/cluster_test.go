@@ -277,7 +277,7 @@ func (c *testCluster) cutPower(hosts ...*testHost) (stopHosts func()) {
 
 func (c *testCluster) attachDisk(host *testHost, epoch ids.Epoch) *diskclient.Device {
 	c.Helper()
-	device := host.service.Client.Attach(testDisk, testSizeBytes, epoch)
+	device := host.service.Attach(testDisk, testSizeBytes, epoch)
 	c.requireSuccess(device.WaitUntilReady(c.newContext()))
 	return device
 }

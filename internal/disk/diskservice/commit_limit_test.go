@@ -41,7 +41,7 @@ func TestLastMemberIsTrustedAfterAPowerLossUnlessItIsRolledBack(t *testing.T) {
 					c.startHost(host)
 				}
 				if isRolledBack {
-					c.requireErrorClass(c.hosts[3].service.Client.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext()), diskprotocol.ErrDiskLost)
+					c.requireErrorClass(c.hosts[3].service.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext()), diskprotocol.ErrDiskLost)
 					c.startHost(c.hosts[0])
 					c.waitUntilRecord("the disk is no longer lost", func(record diskrecord.Record) bool { return !record.Lost })
 				}

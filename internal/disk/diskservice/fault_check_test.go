@@ -21,7 +21,7 @@ func (r *faultRun) checkDisk() {
 	// The first attempts may find a report of a loss that the restarted hosts have ended.
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(5 * time.Second) {
 		r.epoch++
-		r.device = running[r.random.IntN(len(running))].service.Client.Attach(testDisk, r.getSizeBytes(), r.epoch)
+		r.device = running[r.random.IntN(len(running))].service.Attach(testDisk, r.getSizeBytes(), r.epoch)
 		if err = r.readUsedExtents(); err == nil {
 			break
 		}

@@ -21,14 +21,14 @@ func TestSuspendedDeviceCommitsNothingUntilItIsResumed(t *testing.T) {
 					c.Fatalf("the write has returned %v during the suspension", <-result)
 				}
 				if hasTargetAttached {
-					c.requireBlock(c.hosts[4].service.Client.AttachAfterHandoff(testDisk, testSizeBytes, 2, handoff), 0, 1)
+					c.requireBlock(c.hosts[4].service.AttachAfterHandoff(testDisk, testSizeBytes, 2, handoff), 0, 1)
 					source.Resume()
 					c.requireErrorClass(<-result, diskrecord.ErrStaleEpoch)
 					return
 				}
 				source.Resume()
 				c.requireSuccess(<-result)
-				c.requireBlock(c.hosts[4].service.Client.AttachAfterHandoff(testDisk, testSizeBytes, 2, handoff), 0, 2)
+				c.requireBlock(c.hosts[4].service.AttachAfterHandoff(testDisk, testSizeBytes, 2, handoff), 0, 2)
 			})
 		})
 	}

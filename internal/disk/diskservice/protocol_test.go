@@ -68,7 +68,7 @@ func TestGrowthReservesSpaceAndAppliesToTheNextDevice(t *testing.T) {
 		if sizeBytes := c.readRecord().SizeBytes; sizeBytes != 2*testSizeBytes {
 			c.Errorf("the size is %d", sizeBytes)
 		}
-		device := service.Client.Attach(testDisk, 2*testSizeBytes, 2)
+		device := service.Attach(testDisk, 2*testSizeBytes, 2)
 		c.requireBlock(device, testBlockCount+1, 0)
 		c.writeBlock(device, testBlockCount+1, 8)
 		c.requireBlock(device, testBlockCount+1, 8)
@@ -106,7 +106,7 @@ func TestTakeoverFencesTheEarlierWriter(t *testing.T) {
 				c.requireErrorClass(perform(c.newContext(), makeBlock(3), 0), diskrecord.ErrStaleEpoch)
 				<-stale.Failed()
 				c.requireBlock(current, 0, 2)
-				c.requireErrorClass(c.hosts[1].service.Client.Attach(testDisk, testSizeBytes, 1).WaitUntilReady(c.newContext()), diskrecord.ErrStaleEpoch)
+				c.requireErrorClass(c.hosts[1].service.Attach(testDisk, testSizeBytes, 1).WaitUntilReady(c.newContext()), diskrecord.ErrStaleEpoch)
 			})
 		})
 	}
@@ -121,7 +121,7 @@ func TestHandoffNeedsOneCommitAndNoReplica(t *testing.T) {
 		for _, host := range c.hosts[:3] {
 			c.network.SetBlocked(c.hosts[4].id, host.id, true)
 		}
-		target := c.hosts[4].service.Client.AttachAfterHandoff(testDisk, testSizeBytes, 2, source.Stop())
+		target := c.hosts[4].service.AttachAfterHandoff(testDisk, testSizeBytes, 2, source.Stop())
 		c.requireSuccess(target.WaitUntilReady(c.newContext()))
 		if after := c.readRecord(); after.SetVersion != before.SetVersion+1 {
 			c.Errorf("the handoff has changed the version from %s to %s", before.GetVersion(), after.GetVersion())
@@ -334,7 +334,7 @@ func TestOneRestartedMemberIsNotTrustedAlone(t *testing.T) {
 		}
 		c.startHost(c.hosts[1])
 		c.startHost(c.hosts[3])
-		c.requireErrorClass(c.hosts[3].service.Client.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext()), diskprotocol.ErrDiskLost)
+		c.requireErrorClass(c.hosts[3].service.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext()), diskprotocol.ErrDiskLost)
 		c.startHost(c.hosts[2])
 		c.waitUntilRecord("the disk is no longer lost", func(record diskrecord.Record) bool { return !record.Lost })
 		c.requireBlock(c.attachDisk(c.hosts[3], 3), 0, 7)

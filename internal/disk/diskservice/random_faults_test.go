@@ -161,7 +161,7 @@ func (r *faultRun) listUsedExtents() []int64 {
 func (r *faultRun) startWriter(host *testHost, handoff diskrecord.Handoff) {
 	r.epoch++
 	sizeBytes := r.getSizeBytes()
-	device := host.service.Client.AttachAfterHandoff(testDisk, sizeBytes, r.epoch, handoff)
+	device := host.service.AttachAfterHandoff(testDisk, sizeBytes, r.epoch, handoff)
 	r.device, r.owner = device, host
 	for range 4 {
 		random := rand.New(rand.NewPCG(r.random.Uint64(), 0))

@@ -344,7 +344,7 @@ func TestUndecidedDiskServesNothingUntilTwoReplicasReturn(t *testing.T) {
 		c.startHosts(c.hosts[0])
 		time.Sleep(time.Minute)
 		c.epoch++
-		c.requireErrorClass(c.hosts[0].service.Client.Attach(testDisk, testSizeBytes, c.epoch).WaitUntilReady(c.newContext()), diskprotocol.ErrDiskLost)
+		c.requireErrorClass(c.hosts[0].service.Attach(testDisk, testSizeBytes, c.epoch).WaitUntilReady(c.newContext()), diskprotocol.ErrDiskLost)
 		c.startHosts(c.hosts[1])
 		c.waitUntilRecord("the disk is found", func(record diskrecord.Record) bool { return !record.Lost })
 		c.requireBlocks(c.attachNextWriter(c.hosts[1]), 2)
@@ -355,7 +355,7 @@ func TestCopiesKeepTheMarkOfAnImportWithoutAnyRecord(t *testing.T) {
 	for name, expectedErr := range map[string]error{"finished": nil, "unfinished": diskprotocol.ErrPartialImport} {
 		t.Run(name, func(t *testing.T) {
 			runRecoveryCluster(t, clusterOptions{hostCount: 3}, func(c *recoveryCluster) {
-				device := c.hosts[0].service.Client.AttachForImport(testDisk, testSizeBytes, 1)
+				device := c.hosts[0].service.AttachForImport(testDisk, testSizeBytes, 1)
 				if c.writeBlock(device, 0, 1); expectedErr == nil {
 					c.requireSuccess(device.FinishImport(c.newContext()))
 					time.Sleep(time.Second)
@@ -366,7 +366,7 @@ func TestCopiesKeepTheMarkOfAnImportWithoutAnyRecord(t *testing.T) {
 				if plan := c.requireRecovery(); plan.Outcome.IsImporting != (expectedErr != nil) {
 					c.Errorf("the outcome is %+v", plan.Outcome)
 				}
-				c.requireErrorClass(c.hosts[1].service.Client.Attach(testDisk, testSizeBytes, c.epoch+1).WaitUntilReady(c.newContext()), expectedErr)
+				c.requireErrorClass(c.hosts[1].service.Attach(testDisk, testSizeBytes, c.epoch+1).WaitUntilReady(c.newContext()), expectedErr)
 			})
 		})
 	}
