@@ -155,3 +155,12 @@ That catches traffic that grows with the number of hosts, and, since the busiest
 
 In eight runs at a1fa090 the busiest host sent 462 to 700 kB at 50 hosts and 480 to 652 kB at 100; the means differ by a factor of 1.13. One size alone varies by 1.52,
 so the comparison of single runs was not restored. Averaging would cost `make test` about a minute per run.
+
+## The disk log
+
+One run on 100 hosts, with a count of every message. The release took 4.1 s. The busiest host sent 2,062 kB per 5 s, the busiest without a catalog replica 1,801 kB, and the mean was 1,059 kB.
+The busiest host led one shard, whose entries were 76 kB and whose two snapshots 34 kB of its 1,110 kB of payload. The rest was the replacement of voters and disk replicas, which does not grow with the fleet.
+If the catalog's part grows tenfold, that host doubles its traffic at 1,000 hosts. Larger batches compress better, so that is an upper estimate.
+
+**A run on 1,000 hosts gave no result.** It was stopped after 37 minutes and 72 minutes of CPU time, in the wave, at its memory limit of 36 GiB. A host now takes 22 MB of heap before the wave, so that size needs more memory.
+The ratio of 1.5 is therefore not shown.
