@@ -53,7 +53,7 @@ existing rule of the ledger. If the race is still lost, the higher VM suspends t
 
 ## Results
 
-All with `EVAC_DISK_LOG=1`, one run each, on a loaded machine.
+All with the disk log, one run each, on a loaded machine.
 
 - `scenarios/late-capacity.yaml` on real processes (9 hosts, 36 VMs, scale 1/256, 6 cores): `memory_kept_fraction`
   1.0 (12 of 12), `live_fraction` 0.75, no restart, no broken connection. Each of 6 suspensions took 0.15 to 0.48 s
