@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
 	"evac/internal/format/wire"
@@ -29,6 +30,9 @@ const (
 func (r *Reconciler) buildSummary(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) catalog.Summary {
 	summary := catalog.Summary{Record: record, Leader: info.Leader, Voters: info.Voters, ConfigIndex: info.ConfigIndex}
 	disk, err := r.getDisk(ctx, record.ID)
+	if err != nil { // The status needs the hosts of the copies most when their group has no leader.
+		disk, _, _ = diskrecord.Type.GetLocal(r.Groups, record.ID)
+	}
 	summary.SetDisk(disk)
 	summary.GroupsConverged = err == nil && !slices.ContainsFunc(vmGroupKinds, func(kind ids.GroupKind) bool {
 		local, _ := r.Groups.GetLocalInfo(record.ID.GetGroup(kind))

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,11 +63,10 @@ type hostFiles struct{ groupFS, diskFS *vfs.MemFS }
 
 type testHost struct {
 	hostFiles
-	id        ids.HostID
-	name      string
-	isStalled atomic.Bool
-	service   *diskservice.Service
-	config    diskservice.Config
+	id      ids.HostID
+	name    string
+	service *diskservice.Service
+	config  diskservice.Config
 	// stop is nil while the host is down.
 	stop func()
 }
@@ -138,7 +136,7 @@ func (c *testCluster) startHost(host *testHost) {
 	})
 	c.requireSuccess(err)
 	host.config = diskservice.Config{
-		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.delaySync)), Directory: diskDirectory, CapacityBytes: 4 * testSizeBytes,
+		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(delaySync)), Directory: diskDirectory, CapacityBytes: 4 * testSizeBytes,
 		JournalSegmentBytes: 16 * blockSize, Transport: peers, Groups: groups, Liveness: monitor, Members: directory, Logger: logger,
 		WitnessPath: "/progress", CheckpointInterval: time.Second,
 		RankHosts: func(_ context.Context, request placement.DiskRequest) (ranked []ids.HostID) {
@@ -168,11 +166,9 @@ func (c *testCluster) startHost(host *testHost) {
 }
 
 // delaySync gives each sync a duration, within which a crash can fall.
-func (h *testHost) delaySync(operation errorfs.Op) error {
+func delaySync(operation errorfs.Op) error {
 	if operation.Kind == errorfs.OpFileSyncData {
-		for time.Sleep(time.Millisecond); h.isStalled.Load(); {
-			time.Sleep(10 * time.Millisecond)
-		}
+		time.Sleep(time.Millisecond)
 	}
 	return nil
 }
@@ -190,7 +186,6 @@ func (c *testCluster) crashHosts(hosts ...*testHost) {
 		host.diskFS = host.diskFS.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
 	}
 	for _, host := range hosts {
-		host.isStalled.Store(false)
 		host.stop()
 		host.stop = nil
 	}
