@@ -9,10 +9,10 @@ All real programs below ran on a machine with 32 cores and a load average of 60 
 |---|---|
 | Every regression test of a lost disk has a successor that an independent tester finds as strict | [The successors](successors-of-the-old-tests.md) exist. None is skipped, since [the fills at tight deadlines](fills-at-tight-deadlines.md) were fixed. [An independent comparison](independent-check-of-the-gate.md#successors-that-are-weaker-than-their-originals) has found weaker ones. |
 | The tests and scripts of the real programs pass | See below. |
-| 10,000 new seeds with aimed crashes, many extents and stalled copies lose nothing | See [the seeds](fault-seeds.md). |
+| 10,000 new seeds with aimed crashes, many extents and stalled copies lose nothing | No wrong value, and no loss after one destructive fault. [Four seeds failed](fault-seeds.md#results-after-the-independent-checks) with an unavailable disk after two or three. |
 | The tests catch the model's 17 mutations in the real code | `go test ./test/mutations -mutate` caught 25 of 25, after the last change of a rule. CI does not repeat it. |
 | 200 states of the previous release convert with every acknowledged block | [Done](conversion.md#results) for 355 states of whole agents, and for all recorded clusters. |
-| An independent tester aims faults at the real programs | [The first check](independent-check-of-the-gate.md) found nine defects, and a second one, in simulation, five more. [All but one are fixed](#fixes-after-the-checks). |
+| An independent tester aims faults at the real programs | [The first check](independent-check-of-the-gate.md) found nine defects, and a second one, in simulation, seven more. [All but one are fixed](#fixes-after-the-checks). |
 
 ## The real programs with `EVAC_DISK_LOG=1`
 
@@ -45,6 +45,7 @@ entries. They passed once those lines were changed. Three more fail in their set
 | An idle disk stayed on full volumes | A host whose storage fails changes the version of each record once, which wakes the leader. |
 | A replica grew beyond its host's capacity | It keeps its size and counts as read-only until there is room. |
 | One crash beside a damaged object, early in a notice | A revoked full replica waits for two full successors, until 15 s before its deadline. |
+| Fills retried only the store while one object kept failing | A fill counts the time since the store last supplied anything, and not since its last successful read. |
 
 ## Known gaps
 

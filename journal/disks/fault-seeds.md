@@ -50,3 +50,20 @@ before their second destructive fault, so that change is an unlikely cause. No o
 
 These seeds do not replace the simulation of whole agents. One of six of its seeds found what they had missed: a full volume, beside a log of two members without a
 commit limit. Faults here are too short for a log to stay in that state.
+
+## Results after the independent checks
+
+Seeds 300,001 to 310,000 each ran once on one binary, in 34 minutes on twelve processes at a load average of 40 to 180. It had [every fix](before-the-gate.md#fixes-after-the-checks)
+except two later ones: fills beside an object that keeps failing, and reads of a corrupt block beside a failed host.
+
+| Outcome | Seeds |
+|---|---|
+| A wrong value, or an unavailable disk after at most one destructive fault | 0 |
+| Available and at full strength | 9,958 |
+| Some block is on no host, after two or three destructive faults | 14 |
+| Every block exists, but at most one restarted member is left, after two or three destructive faults | 24 |
+| Failed: the same beside an erased member, which the check counted as a survivor (304,203, 304,407 and 306,254) | 3 |
+| Failed: after three destructive faults an interval of writes was on no host, although each block had its current value somewhere (305,381) | 1 |
+
+The check now counts an erased member as lost, as [a takeover does](members-that-prove-nothing.md). It still reports the last state, in which no copy can know that the
+missing writes were all overwritten. Unavailable disks rose from 24 to 42; apart from those four, I did not find out whether that is chance.
