@@ -40,3 +40,17 @@ One comparison of the suite differed in nearly every log. The runner had lost an
 | The QEMU and operations tests keep the whole machine | Fewer cores per emulated guest would save about a minute, and make timeouts likelier. |
 
 The gain of each change by itself was not measured.
+
+## Results
+
+| Check | Result |
+|---|---|
+| Two checkouts at different paths | Build the same binary |
+| 120 scripted simulations, twice, from two paths, at load averages of 130 to 200 | Equal log digests |
+| 68 race tests of four packages, twice | Equal final random numbers |
+| All 530 scripted simulations at schedule 0 | 12 core-minutes; the longest takes 50 s |
+| About 1,150 runs of scripted simulations at other schedules | No failure |
+| The dashboard, promise and upgrade tests on 6 cores | Passed in 99, 69 and 130 s |
+
+`TestSlowHostGetsNoNewWorkAndItsVMsLeaveLive/lossy` still depends on its schedule. It passed 44 of 44 schedules at one commit, and failed twice at earlier ones:
+once without `host_slow` after 10 s of 30% packet loss, and once with a move that took over 3 minutes. Neither cause was traced.
