@@ -43,3 +43,8 @@ The replay of old Raft commands is in `diskrecord/legacy.go`, and that of old jo
 | Seed 148 of 200 | After the loss of both manifest objects, only the blocks up to the largest disk size counted as lost in the store. The hole beyond them never closed, and the disk was reported lost beside all its blocks. My first two scenarios passed, because they read the disk before that report, or let a full replica upload it again. |
 | Reading | The aimed seeds waited for tail holders and removals from the record, which the log does not have. Earlier seeds under the log therefore aimed worse than their count suggests. They now aim at `Log.Members`. |
 | The successors, made as strict as their originals | The read of a block that is corrupt on every running replica waited for ever beside a failed host. It now fails after 30 s, but only if a replica has all other blocks; otherwise the disk's loss is reported. |
+
+## Speed
+
+[The first comparison](../../docs/performance.md#disk-writes) came after the deletion. The design had expected 1.6 times the rate of random writes, and tmpfs gives 1.15 at depth 32. Sequential writes of 128 KiB
+have half the rate. A rebuild of 1 GiB took 2.51 to 2.52 s instead of 0.28 to 0.34 s; so constant a time suggests a timer or a rate limit before the report of completion, and not the copy. Neither was traced.
