@@ -147,7 +147,7 @@ func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, comm
 			}})
 		}
 	}
-	t := &transfer{target: target, maxOfferBytes: replicastore.ExtentBytes, hedgeDelay: minHedgeDelay, onMerge: f.receiver.countOffer}
+	t := &transfer{target: target, maxOfferBytes: replicastore.ExtentBytes, onMerge: f.receiver.countOffer}
 	err = t.run(ctx, needed, sources)
 	f.countRepairs(target, lost)
 	return err

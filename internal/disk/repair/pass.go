@@ -155,8 +155,8 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	if rate := node.Transport.GetScheduler().GetRate(); rate > 0 {
 		offerBytes = min(max(int64(float64(rate)*offerLinkTime.Seconds()), replicastore.BlockSize), offerBytes)
 	}
-	inFlightBytes := int64(requestCount*len(sources)) * max(offerBytes, replicastore.ExtentBytes)
-	t := &transfer{target: p.target, maxOfferBytes: offerBytes, hedgeDelay: minHedgeDelay + node.EstimateLinkTime(inFlightBytes), onMerge: func(offer replicastore.Offer) {
+	requestLinkTime := node.EstimateLinkTime(max(offerBytes, replicastore.ExtentBytes))
+	t := &transfer{target: p.target, maxOfferBytes: offerBytes, requestLinkTime: requestLinkTime, onMerge: func(offer replicastore.Offer) {
 		if p.receiver.countOffer(offer); planned.usesOnlyStore && len(offer.Covered) > 0 {
 			p.stallTime.Store(nil)
 		}

@@ -57,8 +57,8 @@ type transfer struct {
 	isSparse bool
 	// isUrgent means that the end of this transfer matters more than the throughput of the others.
 	isUrgent bool
-	// hedgeDelay is the age at which a request is repeated to a source that has nothing else to do.
-	hedgeDelay time.Duration
+	// requestLinkTime is how long the largest answer takes on the local link.
+	requestLinkTime time.Duration
 	// onMerge receives each offer once it is durable.
 	onMerge func(replicastore.Offer)
 
@@ -69,7 +69,9 @@ type transfer struct {
 	untried []coverage.Set
 	// preferred has source.preferred for each.
 	preferred []coverage.Set
-	claims    []*claim
+	// hasAnswered is set for each source from its first offer on.
+	hasAnswered []bool
+	claims      []*claim
 	// changed is closed and replaced when a claim ends.
 	changed chan struct{}
 }
@@ -78,7 +80,7 @@ type transfer struct {
 func (t *transfer) run(ctx context.Context, needed coverage.Set, sources []source) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	t.changed, t.untried, t.preferred = make(chan struct{}), nil, nil
+	t.changed, t.untried, t.preferred, t.hasAnswered = make(chan struct{}), nil, nil, make([]bool, len(sources))
 	for _, s := range sources {
 		t.untried, t.preferred = append(t.untried, needed.Intersect(s.covered)), append(t.preferred, s.preferred)
 	}
@@ -182,7 +184,7 @@ func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount
 		}
 		if claimed == nil {
 			claimed, needed = t.tryClaimLocked(index, t.untried[index], windowExtentCount, func(other *claim) bool {
-				return other.owner == index || time.Since(other.startTime) < t.hedgeDelay
+				return other.owner == index || time.Since(other.startTime) < t.getHedgeDelayLocked()
 			})
 		}
 		t.mu.Unlock()
@@ -191,27 +193,39 @@ func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount
 		}
 		select {
 		case <-changed:
-		case <-time.After(t.hedgeDelay):
+		case <-time.After(minHedgeDelay):
 		case <-ctx.Done():
 		}
 	}
 	return nil, nil, context.Cause(ctx)
 }
 
+// getHedgeDelayLocked returns the age at which a request is repeated to a source that has nothing else to do.
+func (t *transfer) getHedgeDelayLocked() time.Duration {
+	return minHedgeDelay + time.Duration(len(t.claims))*t.requestLinkTime
+}
+
+func (t *transfer) hasClaimLocked(owner int) bool {
+	return slices.ContainsFunc(t.claims, func(other *claim) bool { return other.owner == owner })
+}
+
+// isOnTrialLocked reports whether one of several sources has yet to answer its first request. It gets no second one until then,
+// because a source with a busy link would hold back the blocks of all of them.
+func (t *transfer) isOnTrialLocked(index int) bool {
+	return len(t.untried) > 1 && !t.hasAnswered[index] && t.hasClaimLocked(index)
+}
+
 // isLeftToOthersLocked reports whether a source that has a request in flight leaves the last windows, from block first on, to those
 // that have none. They would otherwise wait in its queue while other links are free.
 func (t *transfer) isLeftToOthersLocked(index int, first, windowExtentCount int64) bool {
-	hasClaim := func(owner int) bool {
-		return slices.ContainsFunc(t.claims, func(other *claim) bool { return other.owner == owner })
-	}
 	var idleCount int64
 	for other, untried := range t.untried {
-		if !hasClaim(other) && untried.FindBlock(first) == first {
+		if !t.hasClaimLocked(other) && untried.FindBlock(first) == first {
 			idleCount++
 		}
 	}
 	remainingCount := t.target.GetSizeBytes()/replicastore.BlockSize - first
-	return hasClaim(index) && remainingCount <= idleCount*windowExtentCount*replicastore.ExtentBlockCount
+	return t.hasClaimLocked(index) && remainingCount <= idleCount*windowExtentCount*replicastore.ExtentBlockCount
 }
 
 // tryClaimLocked claims the untried blocks from the first of candidates on that is outside the claims that isExclusive accepts.
@@ -223,7 +237,7 @@ func (t *transfer) tryClaimLocked(index int, candidates coverage.Set, windowExte
 			first = candidates.FindBlock(other.end)
 		}
 	}
-	if first == coverage.EndOfDisk || t.isUrgent && t.isLeftToOthersLocked(index, first, windowExtentCount) {
+	if first == coverage.EndOfDisk || t.isOnTrialLocked(index) || t.isUrgent && t.isLeftToOthersLocked(index, first, windowExtentCount) {
 		return nil, nil
 	}
 	if t.isSparse && t.mergedCount.Load() == 0 {
@@ -253,6 +267,7 @@ func (t *transfer) releaseClaim(claimed *claim, merged replicastore.Offer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	answered := coverage.NewSet(claimed.first, min(claimed.end, merged.End), coverage.Interval{Through: coverage.MaxStamp})
+	t.hasAnswered[claimed.owner] = t.hasAnswered[claimed.owner] || merged.End > 0
 	t.untried[claimed.owner] = t.untried[claimed.owner].Subtract(answered)
 	for index := range t.untried {
 		t.untried[index] = t.untried[index].Subtract(merged.Covered)

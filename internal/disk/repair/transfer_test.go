@@ -71,7 +71,7 @@ func runTransfer(t *testing.T, original *replicastore.Copy, testSources ...*test
 			}, nil
 		}})
 	}
-	filling := &transfer{target: target, maxOfferBytes: replicastore.BlockSize, hedgeDelay: time.Second, onMerge: func(replicastore.Offer) {}}
+	filling := &transfer{target: target, maxOfferBytes: replicastore.BlockSize, onMerge: func(replicastore.Offer) {}}
 	err := filling.run(t.Context(), target.GetCoverage(testStamp).Holes, sources)
 	actual, _ := target.GetStatus()
 	expected, _ := original.GetStatus()
