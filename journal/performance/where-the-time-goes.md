@@ -11,3 +11,6 @@ set of CPUs, so it cannot tell a slow host from a busy testbed. These questions 
 
 A host needs 0.6 to 0.9 cores there ([earlier runs](full-wave.md#runs-19-to-22)), so the smallest fleet that answers them has 93 machines of eight cores:
 80 with five hosts each, 12 with a gateway and its clients, and one for the coordinator.
+
+The first runs at that size collapsed in their setup, which 5e8de8cd survives on the same machines. That adds a question: which change causes it? It needs machines
+that share a slow network, but perhaps not all of them, so it is asked first of a quarter of the fleet on 24 machines.
