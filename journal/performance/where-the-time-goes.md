@@ -14,3 +14,5 @@ A host needs 0.6 to 0.9 cores there ([earlier runs](full-wave.md#runs-19-to-22))
 
 The first runs at that size collapsed in their setup, which 5e8de8cd survives on the same machines. That adds a question: which change causes it? It needs machines
 that share a slow network, but perhaps not all of them, so it is asked first of a quarter of the fleet on 24 machines.
+
+Five hosts behind one tunnel leave no reserve of packets, so the three questions above need machines with fewer hosts: 200 of four cores with two hosts each.
