@@ -18,7 +18,7 @@ REPLAYABLE_PACKAGES := $(addprefix evac/internal/,\
 	$(addprefix memory/,bulkbudget standby streammigration) \
 	$(addprefix network/,datagram linksched) \
 	$(addprefix operator/,problems webhook) \
-	$(addprefix route/,gateway/poolclaim routelease))
+	route/routelease)
 REAL_TIME_PACKAGES = $(filter-out %/simulation $(SOURCE_TEST_PACKAGES) $(REPLAYABLE_PACKAGES),$(shell go list ./...))
 SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(REAL_TIME_PACKAGES) | awk '/ .*racetest/ { print $$1 }')
 # Under the race detector a simulation takes ten times as long, so only one test of each kind runs that way.
