@@ -149,13 +149,29 @@ func (d *diskClient) recordOperation(operation history.DiskOperation, answer rep
 	d.session.worker.appendRecord(operation)
 }
 
-// checkDisk reads every written block and hashes the seeded range. runOperations must have returned.
+// checkDisk reads every written block and hashes the seeded range. runOperations must have returned. It starts again if a
+// pending operation has ended meanwhile, because that may have written a block between its read and its hash.
 func (d *diskClient) checkDisk(ctx context.Context) error {
+	for {
+		pendingCount := d.inFlightCount.Load()
+		checks, err := d.hashSeededRange(ctx)
+		if err != nil || d.inFlightCount.Load() == pendingCount {
+			for _, check := range checks {
+				d.session.worker.appendRecord(check)
+			}
+			return err
+		}
+	}
+}
+
+// hashSeededRange also returns the checks that have ended before an error.
+func (d *diskClient) hashSeededRange(ctx context.Context) (checks []history.SeedCheck, _ error) {
 	finalHashes, err := d.readWrittenBlocks(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return d.visitSeedChunks(ctx, func(ctx context.Context, first, count int64) error {
+	var mu sync.Mutex
+	err = d.visitSeedChunks(ctx, func(ctx context.Context, first, count int64) error {
 		result, err := d.callFinalCommand(ctx, "DISK.HASH", first, count)
 		if err != nil {
 			return err
@@ -168,12 +184,15 @@ func (d *diskClient) checkDisk(ctx context.Context) error {
 			}
 			expected ^= hash
 		}
-		d.session.worker.appendRecord(history.SeedCheck{
+		mu.Lock()
+		defer mu.Unlock()
+		checks = append(checks, history.SeedCheck{
 			VM: d.session.vm.Name, Time: result.ended, FirstBlock: first, BlockCount: count,
 			Expected: fmt.Sprintf("%016x", expected), Actual: fmt.Sprintf("%.200s", result.answer.data),
 		})
 		return nil
 	})
+	return checks, err
 }
 
 // readWrittenBlocks returns the hash of each block that it read.
