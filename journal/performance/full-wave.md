@@ -1,6 +1,6 @@
 # The full wave on 400 hosts
 
-**`ferrowood` does not pass yet.** In its last run, [run 21](#runs-19-to-22), every VM stayed live, but the worst host
+[Later runs](where-the-time-goes.md) have their own entry. **`ferrowood` did not pass in these.** In the last of them, [run 21](#runs-19-to-22), every VM stayed live, but the worst host
 took 33.1 s, the pause and commit latency targets were missed, 68 migrations had no pause sample and "one sender" failed
 for 17 VMs. The fixes that followed have not run on the full fleet. The sections before that one describe runs 1 to 18.
 Every figure here is at scale 1/256 (97.7 Mbit/s links), seed 1.
