@@ -2,7 +2,7 @@
 
 Each entry records one design decision or one defect: the problem, the options with their numbers, and what failed.
 An entry describes the code of its day, and a later entry may supersede it. The [manual](../README.md#documentation)
-describes today's product, and the [glossary](../docs/glossary.md#older-terms) translates the terms of older entries.
+describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) translates the terms of older entries.
 
 ## Read first
 

@@ -6,6 +6,11 @@
 //
 // Every change carries the ID and the revision or epoch of its VM, or the ID of its host. The client
 // reads those that the caller leaves out, so a call that has timed out cannot undo a later one.
+//
+// The client also changes the server when its agent is slow, and after any UNAVAILABLE. With one server it opens a new
+// connection, which a gateway can relay to another agent. With several, a read-only call gets a second attempt. It closes a
+// connection after 4 s without a byte, or after a minute if that carries only transfers. UpdateVM with a spec that GetVM
+// returned fails with ABORTED if that spec is outdated.
 package client
 
 import (

@@ -66,7 +66,7 @@ for 15 disks. A listing every 15 s for every backed replica would cost $5 per ho
 
 ## Measurements and misses
 
-[The figures](../../docs/performance.md#checkpoints) are from the first day of this code.
+[The figures](../performance/earlier-figures.md#checkpoints) are from the first day of this code.
 
 - **Write p99 rose by 24%, not 10%:** 3.07, 2.44 and 2.68 ms without a store, and 3.58, 3.31 and 2.90 ms with one. The median did not change. It was not profiled.
   Under uniform overwrites each checkpoint uploads about five times its tail, in one burst, and the benchmark's bucket shares the process. Pacing that burst is untried.

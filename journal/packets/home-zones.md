@@ -20,7 +20,7 @@
 | Now: only a standby holder may use its reserve for the home zone | In `wave`, 19 of 57 VMs stayed, the ratio was 0.243, and the rebalancing moved none out of the zone. Migrations sent 784 MiB instead of 1.56 GiB. |
 
 Each `wave` is one run on a saturated machine, and **both failed the limits of 100 ms** for the pause (328 and 306 ms) and the latency. Its worst host took 15.95 and 12.11 s.
-Without pools, an idle machine has taken [5.4 s](../../docs/performance.md#scaled-waves); the two were not compared under equal load.
+Without pools, an idle machine has taken [5.4 s](../performance/earlier-figures.md#scaled-waves); the two were not compared under equal load.
 
 The copy time is multiplied by the zone's leaving hosts per staying host, because they share those links.
 

@@ -21,7 +21,7 @@ commits' share is uncertain. No fix was measured alone. The suspects are the [pe
 
 ## Disk writes
 
-a9670d8 precedes the [undo log](../disks/undo-log.md), and 235ed6d has it. The [benchmarks](../../docs/performance.md#disk-writes) ran alternately on the same kind of machine, without a warm-up.
+a9670d8 precedes the [undo log](../disks/undo-log.md), and 235ed6d has it. The [benchmarks](../performance/earlier-figures.md#disk-writes) ran alternately on the same kind of machine, without a warm-up.
 
 | In the order of the runs | 6ef76d0 | 235ed6d | Change of the median |
 |---|---|---|---|

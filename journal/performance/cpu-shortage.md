@@ -93,7 +93,7 @@ of `busy-guests` a VM then changed its target twice.
 
 ## Runs
 
-The figures in [docs/performance.md](../../docs/performance.md#scheduling) are from 8ee9044 with the changes of 9e697d1 and 1a7a6b1. Builds without those two gave:
+The figures in [the manual of that time](../performance/earlier-figures.md#scheduling) are from 8ee9044 with the changes of 9e697d1 and 1a7a6b1. Builds without those two gave:
 
 | Scenario | Longest pause, ms | Other |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 The [earlier comparison](../guests/qemu-migration.md) had a synthetic writer, 1 GiB and 1 Gbit/s, and preceded resident copies and patches.
-[Performance](../../docs/performance.md#against-qemu) has the method of this one. Each guest is filled once and then moved repeatedly, because
+[Performance](../performance/earlier-figures.md#against-qemu) has the method of this one. Each guest is filled once and then moved repeatedly, because
 filling Redis takes over a minute under emulation. All runs had priority for CPU time over the machine's other work. No verification failed.
 
 ## Runs

@@ -95,7 +95,7 @@ func TestFormatsMatchTheRecordedSchema(t *testing.T) {
 		t.Error(violation)
 	}
 	if maps.Copy(recorded, current); t.Failed() {
-		t.Log(`see "Changing a format" in docs/upgrades.md`)
+		t.Log(`see "Changing a format" in CONTRIBUTING.md`)
 	} else if *recordsRelease {
 		writeSchema(t, recorded)
 	}

@@ -20,6 +20,8 @@
 // A disks part that does not exist is created empty, so that the host's votes still count. If the original returns, it is used
 // again, but none of its replicas replaces one that the host has received since. A start removes AcceptFile after it has
 // accepted the part. After a mount over a validated part, the agent drains for at most its expected notice.
+//
+// A host that has lost its root but kept disks joins under a new ID by itself, and quarantines its replicas.
 package datadir
 
 import (

@@ -9,6 +9,9 @@
 // that evac gives to such files.
 //
 // The test in test/removals fails if other code removes, truncates or renames over a file.
+//
+// The disposable files are standby files and objects, temporary files, markers of finished deletions, accept-volume and the
+// token files of a released spot host. evac dev down and a drill also remove the data directory that they created.
 package removal
 
 import (

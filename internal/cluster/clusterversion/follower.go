@@ -7,6 +7,11 @@
 // A release that supports none of the cluster's versions converts the data directories in a restart of the whole
 // cluster. Gossip of the new version would end every earlier node that hears it, so a converted node gossips none
 // until the settings have committed it, for which a majority of their voters must have been converted.
+//
+// The file cluster-version of a data directory names the latest version whose formats it may hold, and converted-from
+// exists until the cluster has committed that. A node that starts while a partition hides all earlier nodes converts its
+// data and stays outside the cluster. It exits about 30 s after the partition ends, and can return after the upgrade. The
+// conversion from version 1 takes 2,048 random reads per GiB of written data.
 package clusterversion
 
 import (

@@ -8,6 +8,22 @@
 // restarts, concedeColocation and concedePreemption only to evacuations and restarts, and concedeLinkDeadline only to
 // evacuations with a deadline, for urgent disk copies that take over half of the source's slack. A new member of an
 // anti-affinity group goes to a zone with the fewest members. A process guest counts as no virtual CPU.
+//
+// A VM goes to a healthy host of its home zone if one with free capacity answers within 0.3 s. In an evacuation that holds
+// while whole copies of the host's VMs would leave a third of the remaining time, and at least 40 s. The copies count in
+// proportion if the zone has more leaving hosts than staying ones. Only the VM's standby host gives up evacuation reserve
+// for that. A VM that exists exceeds the CPU limits if it has no other host.
+//
+// In order of importance, a host for a disk replica should:
+//   - not be cordoned, unless the disk would otherwise have one copy;
+//   - not put all three replicas in one zone;
+//   - have no rebalance recommendation;
+//   - be in a zone with few replicas, and be on-demand if no other replica host is;
+//   - have a free and fast link;
+//   - not share all three hosts with more data than a notice can copy twice; and
+//   - be the emptiest.
+//
+// Replicas move by themselves to improve the zones, the on-demand copy and, without an object store, the sharing.
 package placement
 
 import (

@@ -41,6 +41,26 @@
 //   - If an import was unfinished and the checkpoints are of cluster version 2, nothing proves which are complete. The VM
 //     gets its last snapshot, or else a checkpoint from before the bucket knew of the import, or else is skipped. Such a
 //     checkpoint may also have no time, and is then reported with that of its upload, as "before TIME".
+//
+// The VM's ID selects a deleted VM with retained objects, which is otherwise listed as skipped, and a VM whose name a newer
+// one has taken. A different image under a restored image's name fails the command. A running cluster rewrites its
+// heartbeat every 4 s; one of version 3 or earlier has none.
+//
+// A snapshot can pass for the latest checkpoint only if the store loses both manifests of the one after it, and the cluster
+// was lost before it had recorded that checkpoint in the VM's head. Of two histories after two recoveries, the restore
+// takes the later checkpoint without a report if the other history has not reached the store since.
+//
+// # The bucket
+//
+// The store sees only names and sizes. Beside the objects above, a cluster's directory has:
+//   - VM_ID/, with the checkpoints of one disk;
+//   - vms/, with the heads, which name the latest checkpoint at most 30 s late;
+//   - standby/, with pages in transit; and
+//   - cluster, with the cluster's ID.
+//
+// An object of a checkpoint is deleted once a committed record lists it in neither the latest checkpoint nor a pin, and can
+// no longer come to. Without conditional writes, one of two simultaneous changes to a head can be lost. For GCS the
+// condition is x-goog-if-generation-match, which is tested only against an imitation.
 package backup
 
 import (

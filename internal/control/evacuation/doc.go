@@ -81,4 +81,14 @@
 //   - A guest whose shutdown for a missed deadline has begun moves only if it fits after all other VMs.
 //   - The forecast for evac host plan keeps half of the agent's Go processors busy for 0.3 s, and applies
 //     cpuSecondsPerPageByte and cpuSecondsPerWireByte to the CPU time that the agent got. It does not measure the targets.
+//
+// The replacement of a minority of voters, or of a disk that needs at most 1 s of the link, yields while migrations run or
+// CPU time is short. It does so for at most 40% of the notice, and only if it has no second problem. In the drain of an
+// exiting agent it yields only to migrations.
+//
+// A host rebalances after 30 to 120 s without migrations nearby, lowest priority first, and announces each move 3 s ahead.
+// A member of an anti-affinity group returns to its home zone only if that has fewer members than its current zone. The
+// pauses of the members of one group are 300 ms apart if the deadline allows. The power button is pressed 10 s before the
+// restart time, or a third of the notice if that is less. A VM searches for a target until 11 s before its stop, or for
+// about two thirds of a notice below 30 s, and is suspended earlier if the transfer needs that.
 package evacuation

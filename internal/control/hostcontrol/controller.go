@@ -18,6 +18,13 @@
 //
 // A host is released when it has no guest, no replica file and no vote, and no disk record names it. A drained host in a
 // cluster of three is released with its votes, until one of the other two fails.
+//
+// Before the drain of a shutdown, the host waits until enough other hosts are staying and each of its disks has two other
+// complete replicas, for at most half of the drain timeout.
+//
+// A host with failed or stalled storage, or without a path to a gateway, gives up its votes, except in groups that would
+// have fewer than three voters. A slow host begins to drain about a minute after its symptom. While most hosts are slow,
+// none drains and all take new VMs.
 package hostcontrol
 
 import (

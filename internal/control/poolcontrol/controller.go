@@ -5,6 +5,10 @@
 // a successor repeats the same calls, and package hostpool bounds them. Nothing else waits for a controller.
 //
 // A new host takes no work until it has committed its join with JoinMethod. An instance without that join holds nothing.
+//
+// The catalog accepts that join only from the address that the provider reports for an instance of that launch. This keeps
+// a late host from taking data, but does not authenticate the machine. After a rebuild of the catalog, every instance whose
+// join may have been lost is kept until an operator terminates it.
 package poolcontrol
 
 import (

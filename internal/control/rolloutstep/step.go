@@ -5,6 +5,16 @@
 // was chosen. Two hosts that both believe that they lead therefore only repeat work.
 //
 // No content of the disk is overwritten before a snapshot has it: neither the former one, nor what a new guest has written.
+//
+// # Failures
+//
+// A guest without a probe is ready only after it has run for 3 s. A rollout fails:
+//   - after 5 s if the image has no boot sector, and after 2 minutes if the guest never uses the network;
+//   - after the probe's start timeout, and at once if the guest exits, panics, reboots or powers off;
+//   - after a minute if no host has capacity, or the snapshot or the copy keeps failing.
+//
+// A disk that has grown stays larger in a rollback. The phase failed follows on_failure: keep, a rollback that has failed
+// for 30 minutes, or a forced recovery.
 package rolloutstep
 
 import (

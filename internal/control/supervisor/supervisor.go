@@ -41,6 +41,18 @@
 //     failover uses the pending resources only after the former ones have failed to start three times.
 //   - A power-off until a minute after the restart time of a warning causes a restart, even if the warning was withdrawn,
 //     the guest has moved or the agent has restarted.
+//
+// A guest that fails within a minute, plus its probe's longer timeout, after its boot restarts after 0.25 s, doubling to 30
+// s. Three such failures in a row are a crash loop.
+//
+// # Suspended VMs
+//
+//   - A suspended VM searches for a host every second, and waits 1.5 s for higher priorities. It spares a VM that cannot be
+//     suspended. The new host checks every page against its hash, and commits the resumption before the guest runs.
+//   - A start has no effect, a snapshot copies the disk, and an update of the resources stays pending until a restart. A
+//     recovery discards the saved state if it rebuilds a group or the disk.
+//   - The saved state is lost with its host's keeper, after three failed resumptions, or when its host is silent for the
+//     failover timeout and another has capacity. A leaving host gives its saved states away before its release.
 package supervisor
 
 import (

@@ -2,6 +2,10 @@
 //
 // A release supports a Range of versions. A cluster has one version, which only increases, and which
 // all of its members support. A node writes or sends nothing of a later version than the cluster's.
+//
+// Raft commands, records and calls have versions per field and operation; see package wire. A Raft replica that meets an
+// entry that it cannot interpret halts until its host is upgraded or replaced. Files, objects and datagrams carry their own
+// versions, connections negotiate theirs by ALPN, and every version can read gossip.
 package version
 
 import "fmt"

@@ -38,6 +38,8 @@
 //
 // A zero page takes 4 bytes or none, and a resident standby page that is probably current takes its 8-byte hash. The source
 // samples the savings of patches, and sends none for a guest that rewrites whole pages.
+//
+// After a post-copy, a VM occupies its full memory size on the target, including its zero pages.
 package migration
 
 import (

@@ -63,6 +63,11 @@
 //     there. A prefetch by a host without a copy uses all copies that are about equally current, and starts first.
 //   - The objects that carry pages between zones are encrypted under keys that are never stored. The standby host deletes
 //     them.
+//
+// Without an object store, or while it fails, an agent may send twice its memory to other zones when it starts, and then
+// its daily budget. A target accepts at most about 3 GB/s of one VM's prefetch. If a standby host lacks the memory to run
+// the VM, all pages cross the link of a third host; the projection does not foresee that the VMs of other revoked hosts may
+// take that memory first. Resident copies can be swapped out unencrypted, like guest memory.
 package standby
 
 import (

@@ -1,5 +1,3 @@
-// Package apiserver implements the public API on one agent. Its only state is short-lived: caches,
-// and what it knows about each client connection.
 package apiserver
 
 import (

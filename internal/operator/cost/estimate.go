@@ -15,7 +15,7 @@ const (
 )
 
 // The drill cost has measured these for a host with measuredMemoryGB of guests and measuredDataGB on their disks, at
-// measuredRevocationCount revocations a day. docs/cost.md has the runs.
+// measuredRevocationCount revocations a day. journal/performance/earlier-figures.md has the runs.
 const (
 	measuredMemoryGB, measuredDataGB, measuredRevocationCount = 138, 818, 3
 

@@ -9,6 +9,9 @@
 // and the coordinator counts those without a leader. Only the leading controller exports the metrics of host pools.
 //
 // If the default port is in use, the node logs a warning and runs without the endpoint.
+//
+// A revoked host may be gone before the histograms of its last migrations are scraped. The counters of host pools survive a
+// change of controller. Both metrics of problems are absent while the agent cannot obtain the list.
 package metrics
 
 import (

@@ -4,6 +4,19 @@
 // ListProblems is a function of a clusterstate.Snapshot. It advises a forced recovery only if a disk
 // lacks its copies or no reachable replica of a group knows a leader, and only after gossip has given up
 // on every silent agent.
+//
+// # Thresholds
+//
+//   - vm_unavailable and catalog_unavailable: no reachable replica has known a leader for 2 s, or a gateway refuses hosts
+//     that have missed a recovery.
+//   - checkpoints_failing: a host's uploads or fetches have failed for 10 s, a spec or a deletion does not reach the
+//     bucket, a scheduled snapshot fails, or a snapshot or an image has lost an object.
+//   - notice_too_short ignores VMs that migrate or fill their first standby copy.
+//   - join_token_expiring: the last join token has expired, or expires within 7 days or a quarter of its lifetime.
+//   - join_token_expired and duplicate_host: a node was refused within 10 minutes, and its address has not joined since.
+//   - host_pool_provider_failing: a call has failed for 10 s. host_pool_joins_failing: three instances in a row have not
+//     joined.
+//   - too_few_hosts: fewer than three hosts are ready.
 package problems
 
 import (

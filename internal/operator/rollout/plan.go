@@ -4,6 +4,12 @@
 // It stores nothing: each decision follows from the VMs' records. Members begin in their given order, each on the
 // condition of its revision. A run that follows an interrupted one, and sees an outdated listing, therefore chooses the
 // members that have begun already, and its requests are refused.
+//
+// Members that are stopped or failing go first, and the others by their numbers. The run fails if members that are not
+// ready use up max_unavailable for 5 minutes. A percentage is rounded down to at least 1 for max_unavailable, which may be
+// 0 beside max_surge, and up for max_surge. Surge VMs are named NAME-surge-HASH-N. A prune takes stopped and draining
+// members first, and spares one that another request has changed during its drain. A remaining member whose number exceeds
+// the count gets the label evac-member-of.
 package rollout
 
 import (

@@ -3,6 +3,9 @@
 // Each gateway polls the catalog's shards, and an agent polls one gateway while a VM of its own has an ingress
 // rule with labels. Only changed shards are sent. So the load on the catalog depends neither on the lookups nor
 // on the number of hosts. While a source does not answer, its last state stays in use.
+//
+// Lookups ignore case, except among VMs whose names differ only in case. A gateway forwards other names only for guests:
+// first to the VM's own resolvers, then to its upstream. It skips a resolver that guests may not reach.
 package directory
 
 import (

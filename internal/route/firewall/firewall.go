@@ -6,6 +6,8 @@
 //
 // Flows survive moves and restarts of the agent. A UDP exchange that needed no flow under earlier rules gets one with the
 // guest's next datagram. While the catalog is unavailable, rules use the last known labels, also after a migration.
+//
+// A VM has about 8,000 UDP flows, each until it has been idle for 5 minutes. A changed label takes effect within about 2 s.
 package firewall
 
 import (

@@ -28,6 +28,10 @@
 // Every pathCheckInterval the gateway restores the state and MTU of its device, the route, the DNS address, and the global and
 // per-device forwarding settings. It is not ready if /proc/sys is read-only and forwarding is off, or after 2.5 s without a
 // client's packet or a test packet (see kernelPath).
+//
+// The gateway exits if its device is deleted. It is not ready while another route takes the VM network's first address or
+// the firewall drops forwarded packets. If no packet has passed since its start, it logs that and stays ready, but agents
+// prefer other gateways. While another program has port 53, it serves no DNS.
 package gateway
 
 import (

@@ -19,6 +19,15 @@
 // gateway's heartbeats arrive and report it ready, and it answers pings about as fast as the others. Other
 // flows are spread by rendezvous hashing over such gateways: those that serve the VM's address pool if there are any,
 // or else those of this host's zone.
+//
+// # Limits
+//
+//   - A gateway that does not answer delays a move's pause by about 0.4 s, and prolongs it by up to 84 ms.
+//   - An agent delays moves and stops for its first 3.15 s, until the permits of its previous process have expired.
+//   - A source forwards for a slow gateway for up to 6 s, and its host is released only afterwards. Clients retransmit what
+//     that gateway sends there later, or after a deadline.
+//   - A packet between VMs can be delayed after any check. The receiver's host drops it if the packets of the sender's new
+//     owner have arrived first, unless its agent has restarted in between.
 package overlay
 
 import (

@@ -4,6 +4,24 @@
 //
 // The runner uses only the public API and the operating system. A fault is recorded before it is
 // injected, so no consequence of it can precede its record.
+//
+// # Details of a run
+//
+//   - Gateways and clients stand for separate machines, so they run at a higher CPU priority than hosts. The gateways are
+//     spread over the zones, and claim their pools with the hook for Linux routers.
+//   - Before a run, the drill touches the memory that it will use, and keeps 0.8% of it so that a hypervisor does not take
+//     the rest back.
+//   - Client load takes two thirds of the CPU time. VMs outside load_sample keep their connections and write their memory,
+//     but get no requests or disk writes until an event selects their host or they migrate. The final checks cover every
+//     VM.
+//   - A migration that the cluster starts by itself stays in pre-copy until its probe runs, which takes up to about a
+//     second.
+//   - For 3 s after a pause or a partition, a failpoint keeps the superseded guests and their block devices running, so
+//     that gateways and replicas have to reject them.
+//   - After the duration, the drill pauses rebalancing and waits for repairs and migrations, for up to 10 minutes while
+//     they make progress. It asks agents that have answered their last poll, and repeats a failed query once. A second
+//     failure is one violation, and the checks that need the answer are omitted.
+//   - A drill that ends early keeps its history and logs, and writes its report to the subdirectory unfinished.
 package drill
 
 import (

@@ -16,6 +16,9 @@
 // Of the states that a WarningServer reports, only StateRestartExpected replaces that of a draining VM. After a restart of
 // the agent, a waiting request continues with the guest's next retransmission, which can take as long as it has already
 // waited.
+//
+// Without pvpanic, a panic is found after 2 to 5 s. A guest without clients drains for 7 s, so that cached DNS answers
+// expire. Replies from DNS, DHCP and NTP servers do not count as clients.
 package guestcheck
 
 import (

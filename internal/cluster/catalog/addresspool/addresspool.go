@@ -6,6 +6,15 @@
 //
 // A pool may have a public address, whose ports are divided among its VMs by their offsets (public.go). A pool of one
 // address, a /32, gives its VM all ports.
+//
+// # Addresses and ports
+//
+// A VM that names a zone gets an address from a pool of that zone, and its creation fails if those pools are full. A VM
+// that names neither a zone nor an address gets one from a pool of its first host's zone, or else outside the pools, or
+// else from any pool.
+//
+// In a /26 the VM at offset n has the 1,024 public ports from 1,024n on: 64 for published ports, and 960 for outbound
+// flows. A VM at offset 0 has none. A replacement that keeps the zone keeps the endpoints.
 package addresspool
 
 import (

@@ -9,6 +9,13 @@
 //
 // Package diskprotocol has the invariants of Record.Log. Replica.Complete is a report, which no safety rule reads. A record of
 // format versions 1 to 3 has no log until its conversion; see legacy.go.
+//
+// # Members of the log
+//
+//   - A member leaves when it is 200 ms behind two others, or 1 s while its host answers.
+//   - While fewer than two members are on hosts without a notice, writes wait 2 s for others. Any two then suffice, unless
+//     all have deadlines, or only one outlasts a deadline within 30 s and the writer cannot reach the successors.
+//   - One restarted member proves the end of the log only for the first 15 s in which the log has had two members.
 package diskrecord
 
 import (

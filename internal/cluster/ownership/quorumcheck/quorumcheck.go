@@ -1,6 +1,11 @@
 // Package quorumcheck decides whether a host has failed by asking the voters of a group, so that
 // one badly connected host cannot restart healthy VMs. The answer only triggers work; epochs keep
 // the system safe if it is wrong.
+//
+// A host that shows signs of life keeps its VMs until 4 s after the last one. The limit of 19 s does not hold if that host
+// leads the VM's groups. After an outage, an owner has 4 s from the time at which a majority of its voters reach each
+// other. A longer failover timeout does not apply before the guest has booted, or during a stop or a deletion, and clock
+// skew between the voters can shorten it by as much as the skew.
 package quorumcheck
 
 import (

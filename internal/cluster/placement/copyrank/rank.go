@@ -6,6 +6,10 @@
 //   - Space: a copy may displace those of a later rank; see Demand.
 //   - Slots: a Limiter admits copies to a sender or a receiver.
 //   - Link time: SelectPriority gives a stream one priority, which applies on the links of both ends.
+//
+// A third copy runs in the background, and displaces only standby files. A second copy follows guest memory until it would
+// miss the deadline, and also displaces a third copy or uses a host that leaves later. A first copy precedes guest memory,
+// and close to the deadline also displaces a second copy.
 package copyrank
 
 import (

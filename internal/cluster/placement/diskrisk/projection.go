@@ -5,6 +5,8 @@
 //
 // The package does no I/O and knows no replication protocol. Its callers say which hosts have a sufficient copy of a disk, and how many
 // bytes a new copy needs.
+//
+// The disks of one set of replica hosts must fit through two of their links, and through the links of all other hosts.
 package diskrisk
 
 import (

@@ -11,6 +11,15 @@
 // A deficit is launched at once: as spot in the zones with the fewest hosts, and otherwise on demand. A host that should
 // go, because of a recommendation or because it is an old on-demand one, is replaced by spot only. No drain starts
 // unless the joined hosts cover demand and headroom without the drained one.
+//
+// # Further rules
+//
+//   - A host that is silent for 6 s is no supply. A zone without a host gets a spot host if another zone has two.
+//   - On-demand launches begin at once, without fallback_after, if a VM fits nowhere.
+//   - The replacement of a host with a recommendation has another type or zone.
+//   - A surplus drains an on-demand host, or else the emptiest host of the fullest zone.
+//   - The controller ends its own drain if the host is needed again, or after 30 minutes.
+//   - After three instances in a row have not joined, it launches one at a time until one does.
 package planner
 
 import (

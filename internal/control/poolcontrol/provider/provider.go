@@ -1,4 +1,23 @@
 // Package provider defines how a pool controller reaches a cloud, and the JSON protocol of providers in other processes.
+//
+// # Protocol
+//
+// With NAME=exec:PROGRAM, the controller runs the program for each call, for at most a minute. It writes one JSON object to
+// its standard input, and reads one from its standard output. NAME=unix:SOCKET exchanges the same objects over one
+// connection per call. Every request has method, and pool with tags, options and instance_types. The methods are:
+//   - list_offerings returns offerings. Each has instance_type, zone, lifecycle, and the agent's memory_bytes and
+//     disk_bytes.
+//   - launch_instances gets launch, with token, count, offerings, join_token and seeds. It returns instances, and failures
+//     for the rest of count.
+//   - list_instances returns all instances that have the pool's tags. The list may be 5 minutes old.
+//   - terminate_instance gets instance_id, and returns {} also if that instance is gone already.
+//
+// An instance has id, launch, instance_type, zone, lifecycle, address and, for a while after its end, "terminated": true. A
+// failure has a message, an optional offering, and a kind: no_capacity, quota, throttled or invalid.
+//
+// The program must give each instance the pool's tags, and report the request's token as its launch. A repeated token must
+// launch nothing new, and return the same instances. An exit status other than 0, or a response with error, means that the
+// outcome is unknown, and the call is repeated.
 package provider
 
 import (

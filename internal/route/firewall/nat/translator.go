@@ -10,6 +10,8 @@
 //     with an ICMP error, and never evicts a live one.
 //   - An ICMP error follows the packet that it quotes, and changes no flow.
 //   - A later fragment has no port, so fragments pass only for a VM that has all ports of its address.
+//
+// A new agent translates nothing until it has reached a replica of the catalog's first shard.
 package nat
 
 import (

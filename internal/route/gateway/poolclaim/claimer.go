@@ -12,6 +12,9 @@
 //
 // Two gateways may claim one pool. That affects only the route, because every gateway fences every packet.
 // A gateway without a hook lists the pools of its zone, which its operator routes to it.
+//
+// A gateway that gets SIGTERM keeps forwarding until the others have claimed its pools, for at most 30 s. One whose hook
+// has failed tries again after 30 s.
 package poolclaim
 
 import (

@@ -19,6 +19,14 @@
 // path: each machine builds the command lines of its own nodes. The first message compares the
 // protocol version, the plan and the peer list. A machine ends its nodes when the connection ends,
 // and the coordinator aborts the drill when any connection does.
+//
+// # Roles
+//
+// With as many machines as nodes, each gets one; with fewer, nodes share. The machines that the hosts leave go first to the
+// gateways, one each, then one to the coordinator and the object store, and then to the clients, one per gateway or a
+// multiple. Separate client machines double the packets of a gateway's machine, which can be worse; see
+// journal/testing/multi-machine-drill.md. The network's delay replaces zone_rtt. An old epoch may follow a new one only
+// within the error of the machines' clocks.
 package machines
 
 import (

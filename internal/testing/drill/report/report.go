@@ -1,7 +1,3 @@
-// Package report presents the result of a drill: as report.json for programs, as a verdict for the
-// terminal, as report.md with the tables of where the time went, and as report.html,
-// a single file without scripts or external resources. Names and
-// messages come from scenarios and from the cluster, so every format escapes them.
 package report
 
 import (

@@ -1,12 +1,3 @@
-// Package scenario reads drill scenarios and resolves them into plans.
-//
-// A Scenario holds what the YAML file says, at production scale and with defaults filled in. A
-// Plan holds one entry per host and per VM, after the division by the scale and the seeded draws.
-// Resolution is a pure function of the Scenario. Each draw depends only on the seed, the VM name
-// and the field, so editing one field or group does not change the values of the others.
-//
-// Parsing is strict: unknown or repeated keys, keys that the action does not take, and references
-// to zones, VMs or events that do not exist are errors that name the file and the line.
 package scenario
 
 import "time"

@@ -3,6 +3,10 @@
 // A nice value applies to one thread, so many guests together outweigh the agent, and the agent's bulk threads outweigh
 // the guest that they move. Each process therefore gets a scheduling group of its own: a cgroup if systemd has delegated
 // one to the agent, and otherwise the automatic group of its session. Weights have no effect while a CPU is idle.
+//
+// As values of cpu.weight, a migrating guest has 930, the agent 300, and any other guest 11 per virtual CPU, at most 300.
+// Automatic groups need kernel.sched_autogroup_enabled=1, and an agent that runs as root and leads its session. Guests also
+// have a lower I/O priority than their agent, and the OOM killer chooses them first.
 package cpuweight
 
 import (

@@ -44,6 +44,11 @@
 // A spec is valid if any agent has QEMU and the files that the spec names. The driver is tested with QEMU 10.0, and its
 // migrations also with 11.1. While a guest is behind with its input, TCP segments that only end a connection wait for all
 // other packets.
+//
+// With migration=qemu, only the first VM in an evacuation's plan uses post-copy, and a broken connection aborts a pre-copy.
+// Unless vm.unprivileged_userfaultfd is 1, such a target keeps CAP_SYS_PTRACE. It cannot trace processes, but can read
+// their address maps, and access the guest user's processes that are not guests. Under KVM, QEMU also has the group of
+// /dev/kvm.
 package qemu
 
 import (

@@ -3,6 +3,9 @@
 // Package aws is the provider for EC2. It has run only against an emulator.
 //
 // It needs the build tag aws, because the SDK takes longer to compile than all of evac, and only controllers use it.
+//
+// It launches with one CreateFleet call per zone, and replaces the user data of the launch template. It reads credentials
+// only from the instance role or the two variables of an access key. make aws-test runs it against moto.
 package aws
 
 import (
