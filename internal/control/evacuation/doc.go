@@ -91,4 +91,8 @@
 // pauses of the members of one group are 300 ms apart if the deadline allows. The power button is pressed 10 s before the
 // restart time, or a third of the notice if that is less. A VM searches for a target until 11 s before its stop, or for
 // about two thirds of a notice below 30 s, and is suspended earlier if the transfer needs that.
+//
+// Under a notice, the guests get the part of the link that remains if the VMs are to leave within 75% of the notice. The
+// same applies to the targets' incoming traffic. Packets and disk requests have separate shares, and a packet beyond its
+// share is dropped after 20 ms. Incoming packets are not limited.
 package evacuation
