@@ -14,13 +14,15 @@
 // sequence, so that five of them, or all but one, are not draining at any time. The handover of the Raft memberships takes up
 // to about 18 s. A revoked host also waits up to releaseTimeout for its release.
 //
+// Before the drain of a shutdown, the host waits until enough other hosts are staying and each of its disks has two other
+// complete replicas, for at most half of the drain timeout.
+//
 // # Release
 //
 // A host is released when it has no guest, no replica file and no vote, and no disk record names it. A drained host in a
 // cluster of three is released with its votes, until one of the other two fails.
 //
-// Before the drain of a shutdown, the host waits until enough other hosts are staying and each of its disks has two other
-// complete replicas, for at most half of the drain timeout.
+// # Faults
 //
 // A host with failed or stalled storage, or without a path to a gateway, gives up its votes, except in groups that would
 // have fewer than three voters. A slow host begins to drain about a minute after its symptom. While most hosts are slow,

@@ -41,9 +41,8 @@
 //     failover uses the pending resources only after the former ones have failed to start three times.
 //   - A power-off until a minute after the restart time of a warning causes a restart, even if the warning was withdrawn,
 //     the guest has moved or the agent has restarted.
-//
-// A guest that fails within a minute, plus its probe's longer timeout, after its boot restarts after 0.25 s, doubling to 30
-// s. Three such failures in a row are a crash loop.
+//   - A failure within a minute after a boot, plus the probe's longer timeout, delays the restart by 0.25 s, doubling
+//     to 30 s. Three such failures in a row are a crash loop.
 //
 // # Suspended VMs
 //
