@@ -438,6 +438,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
 - [Packing by host pair](packets/packing.md)
 - [Failover of an address pool](packets/pool-failover.md)
+- [Pools of an overloaded gateway](packets/pools-under-overload.md)
 - [Published ports and outbound NAT](packets/public-endpoints.md)
 - [A refused adoption left the old instance's permits valid](packets/refused-adoption-permits.md)
 - [A source was released while it forwarded for a slow gateway](packets/release-while-forwarding.md)

@@ -15,7 +15,7 @@ Every gateway fences every packet, so two claims of one pool can only make its r
 | Rule | Without it |
 |---|---|
 | The ready gateway whose hook succeeded last serves the pool, and repeats the hook after any other has ended | A late or failed hook leaves the route at a gateway that does not list the pool. |
-| Silence is three missed rounds, not a duration | A gateway that resumes from a freeze finds all peers silent. |
+| Silence is three missed rounds, [or more under overload](pools-under-overload.md), not a duration | A gateway that resumes from a freeze finds all peers silent. |
 | No hook without an answer from most of the cluster in the last 1.2 s | A partitioned gateway that still reaches the router takes all pools, and can forward nothing. |
 | A pool leaves a ready gateway only after 10 s without a change of the ready set | A crash loop moves the routes at each start. |
 | Each hook is repeated once a minute | A router's restart loses the routes for good. |

@@ -10,6 +10,10 @@
 //   - The serving gateway repeats its hook whenever another may have changed the route, and every refreshInterval.
 //   - A gateway that is partitioned from most of the cluster runs no hook, although all others seem silent to it.
 //
+// An overloaded gateway must keep its pools, because their traffic would overload the next one. A peer is therefore
+// silent only if no gateway that answers has contact with it, and the timeout grows with the delay of its recent
+// answers, and while most peers miss rounds (peers.go).
+//
 // Two gateways may claim one pool. That affects only the route, because every gateway fences every packet.
 // A gateway without a hook lists the pools of its zone, which its operator routes to it.
 //
@@ -38,10 +42,8 @@ import (
 )
 
 const (
-	// roundInterval is the period of the polls, and their timeout.
+	// roundInterval is the period of the polls.
 	roundInterval = 500 * time.Millisecond
-	// maxMissedRoundCount makes a peer silent. Unlike a duration, a count does not grow while this gateway is frozen.
-	maxMissedRoundCount = 3
 	// maxContactAgeForHook is less than the silence of a peer, so a partitioned gateway stops before it would claim.
 	maxContactAgeForHook = 1200 * time.Millisecond
 	// maxContactAge is the age at which the gateway's route leases have expired.
@@ -75,23 +77,20 @@ type Status struct {
 	HookFailure string `cbor:"2,keyasint,omitempty"`
 }
 
-type peer struct {
-	// latest is nil until the peer has answered.
-	latest           *report
-	missedRoundCount int
-}
-
 // Claimer is safe for concurrent use.
 type Claimer struct {
-	config     Config
-	roundEnded workqueue.Signal
-	hooks      sync.WaitGroup
+	config      Config
+	incarnation uint64
+	roundEnded  workqueue.Signal
+	// tasks holds the hooks and the polls.
+	tasks sync.WaitGroup
 
 	// Only Run uses these fields.
 	pools         catalog.PoolCopy
 	peers         map[ids.HostID]*peer
 	readyGateways []string
 	changeTime    time.Time
+	peerHookTimes map[netip.Prefix]time.Time
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -103,16 +102,19 @@ type Claimer struct {
 	queue      addresspool.Set
 	isStopping bool
 	// isNeeded is set while a pool is routed to this gateway, and another is ready to take it.
-	isNeeded bool
-	status   Status
+	isNeeded   bool
+	status     Status
+	readyPeers []ids.HostID
+	// extraContactAge is added to maxContactAge.
+	extraContactAge time.Duration
 }
 
 // New returns a claimer that answers its peers.
 func New(config Config) *Claimer {
 	c := &Claimer{
-		config: config, roundEnded: workqueue.NewSignal(),
+		config: config, incarnation: rand.Uint64(), roundEnded: workqueue.NewSignal(),
 		peers: map[ids.HostID]*peer{}, claimedPools: map[netip.Prefix]addresspool.Pool{},
-		claims: map[netip.Prefix]claim{}, isRunning: map[netip.Prefix]bool{},
+		claims: map[netip.Prefix]claim{}, isRunning: map[netip.Prefix]bool{}, peerHookTimes: map[netip.Prefix]time.Time{},
 	}
 	reportMethod.Handle(config.Transport, func(context.Context, ids.HostID, struct{}) (report, error) {
 		c.mu.Lock()
@@ -146,7 +148,7 @@ func (c *Claimer) HandOver(ctx context.Context) {
 
 // Run returns when ctx and all hooks have ended.
 func (c *Claimer) Run(ctx context.Context) {
-	defer c.hooks.Wait()
+	defer c.tasks.Wait()
 	for ctx.Err() == nil {
 		roundCtx, cancel := context.WithTimeout(ctx, roundInterval)
 		var fetch sync.WaitGroup
@@ -157,7 +159,7 @@ func (c *Claimer) Run(ctx context.Context) {
 			})
 		}
 		if c.config.RunHook != nil && len(c.pools.Pools) > 0 {
-			c.pollPeers(roundCtx)
+			c.pollPeers(ctx, roundCtx)
 		}
 		c.finishRound(ctx)
 		if fetch.Wait(); fetched.Revision != c.pools.Revision {
@@ -169,46 +171,22 @@ func (c *Claimer) Run(ctx context.Context) {
 	}
 }
 
-// pollPeers also asks those that gossip has given up on, while they answer.
-func (c *Claimer) pollPeers(ctx context.Context) {
-	gateways := membership.ListGateways(c.config.Members)
-	maps.DeleteFunc(c.peers, func(id ids.HostID, listed *peer) bool {
-		return listed.missedRoundCount >= maxMissedRoundCount && !slices.Contains(gateways, id)
-	})
-	for _, id := range gateways {
-		if id != c.config.Transport.GetHost() && c.peers[id] == nil {
-			c.peers[id] = &peer{}
-		}
-	}
-	var polls sync.WaitGroup
-	for id, polled := range c.peers {
-		polls.Go(func() {
-			if latest, err := reportMethod.Call(ctx, c.config.Transport, id, struct{}{}); err == nil {
-				*polled = peer{latest: &latest}
-			} else {
-				polled.missedRoundCount++
-			}
-		})
-	}
-	polls.Wait()
-}
-
 func (c *Claimer) buildReportLocked() *report {
 	local, _ := c.config.Members.GetMember(c.config.Transport.GetHost())
 	canClaim := c.config.RunHook != nil && !c.isStopping
 	return &report{
-		Name: local.Name, Zone: local.Zone, Claims: maps.Clone(c.claims),
-		IsReady: canClaim && c.config.IsForwarding() && c.config.HasReachedMajority(maxContactAge),
+		Name: local.Name, Zone: local.Zone, Claims: maps.Clone(c.claims), ReadyPeers: c.readyPeers, Incarnation: c.incarnation,
+		IsReady: canClaim && c.config.IsForwarding() && c.config.HasReachedMajority(maxContactAge+c.extraContactAge),
 	}
 }
 
 // takeSnapshotLocked also reports whether each peer has answered or is silent.
 func (c *Claimer) takeSnapshotLocked() (s *snapshot, isComplete bool) {
-	s, isComplete = &snapshot{now: time.Now(), pools: c.pools.Pools, local: c.buildReportLocked()}, true
+	s, isComplete = &snapshot{now: time.Now(), pools: c.pools.Pools, local: c.buildReportLocked(), peerHookTimes: c.peerHookTimes}, true
 	s.gateways = []*report{s.local}
 	for _, listed := range c.peers {
 		switch {
-		case listed.missedRoundCount >= maxMissedRoundCount:
+		case listed.isSilent:
 		case listed.latest == nil:
 			isComplete = false
 		default:
@@ -223,6 +201,7 @@ func (c *Claimer) takeSnapshotLocked() (s *snapshot, isComplete bool) {
 		}
 	}
 	if !slices.Equal(readyGateways, c.readyGateways) {
+		c.config.Logger.Info("the ready gateways have changed", "ready", readyGateways, "answering_count", len(s.gateways))
 		c.readyGateways, c.changeTime = readyGateways, s.now
 	}
 	s.changeTime = c.changeTime
@@ -259,7 +238,7 @@ func (c *Claimer) startHooksLocked(ctx context.Context) {
 	for len(c.queue) > 0 && len(c.isRunning) < maxRunningHookCount && ctx.Err() == nil {
 		pool := c.queue[0]
 		c.queue, c.isRunning[pool.Prefix] = c.queue[1:], true
-		c.hooks.Go(func() { c.claimPool(ctx, pool) })
+		c.tasks.Go(func() { c.claimPool(ctx, pool) })
 	}
 }
 

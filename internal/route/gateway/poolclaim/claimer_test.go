@@ -38,20 +38,27 @@ type testRouter struct {
 
 	mu     sync.Mutex
 	routes map[netip.Prefix]string
+	// hookCount counts the successful hooks, and moveCount those that changed a route.
+	hookCount, moveCount int
 }
 
 var initialRoutes = []string{"a1", "a1", "a2", "a2", "b1", "b1", "b1", "b1"}
 
 func runWithGateways(t *testing.T, test func(r *testRouter)) {
+	runWithRoutes(t, 1, initialRoutes, test)
+}
+
+// runWithRoutes starts the gateways that routes names, which must result in those routes.
+func runWithRoutes(t *testing.T, seed uint64, routes []string, test func(r *testRouter)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &testRouter{t: t, network: simnet.New(1), gateways: map[string]*testGateway{}, routes: map[netip.Prefix]string{}}
+		r := &testRouter{t: t, network: simnet.New(seed), gateways: map[string]*testGateway{}, routes: map[netip.Prefix]string{}}
 		defer r.network.Close()
 		for zone, prefix := range map[string]string{"a": "10.200.0.0/24", "b": "10.200.1.0/24"} {
 			added, _ := addresspool.SplitPrefix(netip.MustParsePrefix(prefix), zone)
 			r.pools, _ = r.pools.AddPools(added)
 		}
 		members := membership.NewStatic()
-		for index, name := range []string{"a1", "a2", "b1"} {
+		for index, name := range slices.Compact(slices.Clone(routes)) {
 			r.gateways[name] = r.addGateway(members, ids.HostID(index+1), name)
 		}
 		var runs sync.WaitGroup
@@ -61,7 +68,8 @@ func runWithGateways(t *testing.T, test func(r *testRouter)) {
 		for _, g := range r.gateways {
 			runs.Go(func() { g.Run(ctx) })
 		}
-		r.requireRoutesAfter(time.Second, initialRoutes...)
+		r.requireRoutesAfter(time.Second, routes...)
+		r.takeCounts()
 		test(r)
 	})
 }
@@ -80,6 +88,9 @@ func (r *testRouter) addGateway(members *membership.Static, id ids.HostID, name 
 			}
 			r.mu.Lock()
 			defer r.mu.Unlock()
+			if r.hookCount++; r.routes[pool.Prefix] != name {
+				r.moveCount++
+			}
 			r.routes[pool.Prefix] = name
 			return nil
 		},
@@ -103,6 +114,14 @@ func (r *testRouter) healNetwork() {
 	for _, g := range r.gateways {
 		g.isolationTime.Store(nil)
 	}
+}
+
+// takeCounts returns hookCount and moveCount, and resets them.
+func (r *testRouter) takeCounts() (hookCount, moveCount int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	hookCount, moveCount, r.hookCount, r.moveCount = r.hookCount, r.moveCount, 0, 0
+	return hookCount, moveCount
 }
 
 func (r *testRouter) requireRoutesAfter(delay time.Duration, expected ...string) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog/addresspool"
 )
 
@@ -39,6 +40,10 @@ type report struct {
 	// IsReady is set if the gateway has a hook, forwards packets and is not stopping.
 	IsReady bool                   `cbor:"3,keyasint,omitempty"`
 	Claims  map[netip.Prefix]claim `cbor:"4,keyasint,omitempty"`
+	// ReadyPeers holds the peers that have answered with IsReady in the gateway's latest round.
+	ReadyPeers []ids.HostID `cbor:"5,keyasint,omitempty"`
+	// Incarnation is a random number that changes when the gateway restarts.
+	Incarnation uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 func sortByName(gateways []*report) {
@@ -54,6 +59,8 @@ type snapshot struct {
 	gateways []*report
 	// changeTime is when a gateway last became ready or ceased to be.
 	changeTime time.Time
+	// peerHookTimes holds the latest EndTime that any peer has reported, even one that is silent or has restarted since.
+	peerHookTimes map[netip.Prefix]time.Time
 }
 
 // findServingGateway returns the ready gateway that has routed pool last, or nil.
@@ -89,10 +96,13 @@ func (s *snapshot) selectPreferredGateway(pool addresspool.Pool, zoneIndex, zone
 }
 
 // mayBeMisrouted reports whether the route of pool may have changed since the local gateway set it. A gateway that
-// has come or gone may have run its hook unseen.
-func (s *snapshot) mayBeMisrouted(pool addresspool.Pool) bool {
+// has come or gone may have run its hook unseen. That is unlikely, so it counts only repeatDelay after the change.
+func (s *snapshot) mayBeMisrouted(pool addresspool.Pool, repeatDelay time.Duration) bool {
 	successTime := s.local.Claims[pool.Prefix].SuccessTime
-	return s.now.Sub(successTime) >= refreshInterval || s.changeTime.After(successTime) ||
+	if s.peerHookTimes[pool.Prefix].After(successTime) {
+		repeatDelay = 0
+	}
+	return s.now.Sub(successTime) >= refreshInterval || s.changeTime.After(successTime) && s.now.Sub(s.changeTime) >= repeatDelay ||
 		slices.ContainsFunc(s.gateways, func(gateway *report) bool {
 			return gateway != s.local && gateway.Claims[pool.Prefix].EndTime.After(successTime)
 		})
@@ -107,6 +117,7 @@ func (s *snapshot) listDuePools() addresspool.Set {
 	var unserved, others addresspool.Set
 	for _, pool := range s.pools {
 		serving, target := s.findServingGateway(pool), s.selectPreferredGateway(pool, zoneIndexes[pool.Zone], zonePoolCounts[pool.Zone])
+		repeatDelay := rebalanceDelay * time.Duration(zoneIndexes[pool.Zone]) / time.Duration(zonePoolCounts[pool.Zone])
 		zoneIndexes[pool.Zone]++
 		if serving != nil && s.now.Sub(s.changeTime) < rebalanceDelay {
 			target = serving
@@ -115,7 +126,7 @@ func (s *snapshot) listDuePools() addresspool.Set {
 		case target != s.local, s.local.Claims[pool.Prefix].hasFailedSince(s.now.Add(-retryDelay)):
 		case serving == nil:
 			unserved = append(unserved, pool)
-		case serving != s.local || s.mayBeMisrouted(pool):
+		case serving != s.local || s.mayBeMisrouted(pool, repeatDelay):
 			others = append(others, pool)
 		}
 	}
