@@ -295,6 +295,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An owner without gateways that kept its VMs](hosts/owner-without-gateways.md)
 - [A rebalance recommendation withdrew a scheduled event](hosts/partly-read-notice.md)
 - [A plan that gave the same room to two VMs](hosts/plan-beside-leaving-hosts.md)
+- [Timeouts that follow the round trip](hosts/recovery-from-delay.md)
 - [A released host was reported as down](hosts/release-across-a-postponement.md)
 - [A release that reached the catalog before the host did](hosts/release-before-the-record.md)
 - [A test waited too briefly for a release on busy CPUs](hosts/release-on-busy-cpus.md)

@@ -49,6 +49,7 @@ In a separate test with five hosts, 96 groups and no connections, a replica sent
 about a fifth. The second also limits the wake-ups, because each change of a suspicion restarts the probes and early campaigns of every leaderless replica, and one tick without loss no longer ends the lossy state.
 
 The pause of standby copies has a unit test, but no measurement on a congested link.
+These rules now also apply under [delay](recovery-from-delay.md).
 
 ## Costs
 

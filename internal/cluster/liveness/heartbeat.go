@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	headerSize    = 3
-	heartbeatSize = headerSize + 6*8 + 4
+	heartbeatSize = headerSize + 7*8 + 4
 )
 
 const (
@@ -30,6 +30,8 @@ const (
 	flagLoss
 	// flagSlowReplica says that the receiver's disk replicas delay the sender's writes.
 	flagSlowReplica
+	// flagAcceptsSparse says that the sender's timeouts allow for a heartbeat in every second tick.
+	flagAcceptsSparse
 )
 
 // heartbeat is the only message. It is encoded as formatVersion followed by the fields in order,
@@ -44,6 +46,8 @@ type heartbeat struct {
 	// echoIncarnation and echoTime repeat the latest heartbeat from the receiver.
 	echoIncarnation ids.Incarnation
 	echoTime        time.Duration
+	// echoDelay is the time since that heartbeat arrived.
+	echoDelay time.Duration
 	// timeToDeadline is relative, so that hosts need no synchronized clocks.
 	timeToDeadline time.Duration
 	// leavingVersion counts the sender's SetLeaving calls.
@@ -54,7 +58,7 @@ func (h heartbeat) encode() []byte {
 	data := binary.LittleEndian.AppendUint16(append(make([]byte, 0, heartbeatSize), formatVersion), h.flags)
 	for _, value := range [...]uint64{
 		uint64(h.incarnation), h.sequence, uint64(h.sendTime),
-		uint64(h.echoIncarnation), uint64(h.echoTime), uint64(h.timeToDeadline),
+		uint64(h.echoIncarnation), uint64(h.echoTime), uint64(h.echoDelay), uint64(h.timeToDeadline),
 	} {
 		data = binary.LittleEndian.AppendUint64(data, value)
 	}
@@ -76,8 +80,9 @@ func decodeHeartbeat(data []byte) (heartbeat, error) {
 		sendTime:        time.Duration(getField(2)),
 		echoIncarnation: ids.Incarnation(getField(3)),
 		echoTime:        time.Duration(getField(4)),
-		timeToDeadline:  time.Duration(getField(5)),
-		leavingVersion:  binary.LittleEndian.Uint32(data[headerSize+8*6:]),
+		echoDelay:       time.Duration(getField(5)),
+		timeToDeadline:  time.Duration(getField(6)),
+		leavingVersion:  binary.LittleEndian.Uint32(data[headerSize+8*7:]),
 	}, nil
 }
 

@@ -66,11 +66,11 @@ func (p *peer) recordLifeSign(clock activeClock) bool {
 	return wasSilent && p.getEffectiveSilence(clock) < SuspectTimeout
 }
 
-// getEffectiveSilence ignores the signs of a host that is past its deadline, and may end at any moment.
+// getEffectiveSilence ignores the signs and the allowance of a host that is past its deadline, and may end at any moment.
 func (p *peerContact) getEffectiveSilence(clock activeClock) time.Duration {
 	silence := clock.elapsed - p.lastContact
 	if !p.status.Deadline.IsZero() && clock.lastReading.After(p.status.Deadline) {
 		return silence
 	}
-	return min(silence, max(clock.elapsed-p.lifeSignTime, silence-MaxLifeExtension))
+	return max(min(silence, max(clock.elapsed-p.lifeSignTime, silence-MaxLifeExtension))-p.allowance, 0)
 }

@@ -9,6 +9,9 @@
 // A host that is itself slow sees its peers as late. The monitor therefore also keeps a score of the local host's
 // slowness, and distinguishes a silent host from one that shows signs of life without timely contact.
 //
+// The round trips of the heartbeats give transport.Congestion. While those with many peers are long, an allowance extends each
+// timeout for a silence, so that a late peer does not become suspect.
+//
 // A status only triggers work. Safety never depends on it.
 package liveness
 
@@ -46,6 +49,7 @@ type Status struct {
 	// Silence is the time since the last round trip or the start of the watch.
 	Silence time.Duration
 	// EffectiveSilence is the time since the latest sign of life, but at least Silence less MaxLifeExtension.
+	// It excludes the allowance for long round trips.
 	EffectiveSilence time.Duration
 	// HasContact is true if Silence counts from a round trip.
 	HasContact bool
@@ -67,6 +71,7 @@ type Status struct {
 // of the activeClock.
 type peer struct {
 	peerContact
+	pathTiming
 	watchCount        int
 	remoteWatchExpiry time.Duration
 	latest            heartbeat
@@ -118,6 +123,7 @@ type Monitor struct {
 	delayTimer func(time.Duration) time.Duration
 	nextTick   time.Time
 	slowness   slowness
+	delay      delayEstimate
 	// closed is true before Start and after Close.
 	closed      bool
 	isSuspended bool
@@ -212,11 +218,11 @@ func (m *Monitor) Watch(host ids.HostID) (release func()) {
 }
 
 // ProbeHost asks a watched host for an immediate heartbeat. Without it, the end of an outage shows only at
-// the next tick.
+// the next tick. It does nothing while the round trips with host are long.
 func (m *Monitor) ProbeHost(host ids.HostID) {
 	var pending effects
 	m.mu.Lock()
-	if p := m.peers[host]; p != nil {
+	if p := m.peers[host]; p != nil && p.estimate.excessFactor == 0 {
 		m.advanceClockLocked()
 		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
 	}
@@ -281,7 +287,7 @@ func (m *Monitor) SetLeaving(leaving bool, deadline time.Time) {
 func (m *Monitor) ensurePeerLocked(host ids.HostID) *peer {
 	p := m.peers[host]
 	if p == nil {
-		p = &peer{sequence: m.sequence}
+		p = &peer{sequence: m.sequence, peerContact: peerContact{allowance: m.delay.getAllowance()}}
 		m.peers[host] = p
 	}
 	return p
@@ -295,14 +301,14 @@ func (m *Monitor) handleTimer() {
 	isTick := !m.clock.lastReading.Before(m.nextTick)
 	if isTick {
 		m.judgeTickLocked(&pending, m.clock.lastReading.Sub(m.nextTick))
-		defer m.transport.SetLossy(m.slowness.isLossy())
 		// The offset prevents a second tick if the wall clock is slightly behind the timer.
 		m.nextTick = workqueue.GetNextTick(m.clock.lastReading.Add(time.Millisecond))
 		pending.heartbeats = make([]outgoingHeartbeat, 0, len(m.peers))
 	}
+	congestion := m.estimateCongestionLocked()
 	delay := m.nextTick.Sub(m.clock.lastReading)
 	for host, p := range m.peers {
-		if p.watchCount == 0 && now >= p.remoteWatchExpiry {
+		if p.watchCount == 0 && now >= p.remoteWatchExpiry+p.allowance {
 			delete(m.peers, host)
 			continue
 		}
@@ -313,18 +319,19 @@ func (m *Monitor) handleTimer() {
 			}
 			m.checkAcknowledgmentsLocked(host, p)
 			m.publishPeerLocked(host, p)
-			silence := now - p.lastContact
+			silence := now - p.allowance - p.lastContact
 			if !p.status.Suspect {
 				delay = min(delay, SuspectTimeout-silence)
 			} else if !p.status.Failed {
 				delay = min(delay, FailureTimeout-silence)
 			}
-			if silence > maxEchoAge {
+			// Neither a reply nor another route would shorten a queue.
+			if now-p.lastContact > maxEchoAge+max(p.allowance, p.estimate.getAllowance()) {
 				flags = flagReplyRequested
 				pending.late = append(pending.late, host)
 			}
 		}
-		if isTick {
+		if isTick && !p.skipTick(m.delay) {
 			m.queueHeartbeatLocked(&pending, host, p, flags)
 		}
 	}
@@ -332,6 +339,7 @@ func (m *Monitor) handleTimer() {
 		m.timer.Reset(m.delayTimer(delay))
 	}
 	m.mu.Unlock()
+	m.transport.SetCongestion(congestion)
 	m.applyEffects(pending)
 }
 
@@ -362,7 +370,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	if isNewIncarnation {
 		// The order of two incarnations is only a guess from their arrival, so the guess is
 		// revised when the supposedly newer one is silent.
-		if received.incarnation == p.previousIncarnation && now-p.lastContact < SuspectTimeout {
+		if received.incarnation == p.previousIncarnation && now-p.lastContact < SuspectTimeout+p.allowance {
 			return
 		}
 		p.previousIncarnation = p.latest.incarnation
@@ -388,6 +396,9 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	if !isNewIncarnation {
 		p.path.recordHeartbeat(received, p.latest, now)
 	}
+	if isEcho {
+		p.recordEcho(received, now)
+	}
 	if received.flags&flagSlowReplica != 0 {
 		m.slowness.slowReplicaExpiry = now + FailureTimeout
 	}
@@ -396,7 +407,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 		p.remoteWatchExpiry = now + remoteWatchTimeout
 	}
 	if contactTime := min(now, received.echoTime+maxEchoAge); isEcho && contactTime >= p.lastContact {
-		if !p.hasContact || now-p.lastContact >= SuspectTimeout {
+		if !p.hasContact || now-p.lastContact >= SuspectTimeout+p.allowance {
 			p.hasContact, p.contactStart = true, now
 		}
 		p.lastContact = contactTime
@@ -415,8 +426,8 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 // updateTimeouts recomputes Suspect and Failed and reports whether either changed.
 func (p *peer) updateTimeouts(now time.Duration) bool {
 	previousStatus := p.status
-	p.status.Suspect = now-p.lastContact >= SuspectTimeout
-	p.status.Failed = now-p.lastContact >= FailureTimeout
+	p.status.Suspect = now-p.lastContact >= SuspectTimeout+p.allowance
+	p.status.Failed = now-p.lastContact >= FailureTimeout+p.allowance
 	return p.status != previousStatus
 }
 
@@ -434,6 +445,7 @@ func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer,
 		echoIncarnation: p.latest.incarnation,
 		echoTime:        p.latest.sendTime,
 		leavingVersion:  m.leavingVersion,
+		echoDelay:       m.clock.elapsed - p.latestTime,
 	}
 	if p.watchCount > 0 {
 		h.flags |= flagWatching
@@ -443,6 +455,9 @@ func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer,
 	}
 	if m.local.HasDrainTimeout {
 		h.flags |= flagDrainTimeout
+	}
+	if m.delay.acceptsSparseHeartbeats() {
+		h.flags |= flagAcceptsSparse
 	}
 	if m.isMigrating {
 		h.flags |= flagMigrating

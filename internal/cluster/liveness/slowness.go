@@ -146,14 +146,7 @@ func (m *Monitor) takeSlownessFlagsLocked(p *peer) uint16 {
 func (m *Monitor) GetTimeoutFactor() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.slowness.getTimeoutFactor(m.samplePathsLocked())
-}
-
-// IsLossy reports whether the local host has lost heartbeats with most of its peers for some seconds.
-func (m *Monitor) IsLossy() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.slowness.isLossy()
+	return max(m.slowness.getTimeoutFactor(m.samplePathsLocked()), m.delay.getFactor())
 }
 
 // IsSilent reports whether the watched host has been suspect for longer than the local host's own slowness explains. It can

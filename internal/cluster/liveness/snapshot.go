@@ -31,6 +31,8 @@ type peerContact struct {
 	hasContact bool
 	// lifeSignTime is when the peer last showed, while it was suspect, that its agent runs. It may be zero.
 	lifeSignTime time.Duration
+	// allowance is the silence that long round trips excuse. It extends every timeout.
+	allowance time.Duration
 }
 
 // publishLocalLocked must follow each change of m.local, m.clock and m.closed.

@@ -32,7 +32,7 @@ func (m *Monitor) GetWitnessedSilence(host ids.HostID, witnesses []ids.HostID) t
 	for index, witness := range witnesses {
 		if witness == m.host {
 			contacts[index] = silence
-		} else if p := m.peers[witness]; p != nil && p.hasContact && m.clock.elapsed-p.lastContact < SuspectTimeout {
+		} else if p := m.peers[witness]; p != nil && p.hasContact && m.clock.elapsed-p.lastContact < SuspectTimeout+p.allowance {
 			contacts[index] = m.clock.elapsed - p.contactStart
 		}
 	}

@@ -35,13 +35,18 @@ func newRequestBudgets() requestBudgets {
 	}
 }
 
+// trySpendOptional admits no further call while the answers of most hosts are late, because its answer would be late too.
+func (n *Node) trySpendOptional(budget retry.Budget) bool {
+	return !n.config.Transport.GetCongestion().IsDelayed() && budget.TrySpend()
+}
+
 // locateGroup waits for a slot, and calls Config.Locate. It returns nil if ctx ends first.
 func (n *Node) locateGroup(ctx context.Context, group ids.GroupID) []ids.HostID {
 	if n.budgets.lookupSlots.Acquire(ctx, 1) != nil {
 		return nil
 	}
 	defer n.budgets.lookupSlots.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.scaleTimeout(attemptTimeout))
 	defer cancel()
 	return n.config.Locate(ctx, group)
 }

@@ -70,7 +70,7 @@ func TestRequestsFindTheNextLeaderBeyondTheBudget(t *testing.T) {
 
 func TestHostThatLosesPacketsTicksManyGroupsLessOften(t *testing.T) {
 	t.Parallel()
-	const groupCount, lossSeconds = 2 * maxLossyAwakeCount, 4
+	const groupCount, lossSeconds = 2 * maxUnthrottledReplicaCount, 4
 	runCluster(t, 5, 1, func(c *testCluster) {
 		voters := listIndexes(5)
 		forEachGroup := func(timeout time.Duration, call func(context.Context, ids.VMID) error) {

@@ -137,7 +137,7 @@ func (n *Node) routeRequest(ctx context.Context, request groupRequest) (response
 func (r *router) findResponse(ctx context.Context) (response, error) {
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
-	defer time.AfterFunc(hedgeDelay, func() { r.relayUntilAnswered(ctx) }).Stop()
+	defer time.AfterFunc(r.node.scaleTimeout(hedgeDelay), func() { r.relayUntilAnswered(ctx) }).Stop()
 	route := r.node.hints.getRelay(r.request.Group)
 	if time.Since(route.answerTime) < relayValidity {
 		defer time.AfterFunc(knownRelayDelay, func() { r.callRelay(ctx, route) }).Stop()
@@ -199,13 +199,13 @@ func (r *router) startAttempt(ctx context.Context) time.Duration {
 			best = c
 		}
 	}
-	if best == nil || best.attemptCount > 0 && best.host != r.leaderHint || now.Sub(r.startTime) > locateInterval {
+	if best == nil || best.attemptCount > 0 && best.host != r.leaderHint || now.Sub(r.startTime) > r.node.scaleTimeout(locateInterval) {
 		r.startLocate(ctx)
 	}
 	if best == nil {
 		return delay
 	}
-	if r.isHedge(best, pendingHosts) && !r.node.budgets.hedges.TrySpend() {
+	if r.isHedge(best, pendingHosts) && !r.node.trySpendOptional(r.node.budgets.hedges) {
 		return retry.AddJitter(2 * hedgeDelay)
 	}
 	request := r.request
@@ -215,7 +215,7 @@ func (r *router) startAttempt(ctx context.Context) time.Duration {
 	if best.host == r.leaderHint {
 		r.leaderHint = 0
 	}
-	r.latest, r.hedgeTime = best, now.Add(hedgeDelay)
+	r.latest, r.hedgeTime = best, now.Add(r.node.scaleTimeout(hedgeDelay))
 	go func() {
 		result := attemptResult{candidate: best}
 		result.response, result.err = r.node.callHost(ctx, best.host, request)
@@ -249,7 +249,7 @@ func (r *router) getCost(c *candidate) int {
 // callHost first obtains any fences that host has and this one lacks, because one of them may end the
 // generation for which this host is acting.
 func (n *Node) callHost(ctx context.Context, host ids.HostID, request groupRequest) (response, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.scaleTimeout(attemptTimeout))
 	defer cancel()
 	request.KnownFences = new(n.fences.getKnowledge(host))
 	result, err := n.sendRequest(ctx, host, request)
@@ -277,11 +277,11 @@ func (n *Node) sendRequest(ctx context.Context, host ids.HostID, request groupRe
 }
 
 func (r *router) startLocate(ctx context.Context) {
-	if r.node.config.Locate == nil || r.isLocating || time.Since(r.locateTime) < locateInterval {
+	if r.node.config.Locate == nil || r.isLocating || time.Since(r.locateTime) < r.node.scaleTimeout(locateInterval) {
 		return
 	}
 	r.locateTime = time.Now()
-	if r.isLookupOptional() && !r.node.budgets.optionalLookups.TrySpend() {
+	if r.isLookupOptional() && !r.node.trySpendOptional(r.node.budgets.optionalLookups) {
 		return
 	}
 	r.isLocating = true
@@ -297,7 +297,7 @@ func (r *router) recordResult(result attemptResult) {
 	c, answer := result.candidate, result.response
 	c.isPending, c.isUnaware = false, result.err == nil && len(answer.Members) == 0
 	c.hasFailed = result.err != nil
-	c.retryTime = time.Now().Add(retryBackoff.DrawDelay(c.attemptCount))
+	c.retryTime = time.Now().Add(r.node.scaleTimeout(retryBackoff.DrawDelay(c.attemptCount)))
 	if c == r.latest {
 		r.hedgeTime = time.Time{}
 	}

@@ -152,7 +152,7 @@ func callWithRetries[Request, Response any](ctx context.Context, n *Node, method
 	host ids.HostID, request Request,
 ) (Response, error) {
 	for failureCount := 1; ; failureCount++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, n.scaleTimeout(attemptTimeout))
 		result, err := method.Call(attemptCtx, n.config.Transport, host, request)
 		cancel()
 		if err == nil || errors.Is(err, ErrGroupNotFound) || errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrFenced) {

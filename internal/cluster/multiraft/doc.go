@@ -79,6 +79,9 @@
 // A host that cannot reach a leader sends its requests through another member, which adds about 0.5 s to the first and 20 ms to
 // each later one. Hosts that restart together need 1 to 2 s longer for their verification.
 //
+// Ticks and request timeouts follow transport.Congestion, so elections outlast the round trip. While most round trips are long, a
+// request gets no hedge, no relay and no optional lookup.
+//
 // # Formats
 //
 // The keys of the store are listed in store.go and the messages in message.go.

@@ -25,6 +25,9 @@ const (
 )
 
 func (r *replica) handleTick() {
+	if !r.admitTick() {
+		return
+	}
 	r.awakeTicks++
 	if r.processReady(); r.removed {
 		return

@@ -177,7 +177,7 @@ func (r *replica) wakeSiblings() {
 func (r *replica) transferLeadershipIfNeeded() {
 	l := r.leadership
 	if !l.transferStart.IsZero() {
-		if time.Since(l.transferStart) >= transferTimeout {
+		if time.Since(l.transferStart) >= r.node.scaleTimeout(transferTimeout) {
 			r.raw.TransferLeader(r.id) // Aborts the transfer.
 			l.transferStart, l.transferFailures[l.transferee] = time.Time{}, time.Now()
 			r.wakeReplica()

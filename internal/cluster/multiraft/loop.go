@@ -17,11 +17,6 @@ const (
 	// tickInterval is also the heartbeat interval of a group that is awake.
 	tickInterval  = 100 * time.Millisecond
 	electionTicks = 10
-	// A host is throttled while it loses packets and has more than maxLossyAwakeCount awake replicas, whose heartbeats and
-	// campaigns may cause the loss. Its tick interval stays well below the election timeout of the other hosts.
-	maxLossyAwakeCount    = 48
-	throttledTickInterval = 4 * tickInterval
-	throttledWakeCost     = 32
 	// auditInterval is the period at which quiesced followers probe their leaders. It bounds the
 	// lifetime of a removed replica that missed every notification.
 	auditInterval = 10 * time.Minute
@@ -127,24 +122,6 @@ func (n *Node) runLoop() {
 			}
 		}
 	}
-}
-
-func (n *Node) isThrottled() bool {
-	return len(n.awake) > maxLossyAwakeCount && n.config.Liveness.IsLossy()
-}
-
-func (n *Node) getTickInterval() time.Duration {
-	if n.isThrottled() {
-		return throttledTickInterval
-	}
-	return tickInterval
-}
-
-func (n *Node) tryAdmitWake() bool {
-	if n.isThrottled() {
-		return n.wakeLimiter.AllowN(time.Now(), throttledWakeCost)
-	}
-	return n.wakeLimiter.Allow()
 }
 
 func (n *Node) getAuditInterval() time.Duration {

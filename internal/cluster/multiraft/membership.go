@@ -60,7 +60,7 @@ func (r *replica) processSetMembers(q *request) bool {
 		target.callTime = q.callTime
 	}
 	q.adoptedTerm, target.sender = r.leadership.term, q.sender
-	target.expiryTime = now.Add(targetTimeout)
+	target.expiryTime = now.Add(r.node.scaleTimeout(targetTimeout))
 	if !r.isTargetReached() {
 		return false
 	}
@@ -192,7 +192,7 @@ func (r *replica) confirmWritableQuorum(next configuration) bool {
 			return false
 		}
 		// The first acknowledgements of a slow barrier are outdated. More than one repetition would starve slow volumes.
-		if barrier.isRepeated || time.Since(barrier.proposalTime) < liveness.SuspectTimeout+3*r.node.getWriteLatency() {
+		if barrier.isRepeated || time.Since(barrier.proposalTime) < r.node.scaleTimeout(liveness.SuspectTimeout)+3*r.node.getWriteLatency() {
 			return true
 		}
 	}

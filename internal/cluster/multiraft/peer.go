@@ -112,6 +112,7 @@ func (n *Node) handleLivenessChange(host ids.HostID) {
 		return
 	}
 	previous := p.status
+	status.Suspect = status.Suspect && !n.defersSuspicion(previous, status)
 	p.status = status
 	// The first incarnation counts as a change, because the host may have restarted before it was heard.
 	if previous.Suspect == status.Suspect && hasSameRole(hoststate.FromHeartbeats(previous)) && previous.Incarnation == status.Incarnation {

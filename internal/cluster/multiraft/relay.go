@@ -37,8 +37,8 @@ type relayRoute struct {
 // probe, and so gets no second copy of the request.
 func (r *router) relayUntilAnswered(ctx context.Context) {
 	n := r.node
-	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = retry.AddJitter(relayInterval) {
-		if !n.budgets.relaySearches.TrySpend() {
+	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = retry.AddJitter(n.scaleTimeout(relayInterval)) {
+		if !n.trySpendOptional(n.budgets.relaySearches) {
 			continue
 		}
 		hosts := slices.DeleteFunc(n.GetHints(r.request.Group), func(host ids.HostID) bool { return host == n.host })
@@ -70,9 +70,9 @@ func (r *router) callRelay(ctx context.Context, route relayRoute) bool {
 
 // listUnreachableHosts does not use liveness, whose datagrams can pass where connections do not.
 func (n *Node) listUnreachableHosts(ctx context.Context, hosts []ids.HostID) []ids.HostID {
-	ctx, cancel := context.WithTimeout(ctx, pathProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.scaleTimeout(pathProbeTimeout))
 	defer cancel()
-	validityStart := time.Now().Add(-pathProbeValidity)
+	validityStart := time.Now().Add(-n.scaleTimeout(pathProbeValidity))
 	hasAnswered := func(host ids.HostID) bool {
 		answerTime, found := n.probeAnswerTimes.Load(host)
 		return found && answerTime.(time.Time).After(validityStart)

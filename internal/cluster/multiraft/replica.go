@@ -41,6 +41,8 @@ type replica struct {
 	wakeQueued bool
 	// awakeTicks counts the ticks since the last request or wake-up.
 	awakeTicks int
+	// tickCredit is the sum of the local delay factors since the latest tick that admitTick has admitted.
+	tickCredit int
 	// campaignTicks is the number of ticks until the next early campaign, or 0 if none is scheduled.
 	campaignTicks, campaignCount int
 	electionWait                 electionWait

@@ -189,7 +189,7 @@ func (r *replica) processRequest(q *request) bool {
 	}
 	isProposed := q.isProposal() && q.term != 0
 	leaderHost := r.getLeaderHost()
-	isExpired := time.Since(q.arrivalTime) >= holdTimeout && (!isProposed || !r.isLeader())
+	isExpired := time.Since(q.arrivalTime) >= r.node.scaleTimeout(holdTimeout) && (!isProposed || !r.isLeader())
 	isMisdirected := !isProposed && !r.isLeader() && leaderHost != 0 && !slices.Contains(q.PendingHosts, leaderHost)
 	if isExpired || isMisdirected {
 		q.respond(r.node.createRedirection(r.group))

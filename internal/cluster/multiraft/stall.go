@@ -44,7 +44,7 @@ func (r *replica) detectStalls(selected map[uint64]bool, absentHosts []ids.HostI
 	lagging := slices.Concat(absentHosts, r.storage.Config.listHosts(func(m member) bool { return m.isLearner() && selected[m.ID] && !isCurrent(m) }))
 	maps.DeleteFunc(l.lagStartTimes, func(host ids.HostID, _ time.Time) bool { return !slices.Contains(lagging, host) })
 	// The local writes stand for those of a fleet whose storage is slow everywhere.
-	timeout := minCatchUpTimeout + 3*r.node.getWriteLatency() + time.Duration(r.storage.snapshotBytes)*time.Second/minSnapshotBytesPerSecond
+	timeout := r.node.scaleTimeout(minCatchUpTimeout) + 3*r.node.getWriteLatency() + time.Duration(r.storage.snapshotBytes)*time.Second/minSnapshotBytesPerSecond
 	l.hasStalledHost = false
 	for _, host := range lagging {
 		if startTime, found := l.lagStartTimes[host]; !found {

@@ -164,7 +164,7 @@ func (m *Monitor) advancePeersLocked(needsWitnesses bool) {
 	m.replaceWitnessesLocked()
 	m.judgeWitnessesLocked()
 	// These faults are on the local side of all paths.
-	if m.symptoms[KindLargePacketsLost] != nil || m.symptoms[KindPeersUnreachable] != nil || m.Liveness.IsLossy() {
+	if m.symptoms[KindLargePacketsLost] != nil || m.symptoms[KindPeersUnreachable] != nil || m.Transport.GetCongestion().IsCongested() {
 		unreachable = nil
 	}
 	m.symptoms[KindPeerUnreachable] = m.describeUnreachable(unreachable)
@@ -192,6 +192,10 @@ func (m *Monitor) listDuePeersLocked(needsWitnesses bool) (due []ids.HostID) {
 }
 
 func (m *Monitor) advancePathLocked(peer ids.HostID, path *peerPath) {
+	// A round trip that outlasts a round explains the stall, and no probe would return in time.
+	if m.Transport.GetCongestion().IsPeerDelayed(peer) {
+		return
+	}
 	send := func(payload []byte) { m.Transport.SendPathProbe(peer, payload) }
 	if path.hasExchanged {
 		if path.startRound(); m.tickCount%limitedProbeTickCount == 0 {

@@ -20,6 +20,10 @@ const maxOrphanResolutionCount = 2
 // that have no contact with their group, as on a host that was down while the group moved away or was
 // destroyed, and disk and address groups that missed the purge of their VM.
 func (r *Reconciler) resolveOrphans(ctx context.Context) {
+	// Long round trips leave replicas without a leader too, and the lookups would add to their cause.
+	if r.Transport.GetCongestion().IsDelayed() {
+		return
+	}
 	orphans := map[ids.VMID]bool{}
 	for _, info := range r.Groups.ListLocalGroups() {
 		if info.Group.Kind != ids.KindCatalog {

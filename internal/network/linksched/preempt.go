@@ -37,16 +37,16 @@ func (s *Scheduler) addPreemption(peer ids.HostID, delta int) {
 	}
 }
 
-// SetLossy suspends ClassStandby while the host loses packets with most of its peers. The estimator needs replies to
-// its probes, and so misses heavy loss. Waiting flows resume within floorInterval.
-func (s *Scheduler) SetLossy(isLossy bool) {
+// SetCongested suspends ClassStandby while the host has loss or delay with most of its peers. The estimator needs timely
+// replies to its probes, and so misses both. Waiting flows resume within floorInterval.
+func (s *Scheduler) SetCongested(isCongested bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.isLossy = isLossy
+	s.isCongested = isCongested
 }
 
 func (f *Flow) isSuspendedLocked() bool {
-	if f.scheduler.isLossy && f.priority.class == ClassStandby {
+	if f.scheduler.isCongested && f.priority.class == ClassStandby {
 		return true
 	}
 	preemptionCounts := f.scheduler.preemptionCounts

@@ -56,16 +56,16 @@ func TestLossSuspendsOnlyStandbyCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := New(testRate)
 		defer scheduler.Close()
-		for _, isLossy := range []bool{true, false} {
-			scheduler.SetLossy(isLossy)
+		for _, isCongested := range []bool{true, false} {
+			scheduler.SetCongested(isCongested)
 			for _, direction := range []Direction{Egress, Ingress} {
 				for _, class := range []Class{ClassMigration, ClassRepair, ClassStandby} {
 					ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 					grantCount := 0
 					saturateFlow(ctx, scheduler.NewFlow(direction, 1, class), func(int) { grantCount++ })
 					cancel()
-					if isSuspended := grantCount <= int(time.Second/floorInterval); isSuspended != (isLossy && class == ClassStandby) {
-						t.Errorf("with isLossy %v, class %v got %d grants in direction %d in one second", isLossy, class, grantCount, direction)
+					if isSuspended := grantCount <= int(time.Second/floorInterval); isSuspended != (isCongested && class == ClassStandby) {
+						t.Errorf("with isCongested %v, class %v got %d grants in direction %d in one second", isCongested, class, grantCount, direction)
 					}
 				}
 			}

@@ -49,7 +49,7 @@ type Scheduler struct {
 	peakRates slidingwindow.Peak
 	// preemptionCounts counts the calls of PreemptForPeer that are in effect.
 	preemptionCounts map[ids.HostID]int
-	isLossy          bool
+	isCongested      bool
 }
 
 // New returns a scheduler for a link of at most the given rate. Zero disables pacing.

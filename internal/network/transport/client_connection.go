@@ -212,7 +212,7 @@ func (c *clientConnection) writeRequests(conn frameConn) error {
 			clear(frames)
 		}
 		if timeout = idleTimeout; c.hasPendingCalls() {
-			timeout = pingInterval
+			timeout = c.transport.scalePeerTimeout(c.key.peer, pingInterval)
 		}
 	}
 }

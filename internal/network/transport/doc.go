@@ -14,6 +14,11 @@
 // A connection fails when the peer's kernel stops acknowledging data (see SystemNetwork). A frozen
 // process does not fail its connections; callers need a context deadline for that.
 //
+// # Congestion
+//
+// Every timeout for a dial, an acknowledgment, a retransmission or a probe is multiplied by Congestion.DelayFactor. A timeout
+// below the round trip would replace each late packet by several new ones.
+//
 // # Relays
 //
 // With EnableRelays, a late heartbeat or a slow dial starts rounds of probes to the peer: directly, and through a few

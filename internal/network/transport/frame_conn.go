@@ -4,6 +4,7 @@ import (
 	"bufio"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/network/linksched"
 	"evac/internal/network/record"
 )
@@ -16,13 +17,13 @@ func (t *Transport) newFrameConn(conn *secureConn, peer ids.HostID, class linksc
 	}
 	scheduler := t.config.Scheduler
 	conn.socket.onRead = func(wireBytes int) { scheduler.RecordReceived(class, wireBytes) }
-	return &countedConn{secureConn: conn, scheduler: scheduler, peer: peer, class: class}
+	return &countedConn{secureConn: conn, transport: t, peer: peer, class: class}
 }
 
 // countedConn reports its traffic to the scheduler and is never delayed by it.
 type countedConn struct {
 	*secureConn
-	scheduler *linksched.Scheduler
+	transport *Transport
 	peer      ids.HostID
 	class     linksched.Class
 }
@@ -32,8 +33,14 @@ func (c *countedConn) writeFrames(frames ...frame) error {
 	for _, f := range frames {
 		byteCount += f.getSize()
 	}
-	c.scheduler.RecordSent(c.class, c.peer, linksched.EstimateWireBytes(byteCount))
-	return c.secureConn.writeFrames(frames...)
+	c.transport.config.Scheduler.RecordSent(c.class, c.peer, linksched.EstimateWireBytes(byteCount))
+	if err := c.secureConn.writeFrames(frames...); err != nil {
+		return err
+	}
+	if pause := c.transport.getWritePause(c.peer); pause > 0 && c.class == linksched.ClassControl {
+		return workqueue.Sleep(c.transport.ctx, pause)
+	}
+	return nil
 }
 
 // pacedConn nests frames in a Stream, which paces both directions.

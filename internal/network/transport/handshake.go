@@ -41,7 +41,7 @@ func (t *Transport) dialPeer(ctx context.Context, to, relay ids.HostID, hello fr
 	config := t.config.Authority.GetDialerTLSConfig(t.config.Host, to)
 	config.NextProtos = ListProtocols(t.config.Versions.GetSupportedRange())
 	conn, handshake := newSecureConn(socket, config, record.Client)
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, handshakeTimeout))
 	defer cancel()
 	if err = handshake.HandshakeContext(ctx); err == nil {
 		err = conn.switchToRecords(handshake)
@@ -70,10 +70,14 @@ func (t *Transport) dialSocket(ctx context.Context, to ids.HostID) (net.Conn, er
 	if !ok {
 		return nil, errors.New("its address is unknown")
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, connectTimeout))
 	defer cancel()
-	defer time.AfterFunc(dialSearchDelay, func() { t.SearchRoute(to) }).Stop()
-	return t.dialAddress(ctx, to, address)
+	defer time.AfterFunc(t.scalePeerTimeout(to, dialSearchDelay), func() { t.SearchRoute(to) }).Stop()
+	socket, err := t.dialAddress(ctx, to, address)
+	if err == nil {
+		t.scaleSocketTimeouts(socket, to)
+	}
+	return socket, err
 }
 
 // describeError wraps only sentinel. If it wrapped cause, an internal timeout or io.EOF would be
@@ -98,6 +102,7 @@ func (t *Transport) acceptConnections() {
 			socket.Close()
 			continue
 		}
+		t.scaleSocketTimeouts(socket, 0)
 		t.goroutines.Go(func() { t.serveSocket(socket, pendingHandshakes.release) })
 	}
 }
@@ -129,7 +134,7 @@ func (t *Transport) waitAfterSocketError(operation string, err error) bool {
 // authenticatePeer returns the peer and its first frame. It serves a join request by itself and
 // then returns host zero.
 func (t *Transport) authenticatePeer(conn *secureConn, handshake *record.Handshake) (ids.HostID, frame, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(t.ctx, t.ScaleTimeout(handshakeTimeout))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if err := handshake.Handshake(); err != nil {
@@ -171,6 +176,7 @@ func (t *Transport) servePeer(conn *secureConn, from ids.HostID, hello frame) er
 		address = netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), address.Port())
 	}
 	t.learnAddress(from, address)
+	t.scaleSocketTimeouts(conn.socket.Conn, from)
 	switch hello.kind {
 	case frameHello:
 		return t.serveCalls(t.newFrameConn(conn, from, class), from)

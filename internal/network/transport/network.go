@@ -18,7 +18,10 @@ const (
 	callAckTimeout   = 2 * time.Second
 	streamAckTimeout = 4 * time.Second
 	minRetryCount    = 2
-	ackCheckInterval = 250 * time.Millisecond
+	// maxRetransmissionTimeout limits the backoff, so that a connection resumes soon after a partition. Below the round
+	// trip, it would repeat each segment that only waits in a queue.
+	maxRetransmissionTimeout = time.Second
+	ackCheckInterval         = 250 * time.Millisecond
 	// TCP keepalive detects a dead peer on a connection that only receives.
 	callKeepAliveIdle   = 10 * time.Second
 	streamKeepAliveIdle = time.Second
@@ -91,13 +94,37 @@ type systemConn struct {
 	ackTimeout   atomic.Int64 // a time.Duration
 	isMonitoring atomic.Bool  // a timer will call checkAcknowledgments
 	hasTimedOut  atomic.Bool
+	timeoutScale atomic.Pointer[func(time.Duration) time.Duration]
+	// retransmissionLimit is the socket's current maxRetransmissionTimeout, a time.Duration.
+	retransmissionLimit atomic.Int64
 }
 
 func newSystemConn(conn *net.TCPConn) *systemConn {
 	c := &systemConn{TCPConn: conn, writeData: newSocketWriter(conn)}
 	c.setTimeouts(callAckTimeout, callKeepAliveIdle)
 	tuneSocket(conn)
+	c.SetTimeoutScale(func(timeout time.Duration) time.Duration { return timeout })
 	return c
+}
+
+// SetTimeoutScale implements TimeoutScaler.
+func (c *systemConn) SetTimeoutScale(scaleTimeout func(time.Duration) time.Duration) {
+	c.timeoutScale.Store(&scaleTimeout)
+	c.updateRetransmissionLimit()
+}
+
+func (c *systemConn) scaleTimeout(timeout time.Duration) time.Duration {
+	return (*c.timeoutScale.Load())(timeout)
+}
+
+func (c *systemConn) updateRetransmissionLimit() {
+	if limit := c.scaleTimeout(maxRetransmissionTimeout); c.retransmissionLimit.Swap(int64(limit)) != int64(limit) {
+		limitRetransmissionTimeout(c.TCPConn, limit)
+	}
+}
+
+func (c *systemConn) getAckTimeout() time.Duration {
+	return c.scaleTimeout(time.Duration(c.ackTimeout.Load()))
 }
 
 func (c *systemConn) useStreamTimeouts() { c.setTimeouts(streamAckTimeout, streamKeepAliveIdle) }
@@ -123,7 +150,7 @@ func (c *systemConn) Write(data []byte) (int, error) {
 
 func (c *systemConn) explainError(err error) error {
 	if errors.Is(err, net.ErrClosed) && c.hasTimedOut.Load() {
-		return fmt.Errorf("%s acknowledged no data for %s", c.RemoteAddr(), time.Duration(c.ackTimeout.Load()))
+		return fmt.Errorf("%s acknowledged no data for %s", c.RemoteAddr(), c.getAckTimeout())
 	}
 	return err
 }
@@ -143,6 +170,7 @@ func (c *systemConn) startMonitoring() {
 
 // checkAcknowledgments repeats while data is pending, which it has been since busyTime.
 func (c *systemConn) checkAcknowledgments(busyTime time.Time) {
+	c.updateRetransmissionLimit()
 	state := getAckState(c.TCPConn)
 	switch {
 	case !state.hasPendingData:
@@ -150,7 +178,7 @@ func (c *systemConn) checkAcknowledgments(busyTime time.Time) {
 		if getAckState(c.TCPConn).hasPendingData {
 			c.startMonitoring()
 		}
-	case state.retryCount >= minRetryCount && min(state.silence, time.Since(busyTime)) >= time.Duration(c.ackTimeout.Load()):
+	case state.retryCount >= minRetryCount && min(state.silence, time.Since(busyTime)) >= c.getAckTimeout():
 		c.hasTimedOut.Store(true)
 		_ = c.SetLinger(0) // discards the pending data
 		c.Close()

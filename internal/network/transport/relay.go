@@ -45,7 +45,7 @@ func (t *Transport) sendRouteProbes(peer ids.HostID, relays []ids.HostID) {
 // dialThroughRelay returns a socket whose bytes relay copies from and to a socket of the host to. The caller's TLS
 // handshake with that host follows, so the relay can neither read nor change anything.
 func (t *Transport) dialThroughRelay(ctx context.Context, relay, to ids.HostID, class linksched.Class) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout+handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, connectTimeout+handshakeTimeout))
 	defer cancel()
 	conn, err := t.dialPeer(ctx, relay, 0, frame{kind: frameOpenRelay, value: uint64(class), name: string(appendHostID(nil, to))})
 	if err != nil {

@@ -29,10 +29,11 @@ const (
 	// relay. The bursts cover a zone's share of 200 peers. See journal/hosts/control-traffic-budgets.md.
 	searchProbesPerSecond, searchProbeBurstCount = 50, 2000
 	copiesPerSecond, copyBurstCount              = 50, 800
-	// Slow rounds have a budget of their own, so that crashed peers leave the burst to the next cut.
+	// Slow rounds have a budget of their own, so that crashed peers leave the burst to the next cut. A stalled host uses it
+	// too, because the burst would only wait in its queue.
 	slowProbesPerSecond, slowProbeBurstCount = 30, 120
-	// lossyCostFactor divides the budgets while the host loses packets with most peers, which no relay can repair.
-	lossyCostFactor = 8
+	// congestedCostFactor divides the budgets while the host has loss or delay with most peers, which no relay can repair.
+	congestedCostFactor = 8
 	// maxFastRouteCount settled routes are tested in every round. More of them share that number of tests.
 	maxFastRouteCount = 5
 )
@@ -104,7 +105,6 @@ type routeTable struct {
 	searchProbes, slowProbes, copies retry.Budget
 
 	mu         sync.Mutex
-	isLossy    bool
 	listRelays func(peer ids.HostID) []ids.HostID
 	routes     map[ids.HostID]*route
 }
@@ -118,23 +118,16 @@ func newRouteTable() routeTable {
 	}
 }
 
-// SetLossy says whether the host has lately lost packets with most of its peers.
-func (t *Transport) SetLossy(isLossy bool) {
-	t.config.Scheduler.SetLossy(isLossy)
-	t.routes.mu.Lock()
-	defer t.routes.mu.Unlock()
-	t.routes.isLossy = isLossy
-}
-
-func (table *routeTable) trySpendLocked(budget retry.Budget, packetCount int) bool {
-	if table.isLossy {
-		packetCount *= lossyCostFactor
+func (t *Transport) trySpendPackets(budget retry.Budget, packetCount int) bool {
+	if t.GetCongestion().IsCongested() {
+		packetCount *= congestedCostFactor
 	}
 	return budget.TrySpendMany(packetCount)
 }
 
 // admitRoundLocked reports whether r may send the probes of a round now.
-func (table *routeTable) admitRoundLocked(r *route) bool {
+func (t *Transport) admitRoundLocked(r *route) bool {
+	table := &t.routes
 	budget := table.searchProbes
 	switch isLate := r.searchTime.After(r.probeTime); {
 	case r.isSettled():
@@ -147,10 +140,10 @@ func (table *routeTable) admitRoundLocked(r *route) bool {
 		}
 	case !r.isRelayed && r.directCount > 0 && !isLate:
 		return false
-	case r.isSlow():
+	case r.isSlow(), t.GetCongestion().IsStalled:
 		budget = table.slowProbes
 	}
-	return table.trySpendLocked(budget, directProbeCount+len(r.candidates))
+	return t.trySpendPackets(budget, directProbeCount+len(r.candidates))
 }
 
 // EnableRelays lets the Transport reach a peer through another host while the direct path is cut. listRelays returns
@@ -224,10 +217,10 @@ func (t *Transport) selectDatagramRelays(peer ids.HostID) (relays []ids.HostID) 
 	switch {
 	case r.relay != 0:
 		relays = []ids.HostID{r.relay}
-	case r.silentCount == 0:
+	case r.silentCount == 0 && !t.GetCongestion().IsStalled:
 		relays = r.candidates
 	}
-	if !r.isRelayed && !t.routes.trySpendLocked(t.routes.copies, len(relays)) {
+	if !r.isRelayed && !t.trySpendPackets(t.routes.copies, len(relays)) {
 		return nil
 	}
 	return relays
@@ -272,7 +265,7 @@ func (t *Transport) maintainRoute(peer ids.HostID, r *route) {
 	for isNeeded := true; isNeeded; {
 		table.mu.Lock()
 		previous, candidates := r.routeState, r.candidates
-		isProbed := table.admitRoundLocked(r)
+		isProbed := t.admitRoundLocked(r)
 		if isProbed {
 			r.probeTime = time.Now()
 		}
@@ -284,7 +277,7 @@ func (t *Transport) maintainRoute(peer ids.HostID, r *route) {
 		if previous.isSlow() {
 			delay = retry.AddJitter(slowRouteRoundTime)
 		}
-		if workqueue.Sleep(t.ctx, delay) != nil {
+		if workqueue.Sleep(t.ctx, t.scalePeerTimeout(peer, delay)) != nil {
 			return
 		}
 		table.mu.Lock()

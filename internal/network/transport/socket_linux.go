@@ -31,9 +31,14 @@ func controlSocket(conn syscall.Conn, function func(descriptor int)) {
 // tuneSocket applies optimizations that need Linux 6.15.
 func tuneSocket(conn *net.TCPConn) {
 	controlSocket(conn, func(descriptor int) {
-		// Limits the retransmission backoff, so that a connection resumes soon after a partition.
-		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000)
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
+	})
+}
+
+// limitRetransmissionTimeout needs Linux 6.15 too.
+func limitRetransmissionTimeout(conn *net.TCPConn, limit time.Duration) {
+	controlSocket(conn, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))
 	})
 }
 

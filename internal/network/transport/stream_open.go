@@ -15,7 +15,7 @@ func (t *Transport) OpenStream(ctx context.Context, to ids.HostID, name string, 
 	if t.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	openCtx, cancel := context.WithTimeout(ctx, connectTimeout+handshakeTimeout)
+	openCtx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, connectTimeout+handshakeTimeout))
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
 	conn, err := t.dialPeer(openCtx, to, t.selectConnectionRelay(to), frame{kind: frameOpenStream, value: uint64(class), name: name})

@@ -83,6 +83,7 @@ type Transport struct {
 	receiveBudget   receiveBudget
 	admissions      admissionLog
 	isStarting      atomic.Bool
+	congestion      atomic.Pointer[Congestion]
 	// routes.mu precedes mu in the lock order.
 	routes routeTable
 
@@ -159,6 +160,7 @@ func New(config Config) (*Transport, error) {
 		fullPacketBytes:  findFullPacketBytes(config),
 		segmentLimits:    segmentLimits{limitedPeers: map[ids.HostID]bool{}},
 	}
+	t.congestion.Store(&Congestion{DelayFactor: 1})
 	t.SetStarting(config.IsStarting)
 	if err := t.openSockets(); err != nil {
 		return nil, err

@@ -115,6 +115,34 @@ func TestNoVMMovesAndCreationsSucceedWhileAllHostsAreSlow(t *testing.T) {
 	})
 }
 
+func TestNoVMRestartsAndCreationsSucceedAfterAnOverloadOfAllLinks(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 9}, func(t *testing.T, c *Cluster) {
+		names := createVMs(c, 18)
+		faultTime := time.Now()
+		// The links keep their packet limit, so that the agents' own traffic can prolong the overload.
+		for _, queueDelay := range []time.Duration{time.Second, 0} {
+			for _, host := range c.ListHosts() {
+				host.SetSlowdown(simnet.Slowdown{PacketsPerSecond: 300, MinQueueDelay: queueDelay})
+			}
+			time.Sleep(20 * time.Second)
+		}
+		for _, host := range c.ListHosts() {
+			if congestion := host.process.Load().node.Health.Transport.GetCongestion(); congestion.IsCongested() {
+				t.Errorf("%s has %+v 20 s after the overload, expected no congestion", host.Name, congestion)
+			}
+		}
+		c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: "new"}))
+		c.Heal()
+		waitUntilHealthy(c)
+		if count := countEventsSince(c, faultTime, "migrated", "evicted"); count > 0 {
+			t.Errorf("%d VMs were moved or evicted, expected 0", count)
+		}
+		for _, name := range names {
+			requireBootCount(c, name, 1)
+		}
+	})
+}
+
 func TestHostWithAlwaysLateReplicasIsDrained(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 5}, func(_ *testing.T, c *Cluster) {
 		name := createVMs(c, 1)[0]

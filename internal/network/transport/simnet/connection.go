@@ -30,6 +30,9 @@ type connection struct {
 	closed        bool
 	err           error // timeout or reset
 
+	scaleTimeout func(time.Duration) time.Duration
+	// ackTime is when the queues let the latest acknowledgment arrive.
+	ackTime      time.Time
 	failureTime  time.Time // non-zero while a direction is blocked
 	failureTimer *time.Timer
 }
@@ -41,7 +44,7 @@ type segment struct {
 }
 
 func newConnectionLocked(e, peer *endpoint) *connection {
-	c := &connection{endpoint: e, changed: sync.NewCond(&e.network.mu)}
+	c := &connection{endpoint: e, changed: sync.NewCond(&e.network.mu), scaleTimeout: func(timeout time.Duration) time.Duration { return timeout }}
 	e.network.connections[c], e.connections[c], peer.connections[c] = struct{}{}, struct{}{}, struct{}{}
 	return c
 }
@@ -110,10 +113,29 @@ func (c *connection) Close() error {
 
 func (c *connection) sendSegmentLocked(data []byte) {
 	n := c.endpoint.network
-	latency := n.drawSegmentDelayLocked(c.endpoint.host, c.peer.endpoint.host)
+	queueDelay, roundTrip := n.enqueueSegmentLocked(c.endpoint.host, c.peer.endpoint.host)
+	c.awaitAcknowledgmentLocked(roundTrip)
+	latency := n.drawSegmentDelayLocked(c.endpoint.host, c.peer.endpoint.host, queueDelay)
 	c.outbound = append(c.outbound, segment{data, time.Now().Add(latency)})
 	c.bufferedBytes += len(data)
 	n.scheduleAction(latency, c.updateLocked)
+}
+
+// awaitAcknowledgmentLocked fails c if the queues leave it without any acknowledgment for its timeout.
+func (c *connection) awaitAcknowledgmentLocked(roundTrip time.Duration) {
+	silence := roundTrip - max(time.Until(c.ackTime), 0)
+	if silence <= 0 {
+		return
+	}
+	c.ackTime = time.Now().Add(roundTrip)
+	if silence > unacknowledgedTimeout {
+		c.endpoint.network.scheduleAction(roundTrip-silence+unacknowledgedTimeout, func() {
+			if silence > c.scaleTimeout(unacknowledgedTimeout) && c.err == nil {
+				c.failLocked(syscall.ETIMEDOUT)
+				c.peer.updateLocked()
+			}
+		})
+	}
 }
 
 // updateLocked delivers the segments that are due and maintains the failure timer.
@@ -125,7 +147,7 @@ func (c *connection) updateLocked() {
 	if !n.canExchangeLocked(c.endpoint, c.peer.endpoint) || c.isBlockedBySizeLocked() {
 		timeout := keepAliveTimeout
 		if len(c.outbound) > 0 {
-			timeout = unacknowledgedTimeout
+			timeout = c.scaleTimeout(unacknowledgedTimeout)
 		}
 		if c.failureTime.IsZero() || now.Add(timeout).Before(c.failureTime) {
 			c.stopFailureTimerLocked()
@@ -181,4 +203,11 @@ func (c *connection) GetAckAge() (time.Duration, bool) {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()
 	return 0, c.err == nil && !c.receivedFIN && c.endpoint.network.canExchangeLocked(c.endpoint, c.peer.endpoint)
+}
+
+// SetTimeoutScale implements transport.TimeoutScaler.
+func (c *connection) SetTimeoutScale(scaleTimeout func(time.Duration) time.Duration) {
+	c.changed.L.Lock()
+	defer c.changed.L.Unlock()
+	c.scaleTimeout = scaleTimeout
 }

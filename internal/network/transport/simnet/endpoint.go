@@ -69,6 +69,10 @@ func (e *endpoint) dialAddress(ctx context.Context, address netip.AddrPort, isLi
 	n := e.network
 	n.mu.Lock()
 	delay := n.drawLatencyLocked() + n.drawLatencyLocked()
+	if target := n.endpoints[address]; target != nil {
+		_, roundTrip := n.enqueueSegmentLocked(e.host, target.host)
+		delay += roundTrip
+	}
 	n.mu.Unlock()
 	for ; ; delay = synRetryInterval {
 		select {

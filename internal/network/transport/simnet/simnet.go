@@ -5,7 +5,7 @@
 // connection survives one that heals in time. If either direction is blocked, a connection fails
 // after unacknowledgedTimeout when it has written data, and otherwise after keepAliveTimeout.
 // Datagrams are dropped by partitions and reordered by latency. Bandwidth is unlimited unless a
-// transport has a paced scheduler.
+// transport has a paced scheduler, or its host has a Slowdown.
 package simnet
 
 import (
@@ -43,6 +43,7 @@ type Network struct {
 	disconnected map[ids.HostID]bool
 	slowdowns    map[ids.HostID]Slowdown
 	meters       map[ids.HostID]datagramMeter
+	queues       map[ids.HostID]linkQueue
 	// mtu is zero for the transport's default.
 	mtu         int
 	connections map[*connection]struct{}
@@ -71,6 +72,7 @@ func NewWithGroupSize(seed uint64, groupSize int) *Network {
 		disconnected: map[ids.HostID]bool{},
 		slowdowns:    map[ids.HostID]Slowdown{},
 		meters:       map[ids.HostID]datagramMeter{},
+		queues:       map[ids.HostID]linkQueue{},
 		connections:  map[*connection]struct{}{},
 	}
 }

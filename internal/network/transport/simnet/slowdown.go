@@ -19,6 +19,10 @@ type Slowdown struct {
 	// DatagramsPerSecond, unless zero, is the capacity of the host's link. Its packets are lost in the proportion by which
 	// the host has exceeded that in the previous second.
 	DatagramsPerSecond int
+	// PacketsPerSecond, unless zero, is the rate at which a deep queue passes on the packets that the host sends.
+	PacketsPerSecond int
+	// MinQueueDelay is the length at which other traffic keeps that queue.
+	MinQueueDelay time.Duration
 	// DatagramDelay is added to the datagrams that the host sends.
 	DatagramDelay time.Duration
 	// StallPeriod, unless zero, starves the host's process: it reads its packets only for StallRunTime at the start of each period.
@@ -99,11 +103,12 @@ func (n *Network) drawLossLocked(from, to ids.HostID) bool {
 }
 
 func (n *Network) drawDatagramDelayLocked(from, to ids.HostID) (delay time.Duration, isLost bool) {
-	return n.slowdowns[to].ExtendDelay(n.drawLatencyLocked() + n.slowdowns[from].DatagramDelay), n.drawLossLocked(from, to)
+	queueDelay, isDropped := n.enqueuePacketLocked(from)
+	return n.slowdowns[to].ExtendDelay(queueDelay + n.drawLatencyLocked() + n.slowdowns[from].DatagramDelay), n.drawLossLocked(from, to) || isDropped
 }
 
-func (n *Network) drawSegmentDelayLocked(from, to ids.HostID) time.Duration {
-	delay := n.drawLatencyLocked()
+func (n *Network) drawSegmentDelayLocked(from, to ids.HostID, queueDelay time.Duration) time.Duration {
+	delay := queueDelay + n.drawLatencyLocked()
 	for timeout := minRetransmissionTimeout; n.drawLossLocked(from, to); timeout = min(2*timeout, maxRetransmissionTimeout) {
 		delay += timeout
 	}
