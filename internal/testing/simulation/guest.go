@@ -167,6 +167,7 @@ func (g *guest) Pause(ctx context.Context) ([]byte, error) {
 		return nil, context.Cause(ctx)
 	}
 	g.verifyMemory()
+	isSuspension := g.process.isSuspending(g.config.VM)
 	g.oracle.packetMu.Lock()
 	defer g.oracle.packetMu.Unlock()
 	g.oracle.mu.Lock()
@@ -175,6 +176,7 @@ func (g *guest) Pause(ctx context.Context) ([]byte, error) {
 		return nil, errGuestEnded
 	}
 	g.pauseLocked()
+	g.boot.isSaved = isSuspension
 	return g.deviceState, nil
 }
 
@@ -241,9 +243,6 @@ func (g *guest) Close() error {
 	g.process.recordStep("Instance.Close")
 	g.oracle.mu.Lock()
 	defer g.oracle.mu.Unlock()
-	if g.boot != nil && g.boot.running == nil && g.ctx.Err() == nil {
-		g.boot.isSaved = true
-	}
 	g.terminateLocked()
 	g.vm.mayRestart = g.vm.mayRestart || g.vm.mayLoseDisk && g.oracle.cluster.isDiskReportedLost(g.vm.id)
 	return nil

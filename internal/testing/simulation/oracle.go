@@ -69,7 +69,7 @@ type bootModel struct {
 	id ids.BootID
 	// epoch is that of the first guest.
 	epoch ids.Epoch
-	// isSaved is true from the end of its paused guest until another one continues it.
+	// isSaved is true from the pause for a suspension until a guest continues it.
 	isSaved bool
 	// pageVersions counts the writes to each page.
 	pageVersions []uint32

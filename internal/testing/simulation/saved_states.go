@@ -4,9 +4,17 @@ import (
 	"fmt"
 	"slices"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/supervisor"
 	"evac/internal/memory/standby"
 )
+
+func (p *process) isSuspending(vm ids.VMID) bool {
+	return slices.ContainsFunc(p.node.Supervisor.ListInstances(), func(instance supervisor.InstanceStatus) bool {
+		return instance.Key.VM == vm && instance.Outgoing != nil && instance.Outgoing.IsSuspension
+	})
+}
 
 // checkSuspendedVMs requires that the pinned copies are exactly the saved states of the records, and that priorities
 // decide which VMs are suspended.
