@@ -37,16 +37,33 @@ func (e *Evacuator) reconcileSavedState(ctx context.Context, pinned standby.Pinn
 	readCtx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	record, err := vmrecord.Type.Read(readCtx, e.Groups, pinned.VM)
-	if err == nil && record.IsSuspended() && record.SavedState.Copy == pinned.Copy && e.isLeaving() {
+	if err == nil && record.IsSuspended() && record.SavedState.Copy != pinned.Copy && record.MayNeedCopy(pinned.Copy) {
+		return e.settleIncomingMove(readCtx, *record.SavedState, pinned)
+	}
+	if err == nil && record.IsSuspended() && record.SavedState.Copy == pinned.Copy && pinned.IsSealed && e.isLeaving() {
 		if record, err = e.moveSavedState(ctx, record); errors.Is(err, standby.ErrSavedStateLost) {
 			return nil
 		}
 	}
 	if errors.Is(err, multiraft.ErrGroupNotFound) || err == nil && !record.MayNeedCopy(pinned.Copy) {
-		e.Supervisor.Standby.ReleaseSavedCopy(pinned.Copy)
+		e.Supervisor.Standby.ReleaseSavedCopy(pinned)
 		return nil
 	}
 	return err
+}
+
+// settleIncomingMove decides about a copy that the holder of saved has begun on this host. That holder may have ended since,
+// and the copy would then keep this host from its release for as long as the VM is suspended.
+func (e *Evacuator) settleIncomingMove(ctx context.Context, saved vmrecord.SavedState, pinned standby.PinnedCopy) error {
+	if pinned.IsSealed {
+		saved.Copy, saved.HolderName = pinned.Copy, e.Supervisor.Local.Name
+		_, err := vmrecord.Type.Propose(ctx, e.Groups, pinned.VM, vmrecord.MoveSavedState(saved))
+		return err
+	}
+	if e.isLeaving() || e.getHostState(saved.Copy.Holder).IsFailed() {
+		e.Supervisor.Standby.ReleaseSavedCopy(pinned)
+	}
+	return nil
 }
 
 // moveSavedState returns the record that names the new holder.

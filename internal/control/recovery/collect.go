@@ -120,18 +120,29 @@ func (r *run) collectGroups(ctx context.Context, e *Evidence) {
 	if e.IsRemoved || e.lacksMajority(ids.KindVM) {
 		return
 	}
-	// Only a start that lasts shows that the disk blocks it. For a VM that the operator has named, needsRecovery takes any.
+	// Only a start that lasts shows that the disk blocks it. For a VM that the operator has named, needsRecovery takes any
+	// but a resumption, whose saved state the recovery would discard.
 	for start := time.Now(); ; {
 		record, disk, err := r.readRecords(ctx, e)
 		if record.ID != 0 {
 			e.Record = record
 		}
 		e.NeedsDisk = disk.Lost || time.Since(start) >= blockedStartTimeout
-		isStarting := err != nil || record.HasOwner() && !record.Booted
-		if !isStarting || r.request.IsForOneVM || needsRecovery(e, r.request) || e.IsDiskDestroyed || workqueue.Sleep(ctx, blockedStartPollInterval) != nil {
+		isDecided := r.request.IsForOneVM && !e.Record.IsSuspended() || needsRecovery(e, Request{}) || e.IsDiskDestroyed
+		if isDecided || err == nil && !mayAwaitDisk(record, disk) || workqueue.Sleep(ctx, blockedStartPollInterval) != nil {
 			return
 		}
 	}
+}
+
+// mayAwaitDisk reports whether disk may be what keeps the VM of record from running. The load of a saved state can take any
+// time, so it counts only until its owner has attached the disk. A recovery that has reached only the disk fences every owner.
+func mayAwaitDisk(record vmrecord.Record, disk diskrecord.Record) bool {
+	if !record.IsSuspended() {
+		return record.HasOwner() && !record.Booted
+	}
+	isAttached := disk.Epoch == record.Epoch && disk.IsLogWritable()
+	return record.HasOwner() && !isAttached || disk.Recovery.Epoch > record.LastEpoch
 }
 
 // readRecords returns the zero value for a record that it cannot read.

@@ -79,7 +79,7 @@ func needsRecovery(e *Evidence, request Request) bool {
 	if isDown || !request.IsForOneVM {
 		return isDown
 	}
-	isStarting := e.Record.Intent == vmrecord.IntentRunning && !e.Record.Booted && (e.Record.HasOwner() || !e.Record.IsSuspended())
+	isStarting := e.Record.Intent == vmrecord.IntentRunning && !e.Record.Booted && !e.Record.IsSuspended()
 	return isStarting || !e.Disk.IsUsable || len(request.Sources) > 1
 }
 

@@ -190,13 +190,15 @@ type PinnedCopy struct {
 	VM   ids.VMID
 	Name string
 	Copy vmrecord.SavedCopy
+	// IsSealed is false while pages may be missing. No record can name the copy until it is true.
+	IsSealed bool
 }
 
 // ListPinnedCopies returns them in no particular order.
 func (m *Manager) ListPinnedCopies() (pinned []PinnedCopy) {
 	for _, held := range m.listByShare() {
 		if current := held.getPin(); current.isSet() {
-			pinned = append(pinned, PinnedCopy{VM: held.VM, Name: held.Name, Copy: current.saved})
+			pinned = append(pinned, PinnedCopy{VM: held.VM, Name: held.Name, Copy: current.saved, IsSealed: current.manifest != nil})
 		}
 	}
 	return pinned
@@ -205,9 +207,10 @@ func (m *Manager) ListPinnedCopies() (pinned []PinnedCopy) {
 // GetPinSignal returns a signal, for one reader, that follows each new pin and each call of SetLeaving.
 func (m *Manager) GetPinSignal() workqueue.Signal { return m.pinsChanged }
 
-// ReleaseSavedCopy makes a copy a cache again, with a new lease. It requires a false vmrecord.Record.MayNeedCopy.
-func (m *Manager) ReleaseSavedCopy(saved vmrecord.SavedCopy) {
-	held, err := m.getHeldCopy(getLocation(saved).ID)
+// ReleaseSavedCopy makes a copy a cache again, with a new lease, unless it has been sealed since it was listed. A sealed one
+// requires a false vmrecord.Record.MayNeedCopy.
+func (m *Manager) ReleaseSavedCopy(pinned PinnedCopy) {
+	held, err := m.getHeldCopy(getLocation(pinned.Copy).ID)
 	if err != nil {
 		return
 	}
@@ -215,7 +218,7 @@ func (m *Manager) ReleaseSavedCopy(saved vmrecord.SavedCopy) {
 	held.renewTime = time.Now()
 	m.mu.Unlock()
 	if err := held.replacePin(func(current pin) (pin, error) {
-		if current.saved != saved {
+		if current.saved != pinned.Copy || current.manifest != nil && !pinned.IsSealed {
 			return current, errOtherWriter
 		}
 		return pin{}, nil

@@ -247,12 +247,16 @@ func TestCatalogRecoveredFromStaleSurvivorCatchesUpWithVMGroups(t *testing.T) {
 // loseDisk destroys every complete replica of the VM's disk while its groups keep a majority.
 func loseDisk(c *Cluster) {
 	createVMs(c, 1)
-	hosts := getVMHosts(c, subjectVM)
+	eraseReplicas(c, getVMHosts(c, subjectVM).replicas)
+}
+
+// eraseReplicas reboots hosts, which have all replicas of subjectVM, without their directories of disks.
+func eraseReplicas(c *Cluster, hosts []*Host) {
 	c.AllowRestart(subjectVM)
-	for _, host := range hosts.replicas {
+	for _, host := range hosts {
 		host.Crash()
 	}
-	for _, host := range hosts.replicas {
+	for _, host := range hosts {
 		data := host.CopyData()
 		c.RequireNoError(data.RemoveAll(dataDirectory + "/disks"))
 		directory, err := data.OpenDir(dataDirectory)
