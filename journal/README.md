@@ -177,6 +177,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [When a writer removes a member from its log, and takes it back](disks/log-members.md)
 - [A working disk that one agent reported as lost](disks/lost-disk-from-a-cut-agent.md)
 - [A lost journal frame of an unknown replica](disks/lost-frame-without-owner.md)
+- [Disks while many hosts are slow at once](disks/many-slow-hosts.md)
 - [Members that prove nothing about the end of a log](disks/members-that-prove-nothing.md)
 - [A merge that waited until its source had ended](disks/merge-before-source-deadline.md)
 - [Intact copies that a merge could not use](disks/merge-sources.md)

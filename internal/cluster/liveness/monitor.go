@@ -82,6 +82,7 @@ type peer struct {
 	// sequence is that of the latest heartbeat to the peer.
 	sequence uint64
 	path     pathQuality
+	peak     peakRoundTrip
 	// slowReplicaExpiry is when the heartbeats to the peer stop to carry flagSlowReplica.
 	slowReplicaExpiry time.Duration
 }
@@ -301,6 +302,7 @@ func (m *Monitor) handleTimer() {
 	isTick := !m.clock.lastReading.Before(m.nextTick)
 	if isTick {
 		m.judgeTickLocked(&pending, m.clock.lastReading.Sub(m.nextTick))
+		m.updateCommonDelayLocked()
 		// The offset prevents a second tick if the wall clock is slightly behind the timer.
 		m.nextTick = workqueue.GetNextTick(m.clock.lastReading.Add(time.Millisecond))
 		pending.heartbeats = make([]outgoingHeartbeat, 0, len(m.peers))
@@ -398,6 +400,9 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	}
 	if isEcho {
 		p.recordEcho(received, now)
+		if p.peak.recordRoundTrip(p.roundTrip, now) && p.peak.value > m.GetCommonDelay() {
+			m.updateCommonDelayLocked()
+		}
 	}
 	if received.flags&flagSlowReplica != 0 {
 		m.slowness.slowReplicaExpiry = now + FailureTimeout

@@ -14,6 +14,8 @@ type snapshots struct {
 	local atomic.Pointer[localSnapshot]
 	// peers maps each watched host to an immutable *peerContact.
 	peers sync.Map
+	// commonDelay is a time.Duration.
+	commonDelay atomic.Int64
 }
 
 type localSnapshot struct {

@@ -197,7 +197,7 @@ func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []
 			missingCount -= convertToInt(request.getConcession(candidate) <= concedesCordon)
 			return missingCount <= 0
 		}
-		for _, candidate := range fetchAnswers(ctx, hosts, fetchLoad, isEnough) {
+		for _, candidate := range fetchAnswers(ctx, p.Transport, hosts, fetchLoad, isEnough) {
 			if cost := request.getConcession(candidate); cost < bestCost {
 				best, bestCost = []diskCandidate{candidate}, cost
 			} else if cost == bestCost && cost != cannotPlace {

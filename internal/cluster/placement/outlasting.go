@@ -86,7 +86,7 @@ func (p *Placer) ListOutlastingHosts(ctx context.Context, minLifetime time.Durat
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	slices.SortStableFunc(hosts, func(a, b membership.Member) int { return comparePreference(a.ID, b.ID) })
 	isOutlasting := func(host OutlastingHost) bool { return host.Lifetime >= minLifetime }
-	answers := fetchAnswers(ctx, hosts[:min(len(hosts), outlastingSampleSize)], func(ctx context.Context, host membership.Member) (OutlastingHost, error) {
+	answers := fetchAnswers(ctx, p.Transport, hosts[:min(len(hosts), outlastingSampleSize)], func(ctx context.Context, host membership.Member) (OutlastingHost, error) {
 		lifetime, err := RetentionMethod.Call(ctx, p.Transport, host.ID, RetentionRequest{IsQuery: true})
 		return OutlastingHost{host, lifetime}, err
 	}, isOutlasting)

@@ -51,6 +51,9 @@ const (
 	// stragglerTimeout bounds the wait for the rest of a sample once an acceptable host has
 	// answered, so that a crashed host in the sample costs little.
 	stragglerTimeout = 40 * time.Millisecond
+	// stragglerTimeoutPerFactor extends it by the usual round trip of a congested network. Otherwise the few hosts
+	// with short queues would get everything.
+	stragglerTimeoutPerFactor = 250 * time.Millisecond
 )
 
 // ErrLinkBusy is the refusal of ReserveMemoryUnlessBusy.
@@ -160,16 +163,16 @@ func (p *Placer) listShuffledHosts(vm ids.VMID, excluded []ids.HostID) []members
 // FetchLoads asks hosts in parallel and returns those that answer in time. It stops waiting soon
 // after isAcceptable has returned true.
 func (p *Placer) FetchLoads(ctx context.Context, hosts []membership.Member, isAcceptable func(Candidate) bool) []Candidate {
-	return fetchAnswers(ctx, hosts, func(ctx context.Context, host membership.Member) (Candidate, error) {
+	return fetchAnswers(ctx, p.Transport, hosts, func(ctx context.Context, host membership.Member) (Candidate, error) {
 		load, err := loadMethod.Call(ctx, p.Transport, host.ID, struct{}{})
 		return Candidate{Member: host, Load: load}, err
 	}, isAcceptable)
 }
 
-func fetchAnswers[Answer any](ctx context.Context, hosts []membership.Member,
+func fetchAnswers[Answer any](ctx context.Context, t *transport.Transport, hosts []membership.Member,
 	fetchAnswer func(context.Context, membership.Member) (Answer, error), isAcceptable func(Answer) bool,
 ) []Answer {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.ScaleTimeout(requestTimeout))
 	defer cancel()
 	var (
 		mu         sync.Mutex
@@ -187,7 +190,7 @@ func fetchAnswers[Answer any](ctx context.Context, hosts []membership.Member,
 			defer mu.Unlock()
 			candidates = append(candidates, candidate)
 			if straggler == nil && isAcceptable(candidate) {
-				straggler = time.AfterFunc(stragglerTimeout, cancel)
+				straggler = time.AfterFunc(stragglerTimeout+time.Duration(t.GetCongestion().DelayFactor-1)*stragglerTimeoutPerFactor, cancel)
 			}
 		})
 	}

@@ -36,7 +36,7 @@ func (s *memorySearch) requestPreemption(ctx context.Context) bool {
 		hostIndex int
 		priority  int32
 	}
-	offers := fetchAnswers(ctx, hosts, func(ctx context.Context, host membership.Member) (offer, error) {
+	offers := fetchAnswers(ctx, s.placer.Transport, hosts, func(ctx context.Context, host membership.Member) (offer, error) {
 		priority, err := PreemptionMethod.Call(ctx, s.placer.Transport, host.ID, PreemptionRequest{Demand: s.demand, IsDryRun: true})
 		return offer{slices.IndexFunc(hosts, func(other membership.Member) bool { return other.ID == host.ID }), priority}, err
 	}, func(offer) bool { return true })

@@ -44,6 +44,7 @@ type Client struct {
 	// waits has the recent waits of all devices for the first and for the second acknowledgement of an entry.
 	waits     [diskrecord.MinCopyCount]replicalag.Timeouts
 	slowHosts replicalag.Detector
+	outliers  replicalag.Outliers
 	// limitRaises paces the commit limits of all devices.
 	limitRaises *rate.Limiter
 
@@ -132,6 +133,9 @@ func (c *Client) listDevices() []*Device {
 }
 
 func (c *Client) handleHostChange(host ids.HostID) {
+	if c.node.Hosts.GetState(host).IsSuspect() {
+		c.outliers.RecordSilence(host)
+	}
 	for _, d := range c.listDevices() {
 		if d.watches.HasHost(host) {
 			d.changed.Notify()

@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicalag"
 )
 
 // minReturnDelay is how long a removed member stays out of the log. It doubles with each removal, so a replica that answers
@@ -131,13 +132,14 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 		m.shortageReadCount = 0
 	}
 	isShort := workingCount < m.record.GetMinMemberCount()
-	isBlocked := oldest != nil && oldest.tick >= int(refreshInterval/tickInterval)
-	awaitsStayingHosts := isBlocked && oldest.isAcknowledgedBy(m.required) && !m.observeNotices().mayCommit()
+	awaitsStayingHosts := oldest.hasWaited(refreshInterval) && oldest.isAcknowledgedBy(m.required) && !m.observeNotices().mayCommit()
+	// A read wakes the group, so a round that is only as late as all traffic causes none.
+	isBlocked := awaitsStayingHosts || oldest.hasWaited(replicalag.ExtendTimeout(refreshInterval, m.node.Hosts.Liveness.GetCommonDelay(), 1))
 	for index, replica := range replicas {
 		state := m.replicas[replica.host]
 		if state.isAbsent = !replica.isWorkingMember() && (isShort || !m.record.Replicas[index].IsLeaving); !state.isAbsent {
 			state.absenceReadCount, state.offer = 0, diskprotocol.Status{}
-		} else if isShort || awaitsStayingHosts || !state.returnDelay.IsActive(time.Now()) {
+		} else if isShort || awaitsStayingHosts || m.mayReturn(replica.host) {
 			m.startPoll(replica.host, state, isShort)
 		}
 	}
@@ -166,6 +168,12 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 			state.offer = diskprotocol.Status{}
 		}
 	}
+}
+
+// mayReturn reports whether neither this disk nor another has lately removed host for its lag.
+func (m *memberManager) mayReturn(host ids.HostID) bool {
+	backoff := m.replicas[host].returnDelay
+	return backoff.Delay == 0 || !backoff.IsActive(time.Now()) && m.device.client.outliers.IsStable(host, time.Now())
 }
 
 // listLaggingHosts keeps a report until the replica has been a working member for as long as it was last kept out.
@@ -239,7 +247,7 @@ func (m *memberManager) startRefresh(isBlocked bool) {
 	if isReported && !isBlocked && !m.record.Lost {
 		interval = replacementReadCount * refreshInterval
 	}
-	if m.isRefreshing || time.Since(m.refreshTime) < interval {
+	if m.isRefreshing || time.Since(m.refreshTime) < m.node.AddCommonDelay(interval) {
 		return
 	}
 	m.isRefreshing, m.refreshTime = true, time.Now()

@@ -68,6 +68,7 @@ func (m *memberManager) observeReplicas(oldest *round) (replicas []replicaObserv
 		}
 		if lag, isBehind := m.observeLag(oldest, member); isBehind {
 			o.isSilent, o.isRemovable = lag.isSilent(), lag.isRemovable()
+			o.isRemovable = o.isRemovable && (o.isSilent || m.device.client.outliers.JudgeLag(replica.Host, time.Now()))
 		}
 		replicas = append(replicas, o)
 	}
@@ -86,7 +87,8 @@ func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o l
 	hasRefused := state.err != nil && !errors.Is(state.err, transport.ErrUnreachable) && !errors.Is(state.err, transport.ErrConnectionLost)
 	monitor, replica := m.node.Hosts.Liveness, m.replicas[member.Host]
 	o = lagObservation{
-		hasFailed: hasRefused || monitor.IsSilent(member.Host), waits: oldest.waits, localFactor: monitor.GetTimeoutFactor(),
+		hasFailed: hasRefused || monitor.IsSilent(member.Host),
+		waits:     oldest.waits, commonDelay: monitor.GetCommonDelay(), localFactor: monitor.GetTimeoutFactor(),
 		hostSilence:     monitor.GetStatus(member.Host).Silence,
 		hasLaggedBefore: min(time.Since(replica.slowTime), time.Since(replica.returnDelay.EndTime)) < diskpeers.MaxBackoff,
 		lagAfterFirst:   time.Duration(state.lagTickCounts[0]) * tickInterval, lagAfterSecond: time.Duration(state.lagTickCounts[1]) * tickInterval,
@@ -95,11 +97,12 @@ func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o l
 	return o, true
 }
 
-// probeLaggingHosts sends a datagram per tick to each member that is a whole tick behind two others. An answer tells a
-// delayed connection or sync from a host that has stopped.
+// probeLaggingHosts sends a datagram per tick to each host whose member is a whole tick behind two others. An answer tells a
+// delayed connection or sync from a host that has stopped. In a congested network it comes too late for that.
 func (m *memberManager) probeLaggingHosts(oldest *round) {
 	for member, state := range oldest.deliveries {
-		if !state.isAcknowledged && state.lagTickCounts[1] > 1 {
+		isBehind := !state.isAcknowledged && state.lagTickCounts[1] > 1
+		if isBehind && m.node.Hosts.Liveness.GetCommonDelay() == 0 && m.device.client.outliers.TryProbe(member.Host, tickInterval, time.Now()) {
 			m.node.Hosts.Liveness.ProbeHost(member.Host)
 		}
 	}
@@ -110,7 +113,8 @@ func (m *memberManager) recordLatencies(r *round) {
 	confirmations := make([]replicalag.Confirmation, 0, diskrecord.MaxReplicaCount)
 	for _, replica := range m.record.Replicas {
 		if member, isMember := m.record.Log.GetMember(replica.Host); isMember && replica.Complete {
-			confirmations = append(confirmations, replicalag.Confirmation{Host: member.Host, Latency: r.deliveries[member].latency})
+			latency := max(r.deliveries[member].latency, m.node.Hosts.Liveness.GetCommonDelay())
+			confirmations = append(confirmations, replicalag.Confirmation{Host: member.Host, Latency: latency})
 		}
 	}
 	for _, host := range m.device.client.slowHosts.RecordWrite(confirmations, time.Now()) {

@@ -20,7 +20,7 @@ const (
 	minSilenceTimeout = 10 * time.Second
 
 	// These durations are counted in successful reads of the record, one per refreshInterval. Time during which the
-	// writer is frozen or partitioned from the group thus counts against no replica.
+	// writer is frozen or partitioned from the group thus counts against no replica, and time in a congested network counts less.
 	//
 	// spareReadCount is the time after which a writer with too few working members reports the others.
 	spareReadCount = 3
@@ -44,23 +44,26 @@ type lagObservation struct {
 	lagAfterFirst, lagAfterSecond time.Duration
 	// waits is how long the first and the second acknowledgement of this round and of recent ones have taken.
 	waits [diskrecord.MinCopyCount]time.Duration
+	// commonDelay is that of the heartbeats of many peers. It extends the timeouts like waits.
+	commonDelay time.Duration
 	// localFactor is the doubt about the writer's own host; see replicalag.ExtendTimeout.
 	localFactor int
 }
 
 // isSilent reports whether the member needs a replacement even if the log cannot continue without it.
 func (o lagObservation) isSilent() bool {
-	return o.hasFailed || o.lagAfterFirst >= replicalag.ExtendTimeout(minSilenceTimeout, o.waits[0], o.localFactor)
+	return o.hasFailed || o.lagAfterFirst >= replicalag.ExtendTimeout(minSilenceTimeout, max(o.waits[0], o.commonDelay), o.localFactor)
 }
 
 // isRemovable reports whether the member should leave the log. It is always compared with two members that have done the same
-// work, so a writer whose own host or link is slow or partitioned removes nobody.
+// work, so a writer whose own host or link is slow or partitioned removes nobody. Unless it is silent, its host must also be one of
+// replicalag.Outliers.
 func (o lagObservation) isRemovable() bool {
 	timeout := minResponsiveLagTimeout
 	if o.hostSilence >= minLagTimeout || o.hasLaggedBefore {
 		timeout = minLagTimeout
 	}
-	isLagging := o.lagAfterSecond >= replicalag.ExtendTimeout(timeout, o.waits[1], o.localFactor)
+	isLagging := o.lagAfterSecond >= replicalag.ExtendTimeout(timeout, max(o.waits[1], o.commonDelay), o.localFactor)
 	return o.acknowledgementCount >= diskrecord.MinCopyCount && o.isSilent() || o.stableAcknowledgementCount >= diskrecord.MinCopyCount && isLagging
 }
 

@@ -45,6 +45,11 @@ type delivery struct {
 
 func (r *round) isProbe() bool { return r.stamp.IsZero() }
 
+// hasWaited is false for a nil round.
+func (r *round) hasWaited(duration time.Duration) bool {
+	return r != nil && time.Duration(r.tick)*tickInterval >= duration
+}
+
 // isAcknowledgedBy is the commit rule.
 func (r *round) isAcknowledgedBy(members []diskrecord.Member) bool {
 	for _, member := range members {

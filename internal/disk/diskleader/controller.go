@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/multiraft"
@@ -95,8 +94,8 @@ type hostSignature struct {
 	isStable, isSuspect bool
 }
 
-func newController(config Config, disk ids.VMID, searches retry.Budget) *controller {
-	return &controller{node: config.Node, disk: disk, wake: workqueue.NewSignal(), placer: newReplicaPlacer(config, disk, searches)}
+func newController(config Config, disk ids.VMID, shared budgets) *controller {
+	return &controller{node: config.Node, disk: disk, wake: workqueue.NewSignal(), placer: newReplicaPlacer(config, disk, shared)}
 }
 
 // maintainDisk performs one pass, and returns the delay until the next. Zero waits for an event.
@@ -203,7 +202,7 @@ func (c *controller) startRelocation(ctx context.Context, o observation, voters 
 		interval = urgentRelocationInterval
 	}
 	isDue := time.Since(c.relocationTime) >= interval && !c.isRelocating.Load()
-	if isDue && (interval == urgentRelocationInterval || c.placer.searches.TrySpend()) {
+	if isDue && (interval == urgentRelocationInterval || !c.node.IsCongested() && c.placer.searches.TrySpend()) {
 		c.isRelocating.Store(true)
 		c.relocationTime = time.Now()
 		c.relocations.Go(func() {

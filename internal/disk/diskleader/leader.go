@@ -26,6 +26,12 @@ import (
 // These limit the searches of one host for a better link or placement of the disks that have a lasting copy.
 const searchesPerSecond, searchBurstCount = 10, 40
 
+// These limit the attempts of one host to replace replicas that only lag.
+const replacementsPerSecond, replacementBurstCount = 2, 10
+
+// budgets are shared by the disks of one host.
+type budgets struct{ searches, replacements retry.Budget }
+
 // Config configures a Leader.
 type Config struct {
 	Node diskpeers.Node
@@ -42,9 +48,9 @@ type Leader struct {
 	cancel        context.CancelFunc
 	subscriptions []func()
 	goroutines    sync.WaitGroup
-	// passSlots and searches bound the work that one fault makes due for many disks at once.
+	// passSlots and budgets bound the work that one fault makes due for many disks at once.
 	passSlots retry.StepSlots
-	searches  retry.Budget
+	budgets   budgets
 
 	// mu guards controllers, and orders the start of goroutines before the wait in Close.
 	mu          sync.Mutex
@@ -53,7 +59,8 @@ type Leader struct {
 
 // Start follows the local disk groups until Close.
 func Start(config Config) *Leader {
-	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller), passSlots: retry.NewStepSlots(), searches: retry.NewBudget(searchesPerSecond, searchBurstCount)}
+	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller), passSlots: retry.NewStepSlots()}
+	l.budgets = budgets{searches: retry.NewBudget(searchesPerSecond, searchBurstCount), replacements: retry.NewBudget(replacementsPerSecond, replacementBurstCount)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	reachMethod.Handle(config.Node.Transport, l.handleReach)
 	delegateMethod.Handle(config.Node.Transport, l.handleDelegate)
@@ -96,7 +103,7 @@ func (l *Leader) handleGroupChange(group ids.GroupID) {
 // startControllerLocked returns the controller of disk, which it starts if there is none.
 func (l *Leader) startControllerLocked(disk ids.VMID) *controller {
 	if l.controllers[disk] == nil {
-		started := newController(l.config, disk, l.searches)
+		started := newController(l.config, disk, l.budgets)
 		l.controllers[disk] = started
 		l.goroutines.Go(func() { l.runController(started) })
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/retry"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
@@ -27,19 +26,18 @@ const (
 // replicaPlacer adds the replicas of one disk.
 type replicaPlacer struct {
 	Config
+	budgets
 	disk ids.VMID
 	// backoffs delays the next addition of a host, and formerBackoffs the next question whether it has kept its copy.
 	backoffs, formerBackoffs map[ids.HostID]diskpeers.Backoff
 	// search delays the next search for a better placement.
 	search diskpeers.Backoff
-	// searches is shared by the disks of the host.
-	searches retry.Budget
 	// sharedDisks has the latest complete answer about the disks that have no replica outside the hosts of this one.
 	sharedDisks []diskrisk.Disk
 }
 
-func newReplicaPlacer(config Config, disk ids.VMID, searches retry.Budget) replicaPlacer {
-	return replicaPlacer{Config: config, disk: disk, searches: searches, backoffs: map[ids.HostID]diskpeers.Backoff{}, formerBackoffs: map[ids.HostID]diskpeers.Backoff{}}
+func newReplicaPlacer(config Config, disk ids.VMID, shared budgets) replicaPlacer {
+	return replicaPlacer{Config: config, disk: disk, budgets: shared, backoffs: map[ids.HostID]diskpeers.Backoff{}, formerBackoffs: map[ids.HostID]diskpeers.Backoff{}}
 }
 
 // additions has the request for which each host was chosen.
@@ -52,6 +50,9 @@ func (p *replicaPlacer) replaceReplicas(ctx context.Context, o observation, vote
 
 // addReplicas reports whether it has changed the record.
 func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
+	if o.lacksOnlyFastReplica() && !p.replacements.TrySpend() {
+		return false
+	}
 	kept, added := o.listKeptHosts(), additions{}
 	var addedLifetimes []time.Duration
 	for range o.countMissingReplicas() {
@@ -89,7 +90,7 @@ func (p *replicaPlacer) readmitFormerHost(ctx context.Context, o observation, vo
 			continue
 		}
 		p.formerBackoffs[host] = p.formerBackoffs[host].Extend(minAdditionBackoff, time.Now())
-		statusContext, cancel := context.WithTimeout(ctx, prepareTimeout/2)
+		statusContext, cancel := context.WithTimeout(ctx, p.Node.AddCommonDelay(prepareTimeout/2))
 		status, err := diskpeers.CallHost(statusContext, p.Node, diskprotocol.StatusMethod, host, diskprotocol.StatusRequest{Disk: p.disk, BranchID: o.record.GetBranchID()})
 		if cancel(); err != nil || status.IsReadOnly || status.CompleteThrough.IsZero() && status.HoleCount > 0 && !status.HasOnlyBlockHoles {
 			continue
@@ -123,7 +124,7 @@ func (p *replicaPlacer) selectHostOutsideZones(ctx context.Context, request plac
 // selectHost returns the best host for request. While writes wait for that replica, it ignores the part of a backoff
 // beyond the minimum.
 func (p *replicaPlacer) selectHost(ctx context.Context, request placement.DiskRequest) (ids.HostID, bool) {
-	ctx, cancel := context.WithTimeout(ctx, diskpeers.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.Node.AddCommonDelay(diskpeers.CallTimeout))
 	defer cancel()
 	now, excluded := time.Now(), request.Excluded
 	request.Disk, request.NeededTime = p.disk, p.Node.EstimateLinkTime(request.SizeBytes)
@@ -167,7 +168,7 @@ func (p *replicaPlacer) prepareHosts(ctx context.Context, record diskrecord.Reco
 }
 
 func prepareHost(ctx context.Context, node diskpeers.Node, host ids.HostID, record diskrecord.Record, voters []ids.HostID, request placement.DiskRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	ctx, cancel := context.WithTimeout(ctx, node.AddCommonDelay(prepareTimeout))
 	defer cancel()
 	request.NeededTime = node.EstimateLinkTime(record.SizeBytes)
 	_, err := diskpeers.CallHost(ctx, node, diskprotocol.PrepareMethod, host, diskprotocol.PrepareRequest{

@@ -145,6 +145,15 @@ func (o observation) countMissingReplicas() int {
 	return min(missingCount, diskrecord.MaxReplicaCount-len(o.replicas))
 }
 
+// lacksOnlyFastReplica reports whether the only reason for an addition is one replica that lags on a running, staying host.
+func (o observation) lacksOnlyFastReplica() bool {
+	return o.countMissingReplicas() == 1 && len(o.listKeptHosts()) == diskrecord.MinCopyCount && slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
+		isLagging := r.IsLagging
+		r.IsLagging = false
+		return isLagging && r.isUsable() && !r.state.IsSuspect()
+	})
+}
+
 // mayDelayReplacement reports whether the disk has three complete replicas that answer heartbeats, of which one is on a leaving host.
 func (o observation) mayDelayReplacement() bool {
 	healthy := o.selectReplicas(func(r replicaObservation) bool { return r.Complete && !r.state.IsSuspect() && r.isWritable() })

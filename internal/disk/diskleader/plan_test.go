@@ -258,3 +258,14 @@ func TestUnavailability(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheReplacementOfOneLaggingReplicaHasABudget(t *testing.T) {
+	for replicas, expected := range map[string]bool{
+		",,outside lagging": true, ",,outside lagging,filling": false, ",,outside lagging failed": false, ",,outside lagging notice": false,
+		",,outside lagging missing": false, ",lagging,outside lagging": false, ",suspect,outside lagging": false, ",,failed": false,
+	} {
+		if actual := makeObservation(t, strings.Split(replicas, ",")...).lacksOnlyFastReplica(); actual != expected {
+			t.Errorf("%q: the result is %t", replicas, actual)
+		}
+	}
+}

@@ -63,7 +63,7 @@ func (p *replicaPlacer) assessRisk(ctx context.Context, record diskrecord.Record
 	if fleet.GetNotice(disk.Hosts) == 0 {
 		return riskAssessment{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.Node.AddCommonDelay(prepareTimeout))
 	defer cancel()
 	// Every set of three includes one of the asked hosts.
 	asked := hosts[:len(hosts)-diskrecord.TargetReplicaCount+1]
@@ -96,7 +96,7 @@ func (p *replicaPlacer) improvePlacement(ctx context.Context, o observation, vot
 	delay := min(max(2*p.search.Delay, minSearchInterval), maxSearchInterval)
 	p.search = diskpeers.Backoff{Delay: delay, EndTime: now.Add(delay)}
 	spares := slices.DeleteFunc(p.Node.Hosts.ListMembers(hoststate.State.CanHoldReplica), func(member membership.Member) bool { return o.record.HasReplica(member.ID) })
-	if isFirstCall || len(spares) == 0 || !p.searches.TrySpend() {
+	if isFirstCall || len(spares) == 0 || p.Node.IsCongested() || !p.searches.TrySpend() {
 		return delay
 	}
 	risk := p.assessRisk(ctx, o.record, o.record.ListHosts())

@@ -26,6 +26,8 @@ const (
 	CallTimeout = 3 * time.Second
 	// suspicionInterval is the period at which a call checks its host, and so the time that a suspect host has to answer.
 	suspicionInterval = 250 * time.Millisecond
+	// roundTripsPerRequest covers a request that opens a connection, or that a group's leader passes to its followers.
+	roundTripsPerRequest = 4
 )
 
 // Node holds the services of the local host. It is safe for concurrent use.
@@ -36,6 +38,14 @@ type Node struct {
 	Logger    *slog.Logger
 }
 
+// IsCongested reports whether most round trips are long. Work that no loss or notice requires then waits.
+func (n Node) IsCongested() bool { return n.Transport.GetCongestion().IsDelayed() }
+
+// AddCommonDelay extends the timeout or the interval of a request by the time that it takes in a congested network.
+func (n Node) AddCommonDelay(duration time.Duration) time.Duration {
+	return max(duration+roundTripsPerRequest*n.Hosts.Liveness.GetCommonDelay(), duration) // The sum overflows for an unlimited duration.
+}
+
 // ReadRecord performs a linearizable read. It returns diskprotocol.ErrDiskLost for a deleted disk.
 func (n Node) ReadRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {
 	return classifyDeletion(n.ReadAnyRecord(ctx, disk))
@@ -43,7 +53,7 @@ func (n Node) ReadRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record,
 
 // ReadAnyRecord is diskrecord.Type.Read with GroupTimeout. It also returns the record of a deleted disk.
 func (n Node) ReadAnyRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, GroupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.AddCommonDelay(GroupTimeout))
 	defer cancel()
 	return diskrecord.Type.Read(ctx, n.Groups, disk)
 }
@@ -55,7 +65,7 @@ func (n Node) ProposeCommand(ctx context.Context, disk ids.VMID, command diskrec
 
 // ProposeToAnyRecord is diskrecord.Type.Propose with GroupTimeout.
 func (n Node) ProposeToAnyRecord(ctx context.Context, disk ids.VMID, command diskrecord.Command) (diskrecord.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, GroupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.AddCommonDelay(GroupTimeout))
 	defer cancel()
 	return diskrecord.Type.Propose(ctx, n.Groups, disk, command)
 }
@@ -67,9 +77,9 @@ func classifyDeletion(record diskrecord.Record, err error) (diskrecord.Record, e
 	return record, err
 }
 
-// LimitCall returns the context of a call to host, which ends after timeout or when host is suspect.
+// LimitCall returns the context of a call to host, which ends after AddCommonDelay(timeout) or when host is suspect.
 func (n Node) LimitCall(ctx context.Context, host ids.HostID, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, n.AddCommonDelay(timeout))
 	go func() {
 		defer cancel()
 		for workqueue.SleepWhileActive(ctx, suspicionInterval) && !n.Hosts.GetState(host).IsSuspect() {

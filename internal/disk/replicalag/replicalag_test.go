@@ -67,3 +67,49 @@ func TestDetectorNeedsLastingLagOfOneReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestVerdictsOnFurtherHostsBackOff(t *testing.T) {
+	var outliers Outliers
+	verdictCount := 0
+	for second := range 60 {
+		now := testTime.Add(time.Duration(second) * time.Second)
+		if !outliers.JudgeLag(1, now) || outliers.IsStable(1, now) {
+			t.Fatalf("second %d: the verdict on host 1 does not hold for its next disk", second)
+		}
+		if outliers.JudgeLag(ids.HostID(2+second), now) {
+			verdictCount++
+		}
+	}
+	// The backoffs are 2, 4, 8, 16, 32 and 60 s, or down to half of that.
+	if verdictCount < 4 || verdictCount > 5 {
+		t.Errorf("%d of 60 further hosts are outliers, expected 4 or 5", verdictCount)
+	}
+	later := testTime.Add(time.Hour)
+	if !outliers.IsStable(1, later) || !outliers.JudgeLag(100, later) || !outliers.JudgeLag(101, later.Add(minVerdictBackoff)) {
+		t.Error("an hour without lag has not ended the verdicts and their backoff")
+	}
+}
+
+func TestVerdictOnASilentHostDelaysNoOther(t *testing.T) {
+	var outliers Outliers
+	for host := ids.HostID(1); host <= 10; host++ {
+		if !outliers.JudgeLag(host, testTime) {
+			t.Fatalf("host %s is no outlier, although all earlier ones are silent", host)
+		}
+		if outliers.RecordSilence(100); outliers.JudgeLag(host+1, testTime) {
+			t.Fatalf("the silence of another host has confirmed the verdict on %s", host)
+		}
+		outliers.RecordSilence(host)
+	}
+}
+
+func TestHostGetsOneProbePerInterval(t *testing.T) {
+	var outliers Outliers
+	tryProbe := func(host ids.HostID, elapsed time.Duration) bool {
+		return outliers.TryProbe(host, time.Second, testTime.Add(elapsed))
+	}
+	actual := []bool{tryProbe(1, 0), tryProbe(1, time.Second-1), tryProbe(2, time.Second-1), tryProbe(1, time.Second)}
+	if expected := []bool{true, false, true, true}; !slices.Equal(actual, expected) {
+		t.Errorf("the results are %v, expected %v", actual, expected)
+	}
+}
