@@ -124,9 +124,17 @@ func (f *congestedFleet) requireRecovery(healthy fleetSample) {
 	if final := f.measureFleet("recovered", 3); final.suspectCount+final.failedReadCount > 0 || final.packetRate > 2*healthy.packetRate {
 		f.t.Errorf("20 s after the overload the fleet has %+v, expected about %+v", final, healthy)
 	}
-	// Also in a healthy fleet, a follower that a hedge has kept awake is without a leader for one round trip.
-	f.waitUntil(time.Second, "every replica has a leader", func() bool {
-		return !slices.ContainsFunc(f.hosts, func(h *testHost) bool { return countLeaderlessReplicas(h.node) > 0 })
+	// Also in a healthy fleet, a follower that stays awake beside a quiescent leader loses it for one round trip.
+	// Such times of different replicas can overlap.
+	var pending []func() bool
+	for _, h := range f.hosts {
+		for _, info := range h.node.ListLocalGroups() {
+			pending = append(pending, func() bool { current, _ := h.node.GetLocalInfo(info.Group); return current.Leader != 0 })
+		}
+	}
+	f.waitUntil(time.Second, "each replica has had a leader", func() bool {
+		pending = slices.DeleteFunc(pending, func(hasLeader func() bool) bool { return hasLeader() })
+		return len(pending) == 0
 	})
 }
 
@@ -167,6 +175,9 @@ func TestLateHostsKeepTheirLeaderships(t *testing.T) {
 func TestStalledHostKeepsItsLeadersUntilTheyHaveFailed(t *testing.T) {
 	t.Parallel()
 	runCongestedFleet(t, 5, func(f *congestedFleet) {
+		// The packet limit of so few hosts would keep many groups awake.
+		f.network.Heal()
+		time.Sleep(5 * time.Second)
 		f.network.Isolate(f.hosts[0].id)
 		time.Sleep(3 * time.Second)
 		// The replicas with a request are awake, and time out.
