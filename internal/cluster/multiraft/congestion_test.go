@@ -18,10 +18,11 @@ import (
 var (
 	congestedHostCount    = flag.Int("congested-hosts", 9, "number of hosts in the congestion tests")
 	congestedReplicaCount = flag.Int("congested-replicas", 60, "number of replicas per host in the congestion tests")
+	// At half the default, a few reads of one leader saturate its link without any other traffic.
+	congestedPacketRate = flag.Int("congested-packets", 32, "packets per second of each link, per host of the fleet, in the congestion tests")
 )
 
-// congestedFleet has groups of five on random hosts, each of which reads one random group per second. Its links carry
-// eight times the heartbeats.
+// congestedFleet has groups of five on random hosts, each of which reads one random group per second.
 type congestedFleet struct {
 	*testCluster
 	groupCount  int
@@ -78,7 +79,7 @@ func (f *congestedFleet) readRandomGroup(ctx context.Context, node *Node) {
 
 func (f *congestedFleet) setQueueDelay(hosts []*testHost, delay time.Duration) {
 	for _, h := range hosts {
-		f.network.SetSlowdown(h.id, simnet.Slowdown{PacketsPerSecond: 16 * len(f.hosts), MinQueueDelay: delay})
+		f.network.SetSlowdown(h.id, simnet.Slowdown{PacketsPerSecond: *congestedPacketRate * len(f.hosts), MinQueueDelay: delay})
 	}
 }
 
