@@ -159,3 +159,7 @@ No VM restarted except the 15 of the crashed host, which were restarted within 4
 
 A gateway's machine carries 45,000 to 60,000 packets/s here, and the scenario needs about 30,000 for each gateway before any probe or retransmission. The next run needs pools that stay with a late
 gateway, and fewer datagrams per client packet. A pause p99 of 100 ms also needs gateway machines that lose no time to neighbours, which two of the twelve did (17 and 27%).
+
+## The next question
+
+Does the code now survive its setup with five hosts per machine, and do the pools stay with their gateways? Only the machines of runs 1 to 9 can show that.
