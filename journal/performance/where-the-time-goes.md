@@ -1,5 +1,7 @@
 # Where the time of a wave goes
 
+In [the latest run](#run-11-the-wave-and-its-limit) on 400 hosts every VM stayed live and every promise held, but `ferrowood` still failed its pause limit.
+
 ## Questions that one machine cannot answer
 
 One machine of 32 cores carries 120 hosts, and only with the load on a sample of the VMs. Its hosts share one kernel, one disk and one
@@ -20,7 +22,7 @@ Five hosts behind one tunnel leave no reserve of packets, so the three questions
 ## Every run
 
 All are `ferrowood` at scale 1/256, seed 1, each run once. The machines are rented virtual machines. Their traffic passes a single-threaded tunnel in user space, with a round trip of
-at least 3 ms. Their speed varies by up to a factor of 2, and some lose half of their CPU time to neighbours. Together the runs cost 666 core-hours.
+at least 3 ms. Their speed varies by up to a factor of 2, and some lose half of their CPU time to neighbours. Together the runs cost 800 core-hours.
 
 | Run | Build | Hosts per machine | Outcome |
 |---|---|---|---|
@@ -33,11 +35,11 @@ at least 3 ms. Their speed varies by up to a factor of 2, and some lose half of 
 | 7 | 97fd073b without relays, slow hosts keep leading | 5 | Collapsed. |
 | 8 | Like run 4, a quarter of the fleet | 5 | Passed its setup. Stopped there. |
 | 9 | Like run 4, without relays and without the slow score | 5 | About 20 hosts became suspect, and round trips stayed at 100 to 190 ms. Stopped after 55 s of seeding. |
-| 10 | f76473c2 with timeouts that follow the round trip and disk members judged relative to all peers | 2 on 4 cores | **Reached a verdict: failed.** The rest of this entry describes it. |
+| 10 | f76473c2 with timeouts that follow the round trip and disk members judged relative to all peers | 2 on 4 cores | **Reached a verdict: failed,** at the gateways. |
+| 11 | c1a243ff with eb2841ea and an early form of 07993a95; pools stay with a late gateway | 5 | **Every VM live, every promise held. Failed** on the pause and on 57 cutovers without a probe. |
 
 **Wrong guesses.** The scheduling groups, the relays and the transfer of leaderships from slow hosts each looked like the one cause of the collapse, and switching them off did not prevent it.
-One run of each cannot separate a cause from the luck of the machines, and the search ended without one. Run 10 changed both the code and the machines, so **it does not show that the
-code now survives five hosts per machine, as 5e8de8cd did once.**
+One run of each cannot separate a cause from the luck of the machines, and the search ended without one. Run 10 changed both the code and the machines. Run 11 then survived five hosts per machine, once.
 
 ## Run 10: the wave and its limit
 
@@ -134,7 +136,7 @@ The machines during the wave: those with the least idle time, and the median.
 | 44 (median of 200) | hosts | 4 | 46% (28%) | 0% | 31%, 2%, 0% | 0.43 | 23.0 | 11345 | 0 |
 | 0 | no nodes | 8 | 21% (7%) | 6% | 7%, 0%, 0% | 0.45 | 3.87 | 10853 | 0 |
 
-## What it shows
+## Run 10: what it shows
 
 - **Moving the VMs is within twice its limit.** Hosts spend 63% of that phase sending. Its tail, from 13 to 24 s, has two causes: a-21 and a-129 lost 43% of their CPU time to
   neighbours, and a-26, a-67 and a-124 were targets that got their own notice and so had up to 21 VMs.
@@ -144,7 +146,7 @@ The machines during the wave: those with the least idle time, and the median.
   against 384 at the start. A claimed pool's client packets cross two more tunnels, which fed the overload. The first such claims came 31 s before the notices.
 - 6,000 creates took 18.1 s, within their 20 s. `ListVMs` took at most 0.84 s. `GetStatus` took 0.45 s in the median and **1.28 s** at most, against 1 s.
 
-## The violations
+## Run 10: the violations
 
 No VM restarted except the 15 of the crashed host, which were restarted within 4.9 s. No stale write or packet passed, and no disk read was out of order. The rest follows from the clients' packets.
 
@@ -155,7 +157,7 @@ No VM restarted except the 15 of the crashed host, which were restarted within 4
 | Durability: wrong hash | 166 | An error of the drill. It gives up waiting for pending writes after 135 s, and every mismatch was found later than that. In the one VM that was examined, five writes that were 315 to 345 s old were acknowledged between the final read of their blocks and the hash, in exactly the three ranges that differed. The check now starts again in that case. |
 | Evidence | 438 | Cutovers without a probe's reply on both sides, and final reads that timed out. |
 
-## What stands in the way
+## Run 10: what stood in the way
 
 A gateway's machine carries 45,000 to 60,000 packets/s here, and the scenario needs about 30,000 for each gateway before any probe or retransmission. The next run needs pools that stay with a late
 gateway, and fewer datagrams per client packet. A pause p99 of 100 ms also needs gateway machines that lose no time to neighbours, which two of the twelve did (17 and 27%).
@@ -163,3 +165,112 @@ gateway, and fewer datagrams per client packet. A pause p99 of 100 ms also needs
 ## The next question
 
 Does the code now survive its setup with five hosts per machine, and do the pools stay with their gateways? Only the machines of runs 1 to 9 can show that.
+
+## Run 11: the wave and its limit
+
+Both answers are yes: the setup passed with round trips under 32 ms on the sampled host, and gateways claimed pools 404 times, of which 384 at the start. The tables are counted as for run 10.
+The wave had 724 VMs, whose full copies would need 55.6 s.
+
+| Until | Measured | Link limit | CPU limit | Measured over the higher limit |
+|---|---|---|---|---|
+| All VMs moved | 20.3 | 13.5 (a-133) | 10.5 (machine 42) | 1.51 |
+| All hosts released | 43.3 | 13.9 (a-133) | 19.3 (machine 42) | 2.24 |
+
+Phases, in seconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| VM created, from the first call | 6000 | 8.42 | 18.4 | 20.9 | 22.2 | 9.12 |
+| Host: notice seen | 48 | 0.05 | 0.11 | 0.19 | 0.19 | 0.06 |
+| Host: first transfer | 48 | 0.15 | 0.34 | 0.43 | 0.43 | 0.18 |
+| Host: VMs moved | 48 | 6.44 | 10.1 | 18.3 | 18.3 | 7.25 |
+| Host: disk copies safe | 48 | 24.6 | 31.7 | 41.0 | 41.0 | 24.5 |
+| Host: votes moved | 48 | 28.5 | 41.3 | 43.2 | 43.2 | 29.9 |
+| Host: released | 48 | 28.6 | 41.4 | 43.3 | 43.3 | 30.2 |
+| Redundancy of a VM restored, from the first notice | 3130 | 18.8 | 30.9 | 34.9 | 46.9 | 20.6 |
+| VM restarted, from its fault | 23 | 4.48 | 4.58 | 4.59 | 4.59 | 4.50 |
+
+Steps of a migration, in milliseconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| queued, from the notice | 724 | 1211 | 4202 | 7250 | 12914 | 1801 |
+| preparing | 1018 | 42.4 | 91.9 | 288 | 1225 | 41.3 |
+| precopy | 1018 | 1184 | 3381 | 10645 | 51878 | 1799 |
+| cutover | 1018 | 49.6 | 79.0 | 173 | 679 | 42.3 |
+| postcopy | 1018 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| forwarding | 1018 | 49.5 | 101 | 126 | 215 | 44.7 |
+
+Single operations, in milliseconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| Request, late warm-up | 2411590 | 5.64 | 14.6 | 42.2 | 63340 | 8.90 |
+| Request to an evacuating VM | 32217 | 19.6 | 49.1 | 3719 | 8941 | 120 |
+| Disk write | 2324793 | 18.9 | 245 | 14703 | 176382 | 557 |
+| Disk write of a stationary VM, from time 0 | 1409895 | 15.6 | 99.1 | 8944 | 176382 | 382 |
+| Pause | 993 | 53.2 | 118 | 4141 | 9300 | 216 |
+| CreateVM | 6000 | 317 | 552 | 1001 | 2885 | 350 |
+| GetStatus (evac status) | 105 | 476 | 1008 | 1355 | 1406 | 607 |
+| ListVMs (evac vm list) | 6 | 1086 | 1341 | 1341 | 1341 | 1039 |
+
+The time of the revoked hosts.
+
+|  | Until a host's VMs have moved | Until 90% are released |
+|---|---|---|
+| waiting for disk replicas to leave | 0% | 27% |
+| computing | 26% | 25% |
+| sending | 63% | 18% |
+| waiting for votes to leave | 0% | 14% |
+| waiting for a CPU | 5% | 13% |
+| waiting for transfers that leave the link idle | 4% | 1% |
+| disk | 0% | 1% |
+
+The last hosts.
+
+| Host | VMs moved | Released | VMs, disks, votes | Link time of memory, and with disks | Machine: busy, stolen, benchmark | Faults | Largest shares until the VMs had moved |
+|---|---|---|---|---|---|---|---|
+| a-133 | 18.3 | 27.4 | 20, 46, 210 | 11.5, 11.9 | 66: 48%, 1%, 0.40 ms |  | 67% sending; 22% computing; 6% waiting for a CPU |
+| a-45 | 12.8 | 26.7 | 17, 44, 214 | 9.49, 9.86 | 58: 61%, 0%, 0.40 ms |  | 74% sending; 20% computing; 4% waiting for a CPU |
+| a-39 | 12.0 | 27.9 | 16, 45, 252 | 6.96, 7.63 | 52: 52%, 9%, 0.50 ms | revoke of c-122 at t=2.227s; 1 aborted migrations | 61% sending; 30% computing; 7% waiting for a CPU |
+| a-50 | 10.1 | 41.0 | 13, 41, 195 | 4.35, 4.41 | 63: 56%, 27%, 0.50 ms |  | 47% sending; 37% computing; 12% waiting for a CPU |
+| a-13 | 10.1 | 37.1 | 15, 45, 210 | 6.11, 6.55 | 26: 43%, 0%, 0.40 ms |  | 62% sending; 20% computing; 13% waiting for transfers that leave the link idle |
+| a-47 | 5.39 | 43.3 | 17, 44, 223 | 3.67, 4.08 | 60: 49%, 0%, 0.44 ms |  | 67% sending; 22% computing; 6% waiting for transfers that leave the link idle |
+| a-65 | 6.74 | 43.1 | 19, 45, 211 | 3.47, 3.77 | 78: 41%, 0%, 0.47 ms | revoke of a-89 at t=2.149s; 1 aborted migrations | 54% sending; 29% computing; 12% waiting for transfers that leave the link idle |
+| a-51 | 6.39 | 41.8 | 16, 45, 243 | 4.68, 4.93 | 64: 45%, 0%, 0.44 ms | revoke of a-133 at t=2.217s | 72% sending; 23% computing; 3% waiting for a CPU |
+| a-12 | 5.18 | 41.8 | 13, 44, 222 | 4.19, 4.24 | 25: 52%, 2%, 0.46 ms | revoke of a-133 at t=2.217s; 1 aborted migrations | 74% sending; 22% computing; 2% waiting for a CPU |
+| a-89 | 6.22 | 41.4 | 16, 46, 210 | 4.39, 4.61 | 22: 46%, 4%, 0.47 ms |  | 71% sending; 26% computing; 2% waiting for a CPU |
+| a-22 (median) | 6.44 | 26.9 | 18, 46, 252 | 4.15, 4.34 | 35: 55%, 5%, 0.47 ms |  | 65% sending; 28% computing; 5% waiting for a CPU |
+
+The machines during the wave.
+
+| Machine | Role | CPUs | Busy (warm-up) | Stolen | Pressure: CPU, disk, memory | Benchmark, ms | MB/s | Packets/s | Dropped |
+|---|---|---|---|---|---|---|---|---|---|
+| 6 | gateways and clients | 8 | 47% (48%) | 24% | 49%, 0%, 0% | 0.52 | 21.1 | 39230 | 49879 |
+| 1 | gateways and clients | 8 | 66% (55%) | 0% | 45%, 0%, 0% | 0.45 | 26.3 | 45009 | 13152 |
+| 4 | gateways and clients | 8 | 65% (54%) | 0% | 45%, 0%, 0% | 0.42 | 28.5 | 45543 | 52685 |
+| 3 | gateways and clients | 8 | 62% (55%) | 1% | 44%, 0%, 0% | 0.42 | 27.4 | 45738 | 7770 |
+| 7 | gateways and clients | 8 | 62% (56%) | 0% | 42%, 0%, 0% | 0.42 | 27.4 | 44582 | 58466 |
+| 8 (median of 12) | gateways and clients | 8 | 60% (48%) | 0% | 44%, 0%, 0% | 0.42 | 25.7 | 42774 | 6768 |
+| 63 | hosts | 8 | 56% (46%) | 27% | 67%, 12%, 0% | 0.50 | 34.1 | 20981 | 0 |
+| 88 | hosts | 8 | 64% (47%) | 13% | 63%, 8%, 0% | 0.45 | 31.0 | 21828 | 0 |
+| 31 | hosts | 8 | 65% (49%) | 10% | 63%, 8%, 0% | 0.51 | 38.6 | 24579 | 0 |
+| 69 | hosts | 8 | 60% (47%) | 15% | 60%, 8%, 0% | 0.42 | 28.8 | 20845 | 0 |
+| 47 | hosts | 8 | 57% (41%) | 16% | 58%, 8%, 0% | 0.61 | 35.3 | 22559 | 0 |
+| 71 (median of 80) | hosts | 8 | 54% (33%) | 1% | 37%, 3%, 0% | 0.60 | 31.3 | 23631 | 0 |
+| 0 | no nodes | 8 | 13% (5%) | 0% | 3%, 0%, 0% | 0.44 | 3.04 | 8843 | 0 |
+
+## Run 11: what it shows, and what stands in the way
+
+All eight promises held: 2,324,793 disk writes, 1,237,293 connections and 58 million packets were checked. The 23 VMs of the crashed host answered again within 4.6 s, and no other VM restarted.
+
+- **Moving the VMs takes 1.5 times its limit, and the tail is more work.** The last host, a-133, was a target that got its own notice, and had 20 VMs and 11.5 s of link time against a median of 4.2 s.
+- **The release takes 2.2 times its limit, and is waiting:** 41% of the hosts' time goes to disk replicas and votes that leave late, while the disks need under 0.7 s of a link.
+- **The pause fails: p50 53 ms, p90 118 ms, p99 4.1 s, against a p99 of 100 ms.** The cutover itself has a p99 of 173 ms. From 13 s into the wave every gateway's machine dropped packets, most for about 10 s,
+  and TCP's backoff turned that into gaps of seconds. Client packets per gateway rose from 30,000/s to between 43,000 and 57,000, with the drill's probes and the retransmissions; the two were not counted apart.
+  The 57 cutovers without a probe's reply on both sides have no sample, so the percentiles are too low. The three that were examined lay in those seconds.
+- Disk writes, as clients see them, had a p99 of 14.7 s and a maximum of 176 s. That was not traced; it includes the same backoff.
+- Creates took 22.2 s against 20 s, `GetStatus` up to 1.4 s and `ListVMs` up to 1.3 s against 1 s.
+
+The limit is a gateway's 27,000 datagrams/s in the warm-up, on a machine that drops packets from about 45,000. A queue for one of 133 hosts collects only 1.7 packets in the longest interval, 15 ms.
+Keeping each pool's VMs on a quarter of a zone's hosts would, by arithmetic, cut the floor from 17,700 to 4,400 datagrams/s. It is not built.
