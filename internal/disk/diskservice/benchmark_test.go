@@ -217,6 +217,23 @@ func BenchmarkRandomWrite(b *testing.B) {
 	}
 }
 
+// BenchmarkManyDisks has one random write in flight on each of 32 disks, which share randomWriteBytes.
+func BenchmarkManyDisks(b *testing.B) {
+	const diskCount = 32
+	c, data := startBenchmarkCluster(b), makeRandomData(blockSize)
+	idleDisks := make(chan func(context.Context, []byte, int64) error, diskCount)
+	for disk := range ids.VMID(diskCount) {
+		idleDisks <- c.createDisk(disk+1, 3, randomWriteBytes/diskCount).WriteAt
+	}
+	b.Run("depth=1", func(b *testing.B) {
+		measureOperations(b, diskCount, func(int64) error {
+			writeAt := <-idleDisks
+			defer func() { idleDisks <- writeAt }()
+			return writeAt(b.Context(), data, rand.Int64N(randomWriteBytes/diskCount/blockSize)*blockSize)
+		})
+	})
+}
+
 // BenchmarkSequentialWrite writes blocks that were never written, with 16 requests in flight like QEMU.
 func BenchmarkSequentialWrite(b *testing.B) {
 	for _, requestBytes := range []int64{128 << 10, 1 << 20} {
