@@ -199,8 +199,7 @@ func (p *pipeline) startRound() bool {
 	if d.ctx.Err() != nil {
 		return false // The callers no longer keep their data.
 	}
-	writes, readers, hasMoreWrites := d.queue.takeRequests(p.window.getEntryLimit())
-	p.window.isFull = p.window.isFull || hasMoreWrites
+	writes, readers := d.queue.takeRequests(&p.window)
 	needsProbe := len(p.rounds) == 0 && (p.needsProbe || p.unannouncedBlockCount >= maxUnannouncedBlockCount)
 	if len(writes)+len(readers) == 0 && !needsProbe {
 		return false

@@ -89,18 +89,21 @@ func (q *requestQueue) waitForEncoder() {
 	defer q.encodeMu.Unlock()
 }
 
-// takeRequests dequeues the readers, and writes of up to maxWeight. The caller holds q.encodeMu.
-func (q *requestQueue) takeRequests(maxWeight int) (writes []queuedWrite, readers []chan struct{}, hasMoreWrites bool) {
+// takeRequests dequeues the readers, and the writes that w selects for the next entry. The caller holds q.encodeMu.
+func (q *requestQueue) takeRequests(w *window) (writes []queuedWrite, readers []chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for len(q.writes) > 0 && q.writes[0].getWeight() <= maxWeight {
-		if write := q.writes[0]; !write.isCanceled() {
-			writes, maxWeight = append(writes, write), maxWeight-write.getWeight()
+	for len(writes) == 0 {
+		count, isFull := w.countEntryWrites(q.writes)
+		if w.isFull = w.isFull || isFull; count == 0 {
+			break
 		}
-		q.writes[0], q.writes = queuedWrite{}, q.writes[1:]
+		writes = slices.DeleteFunc(slices.Clone(q.writes[:count]), queuedWrite.isCanceled)
+		clear(q.writes[:count])
+		q.writes = q.writes[count:]
 	}
 	readers, q.readers = q.readers, nil
-	return writes, readers, len(q.writes) > 0
+	return writes, readers
 }
 
 // buildEntry merges writes, which are concurrent, so any order is valid: the last write of a block prevails, also over discards.

@@ -24,10 +24,40 @@ type window struct {
 	isFull bool
 }
 
-// getEntryLimit spreads a large window over all entries in flight, in whole extents, which replicas write only once.
-func (w *window) getEntryLimit() int {
-	extentCount := max(w.blockCount/diskprotocol.MaxInFlightEntryCount/replicastore.ExtentBlockCount, 1)
+// getEntryLimit spreads the blocks that are in flight or in queue over all entries, in whole extents. A replica stores an entry
+// only once it has all of it, so only separate entries overlap with their transfer.
+func (w *window) getEntryLimit(queue []queuedWrite) int {
+	demand := w.inFlightBlockCount
+	for index := 0; index < len(queue) && demand < w.blockCount; index++ {
+		demand += queue[index].getWeight()
+	}
+	extentCount := max(min(demand, w.blockCount)/diskprotocol.MaxInFlightEntryCount/replicastore.ExtentBlockCount, 1)
 	return min(w.blockCount-w.inFlightBlockCount, extentCount*replicastore.ExtentBlockCount)
+}
+
+// countEntryWrites returns how many writes of queue form the next entry, and whether its limit excludes others. Replicas write
+// a whole extent once instead of twice, so the start of an extent is left for a later entry, unless none is certain to follow.
+func (w *window) countEntryWrites(queue []queuedWrite) (count int, isFull bool) {
+	// The writes from runStart on cover the first runLength blocks of an extent.
+	runStart, runLength := 0, int64(0)
+	for room := w.getEntryLimit(queue); count < len(queue) && queue[count].getWeight() <= room; count++ {
+		write := queue[count]
+		room -= write.getWeight()
+		switch {
+		case write.data != nil && write.first%replicastore.ExtentBlockCount == 0:
+			runStart, runLength = count, write.count
+		case write.data != nil && runLength > 0 && write.first == queue[runStart].first+runLength:
+			runLength = (runLength + write.count) % replicastore.ExtentBlockCount
+		default:
+			runLength = 0
+		}
+	}
+	isFull = count < len(queue)
+	hasSuccessor := w.inFlightBlockCount > 0 || isFull && runStart > 0
+	if hasSuccessor && runLength >= minWindowBlockCount && w.blockCount >= replicastore.ExtentBlockCount {
+		count = runStart
+	}
+	return count, isFull
 }
 
 // recordCommit takes the duration of an entry, and the link's bytes per second, which is zero if it is unlimited.
