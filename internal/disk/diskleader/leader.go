@@ -21,6 +21,8 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/format/wire"
 )
 
 // These limit the searches of one host for a better link or placement of the disks that have a lasting copy.
@@ -64,6 +66,7 @@ func Start(config Config) *Leader {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	reachMethod.Handle(config.Node.Transport, l.handleReach)
 	delegateMethod.Handle(config.Node.Transport, l.handleDelegate)
+	config.Node.Transport.HandleMessage(diskprotocol.FillEndMessageName, l.handleFillEnd)
 	l.subscriptions = []func(){
 		config.Node.Groups.OnChange(ids.KindDisk, l.handleGroupChange), config.Node.Hosts.Liveness.Subscribe(l.handleHostChange),
 	}
@@ -132,6 +135,15 @@ func (l *Leader) handleHostChange(host ids.HostID) {
 		if running.watches.HasHost(host) {
 			running.wake.Notify()
 		}
+	}
+}
+
+func (l *Leader) handleFillEnd(_ ids.HostID, payload []byte) {
+	disk, err := wire.Decode[ids.VMID](payload)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if running := l.controllers[disk]; err == nil && running != nil {
+		running.wake.Notify()
 	}
 }
 

@@ -13,6 +13,10 @@ import (
 // RecordMessageName is the one-way message with an encoded RecordMessage. It only shortens delays.
 const RecordMessageName = "disk.v4.record"
 
+// FillEndMessageName is the one-way message with the encoded ID of a disk whose copy on the sender has just been filled or
+// verified. It makes the leader poll the replicas at once, and only shortens delays.
+const FillEndMessageName = "disk.v4.fill_end"
+
 // ClosingLifetime is the time before a host's deadline from which saving its writes precedes the service of their writer.
 const ClosingLifetime = 30 * time.Second
 

@@ -8,8 +8,10 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/workqueue"
+	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/repair"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 func (t *tracker) fillCopy(ctx context.Context) {
 	defer t.filler.Close()
 	var reportTime time.Time
+	hasProgressed := false
 	for delay, blockedDelay := time.Duration(0), minBlockedDelay; t.fillWake.Wait(ctx, delay); {
 		t.config.Failpoints.Hold(ctx, failpoint.DiskFill, "", "", func(bool) {})
 		local, status, isFillable := t.getFillableCopy()
@@ -60,10 +63,22 @@ func (t *tracker) fillCopy(ctx context.Context) {
 		case outcome == repair.Exhausted:
 			delay, blockedDelay = blockedDelay, min(2*blockedDelay, maxExhaustedDelay)
 		case outcome == repair.Progressed:
-			blockedDelay = minBlockedDelay
+			blockedDelay, hasProgressed = minBlockedDelay, true
 			t.fillWake.Notify()
 		default:
-			delay, blockedDelay = 0, minBlockedDelay
+			if hasProgressed {
+				t.announceFillEnd()
+			}
+			delay, blockedDelay, hasProgressed = 0, minBlockedDelay, false
+		}
+	}
+}
+
+// announceFillEnd reaches the leader of the disk's group if that has a replica, as it usually does.
+func (t *tracker) announceFillEnd() {
+	for _, host := range t.getRecord().ListHosts() {
+		if !t.config.Node.Hosts.GetState(host).IsFailed() {
+			t.config.Node.Transport.Send(host, diskprotocol.FillEndMessageName, wire.Encode(t.disk))
 		}
 	}
 }

@@ -140,6 +140,7 @@ func (t *tracker) verifyCopy(ctx context.Context) {
 	for t.verifyWake.Wait(ctx, 0) {
 		if local, status, isFillable := t.getFillableCopy(); isFillable && !t.verification.isVerified(status) && scrubCopy(ctx, local, rate.Inf) == nil {
 			t.verification.markVerified(status.Incarnation)
+			t.announceFillEnd()
 		}
 	}
 }
