@@ -79,12 +79,7 @@ type AppendResult struct {
 
 // EncodeAppend returns a request of AppendMethod with one part. It copies the data of the blocks.
 func EncodeAppend(part Append) *bufferpool.Buffer {
-	header := replicastore.AppendHeader(nil, part)
-	length := len(header) + replicastore.ComputeBodyLength(part.Entry.Blocks)
-	buffer := bufferpool.Acquire(partLengthSize + length)
-	prefix := append(binary.LittleEndian.AppendUint32(buffer.Bytes[:0], uint32(length)), header...)
-	buffer.Bytes = replicastore.AppendBlocks(prefix, part.Entry.Blocks)
-	return buffer
+	return replicastore.EncodeFrame(part, part.Entry.Blocks)
 }
 
 // DecodeAppends returns the parts of a request of AppendMethod. The data of their blocks refers to request.

@@ -100,13 +100,13 @@ func (s *sender) serveStream(frames frameStream) error {
 	if header.NeedsSlot {
 		slotContext, release, isAcquired := s.slots.TryAcquire(ctx, header.Rank, header.TimeToDeadline)
 		if !isAcquired {
-			return errors.Join(errSourceBusy, frames.writeFrame(encodeOffer(replicastore.Offer{}, errSourceBusy)))
+			return errors.Join(errSourceBusy, frames.writeFrame(encodeOfferFrame(replicastore.Offer{}, errSourceBusy)))
 		}
 		defer release()
 		ctx = slotContext
 	}
 	defer context.AfterFunc(ctx, func() { frames.stream.Close() })()
-	for response := encodeOffer(replicastore.Offer{}, nil); ; {
+	for response := encodeOfferFrame(replicastore.Offer{}, nil); ; {
 		if err := frames.writeFrame(response); err != nil {
 			return err
 		}
@@ -114,6 +114,6 @@ func (s *sender) serveStream(frames frameStream) error {
 		if err != nil {
 			return err
 		}
-		response = encodeOffer(s.readOffer(header.Disk, request))
+		response = encodeOfferFrame(s.readOffer(header.Disk, request))
 	}
 }

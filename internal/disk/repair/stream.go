@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/replicastore"
@@ -40,7 +41,9 @@ type offerResponse struct {
 	Error *wire.Error        `cbor:"2,keyasint,omitempty"`
 }
 
+// encodeOffer releases the data of offer.
 func encodeOffer(offer replicastore.Offer, err error) []byte {
+	defer offer.ReleaseData()
 	return replicastore.EncodeMessage(offerResponse{Offer: offer, Error: wire.ConvertError(err)}, offer.Blocks)
 }
 
@@ -57,9 +60,16 @@ func decodeOffer(message []byte) (replicastore.Offer, error) {
 // frameStream is one end of a stream. One goroutine at a time reads it, and one writes it.
 type frameStream struct{ stream *transport.Stream }
 
-func (f frameStream) writeFrame(message []byte) error {
-	frame := append(binary.LittleEndian.AppendUint32(make([]byte, 0, frameLengthSize+len(message)), uint32(len(message))), message...)
-	for len(frame) > 0 {
+// encodeOfferFrame releases the data of offer.
+func encodeOfferFrame(offer replicastore.Offer, err error) *bufferpool.Buffer {
+	defer offer.ReleaseData()
+	return replicastore.EncodeFrame(offerResponse{Offer: offer, Error: wire.ConvertError(err)}, offer.Blocks)
+}
+
+// writeFrame takes a result of replicastore.EncodeFrame, and releases it.
+func (f frameStream) writeFrame(buffer *bufferpool.Buffer) error {
+	defer buffer.Release()
+	for frame := buffer.Bytes; len(frame) > 0; {
 		if err := f.stream.SetWriteDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
 			return err
 		}
@@ -80,7 +90,7 @@ func (f frameStream) Read(buffer []byte) (int, error) {
 	return f.stream.Read(buffer)
 }
 
-func readFrame(reader io.Reader) ([]byte, error) {
+func readFrame(reader io.Reader) (*bufferpool.Buffer, error) {
 	var prefix [frameLengthSize]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return nil, err
@@ -89,15 +99,15 @@ func readFrame(reader io.Reader) ([]byte, error) {
 	if length > maxFrameSize {
 		return nil, fmt.Errorf("frame length %d exceeds %d: %w", length, maxFrameSize, replicastore.ErrInvalidArgument)
 	}
-	message := make([]byte, length)
-	_, err := io.ReadFull(reader, message)
+	message := bufferpool.Acquire(int(length))
+	_, err := io.ReadFull(reader, message.Bytes)
 	return message, err
 }
 
 func readRequest[Request any](reader io.Reader) (request Request, err error) {
 	message, err := readFrame(reader)
 	if err == nil {
-		request, _, err = replicastore.DecodeMessage[Request](message)
+		request, _, err = replicastore.DecodeMessage[Request](message.Bytes)
 	}
 	return request, err
 }
@@ -120,9 +130,9 @@ func newOfferStream(stream *transport.Stream) *offerStream {
 func (s *offerStream) exchangeRequest(request any) (replicastore.Offer, error) {
 	previous, finished := <-s.lastResponse, make(chan struct{})
 	defer close(finished)
-	err := s.frames.writeFrame(replicastore.EncodeMessage(request, nil))
+	err := s.frames.writeFrame(replicastore.EncodeFrame(request, nil))
 	s.lastResponse <- finished
-	var message []byte
+	var message *bufferpool.Buffer
 	if err == nil {
 		<-previous
 		message, err = readFrame(s.frames)
@@ -131,5 +141,7 @@ func (s *offerStream) exchangeRequest(request any) (replicastore.Offer, error) {
 		s.frames.stream.Close() // The later responses would not match their requests.
 		return replicastore.Offer{}, err
 	}
-	return decodeOffer(message)
+	offer, err := decodeOffer(message.Bytes)
+	offer.Buffers = []*bufferpool.Buffer{message}
+	return offer, err
 }

@@ -27,7 +27,7 @@ const (
 	maxRequestRegionCount = 4096
 )
 
-// fetchFunc answers a request. It is safe for concurrent use.
+// fetchFunc answers a request with an offer that the caller owns. It is safe for concurrent use.
 type fetchFunc func(context.Context, replicastore.FillRequest) (replicastore.Offer, error)
 
 // source is a copy or a checkpoint that covers a part of a job.
@@ -59,7 +59,7 @@ type transfer struct {
 	isUrgent bool
 	// requestLinkTime is how long the largest answer takes on the local link.
 	requestLinkTime time.Duration
-	// onMerge receives each offer once it is durable.
+	// onMerge receives each offer once it is durable, and must not retain its data.
 	onMerge func(replicastore.Offer)
 
 	mergedCount atomic.Int64
@@ -164,6 +164,7 @@ func (t *transfer) sendRequests(ctx context.Context, index int, fetch fetchFunc)
 		t.mergedCount.Add(1)
 		t.releaseClaim(claimed, offer)
 		t.onMerge(offer)
+		offer.ReleaseData()
 		if offer.End < claimed.end {
 			windowExtentCount = offer.End/replicastore.ExtentBlockCount - claimed.first/replicastore.ExtentBlockCount
 		} else if int64(len(offer.Blocks))*replicastore.BlockSize < t.maxOfferBytes/2 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/format/wire"
@@ -19,6 +20,7 @@ import (
 //
 //	flag (1) | index (4) | epoch (8) | sequence (8)
 const (
+	frameLengthSize  = 4
 	headerLengthSize = 4
 	stampSize        = 16
 	descriptorSize   = 5 + stampSize
@@ -75,6 +77,15 @@ func appendDescriptors(buffer []byte, blocks []Block) []byte {
 // EncodeMessage returns a message with header and blocks.
 func EncodeMessage(header any, blocks []Block) []byte {
 	return AppendBlocks(AppendHeader(nil, header), blocks)
+}
+
+// EncodeFrame returns the length of a message (4 bytes) and then the message, in a pooled buffer.
+func EncodeFrame(header any, blocks []Block) *bufferpool.Buffer {
+	encodedHeader := AppendHeader(nil, header)
+	length := len(encodedHeader) + ComputeBodyLength(blocks)
+	buffer := bufferpool.Acquire(frameLengthSize + length)
+	buffer.Bytes = AppendBlocks(append(binary.LittleEndian.AppendUint32(buffer.Bytes[:0], uint32(length)), encodedHeader...), blocks)
+	return buffer
 }
 
 // DecodeMessage returns the parts of message. The data of the blocks refers to message.

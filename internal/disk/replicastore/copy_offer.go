@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/coverage"
 )
@@ -39,6 +40,15 @@ type Offer struct {
 	SizeBytes int64 `cbor:"4,keyasint"`
 	// Blocks are in ascending order of index, and outside Discards. They are encoded by AppendBlocks.
 	Blocks []Block `cbor:"-"`
+	// Buffers are the pooled ones that hold the data of Blocks.
+	Buffers []*bufferpool.Buffer `cbor:"-"`
+}
+
+// ReleaseData may follow the last use of the data of o.Blocks, at most once.
+func (o Offer) ReleaseData() {
+	for _, buffer := range o.Buffers {
+		buffer.Release()
+	}
 }
 
 // Validate returns an error unless a source can answer r.
@@ -77,7 +87,7 @@ func NewOfferBuilder(request FillRequest, sizeBytes int64) *OfferBuilder {
 
 // AddExtent takes at least the needed blocks of the next extent, in ascending order. It copies their data.
 func (b *OfferBuilder) AddExtent(blocks []Block) {
-	var values []Block
+	values, previousBytes := make([]Block, 0, len(blocks)), b.dataBytes
 	for _, block := range blocks {
 		switch {
 		case !b.request.isNeeded(block):
@@ -90,7 +100,8 @@ func (b *OfferBuilder) AddExtent(blocks []Block) {
 	if isWholeDiscard(values) {
 		b.addDiscard(values[0].Index/ExtentBlockCount, values[0].Stamp)
 	} else {
-		b.offer.Blocks = appendBlockCopies(b.offer.Blocks, values)
+		storage := bufferpool.Acquire(int(b.dataBytes - previousBytes))
+		b.offer.Blocks, b.offer.Buffers = appendBlockCopies(b.offer.Blocks, values, storage.Bytes[:0]), append(b.offer.Buffers, storage)
 	}
 	b.extentCount++
 }

@@ -67,7 +67,7 @@ func (p *pendingEntry) readBlocks(r *Replica, first, end int64) (blocks []Block)
 		if isSelected(change.Extent) {
 			buffer := acquireSlotBuffer()
 			stored, _ := r.readView(extentView{extent: change.Extent, row: change.Row}, buffer, selectAllBlocks)
-			blocks = appendBlockCopies(blocks, stored)
+			blocks = appendBlockCopies(blocks, stored, nil)
 			buffer.releaseBuffer()
 		}
 	}

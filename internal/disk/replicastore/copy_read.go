@@ -138,7 +138,7 @@ func (c *Copy) ReadBlocks(commitPoint diskrecord.Stamp, first, count int64) ([]B
 				blocks[position] = Block{Index: block.Index, Stamp: block.Stamp, Unavailable: true}
 			}
 		}
-		result = appendBlockCopies(result, blocks)
+		result = appendBlockCopies(result, blocks, nil)
 	}
 	return result, nil
 }

@@ -79,13 +79,13 @@ func (p *Pin) readStoredBlocks(extent int64) ([]Block, error) {
 	defer buffer.releaseBuffer()
 	blocks, isPinned, err := p.readPinnedExtent(extent, buffer, func(block Block) blockSelection { return selectValueIf(after.IsBefore(block.Stamp)) })
 	if err != nil || isPinned && !slices.ContainsFunc(blocks, func(block Block) bool { return !block.IsIntact() }) {
-		return appendBlockCopies(nil, blocks), err
+		return appendBlockCopies(nil, blocks, nil), err
 	}
 	blocks, view, _, err := r.readCurrentView(extent, buffer, func(block Block) blockSelection {
 		return selectValueIf(after.IsBefore(block.Stamp) && (!p.stamp.IsBefore(block.Stamp) || !block.IsIntact()))
 	}, func(int64) {})
 	p.isExact = p.isExact && !p.stamp.IsBefore(view.row.Stamp)
-	return appendBlockCopies(nil, blocks), err
+	return appendBlockCopies(nil, blocks, nil), err
 }
 
 // readPinnedExtent does not delay writes while it reads. What they overwrite meanwhile fails its checksum, and is saved.

@@ -229,13 +229,13 @@ func (r *Replica) cachePages(c *record) error {
 	return nil
 }
 
-// appendBlockCopies appends blocks with copies of their data.
-func appendBlockCopies(destination, blocks []Block) []Block {
+// appendBlockCopies appends blocks with copies of their data, for which it uses the free capacity of storage if that suffices.
+func appendBlockCopies(destination, blocks []Block, storage []byte) []Block {
 	length := 0
 	for _, block := range blocks {
 		length += len(block.Data)
 	}
-	storage := make([]byte, 0, length)
+	storage = slices.Grow(storage, length)
 	for _, block := range blocks {
 		if len(block.Data) > 0 {
 			storage = append(storage, block.Data...)
