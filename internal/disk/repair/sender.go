@@ -3,8 +3,13 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/bufferpool"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement/copyrank"
@@ -106,14 +111,51 @@ func (s *sender) serveStream(frames frameStream) error {
 		ctx = slotContext
 	}
 	defer context.AfterFunc(ctx, func() { frames.stream.Close() })()
-	for response := encodeOfferFrame(replicastore.Offer{}, nil); ; {
-		if err := frames.writeFrame(response); err != nil {
-			return err
+	// A request may take as long as the responses before it, so sendResponses measures the idle time.
+	if err := errors.Join(frames.writeFrame(encodeOfferFrame(replicastore.Offer{}, nil)), frames.stream.SetReadDeadline(time.Time{})); err != nil {
+		return err
+	}
+	responses := make(chan chan *bufferpool.Buffer, requestCount)
+	work, ctx := errgroup.WithContext(ctx)
+	defer context.AfterFunc(ctx, func() { frames.stream.Close() })()
+	work.Go(func() error { return sendResponses(ctx, frames, responses) })
+	work.Go(func() error {
+		for {
+			request, err := readRequest[replicastore.FillRequest](frames.stream)
+			if err != nil {
+				return err
+			}
+			response := make(chan *bufferpool.Buffer, 1)
+			select {
+			case responses <- response:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+			work.Go(func() error {
+				response <- encodeOfferFrame(s.readOffer(header.Disk, request))
+				return nil
+			})
 		}
-		request, err := readRequest[replicastore.FillRequest](frames)
-		if err != nil {
-			return err
+	})
+	return work.Wait()
+}
+
+// sendResponses writes the responses in the order of their requests, while the later ones are being read from the copy.
+func sendResponses(ctx context.Context, frames frameStream, responses <-chan chan *bufferpool.Buffer) error {
+	for {
+		select {
+		case response := <-responses:
+			select {
+			case frame := <-response:
+				if err := frames.writeFrame(frame); err != nil {
+					return err
+				}
+			case <-ctx.Done():
+			}
+		case <-time.After(streamIdleTimeout):
+			return fmt.Errorf("no request has arrived for %v", streamIdleTimeout)
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
-		response = encodeOfferFrame(s.readOffer(header.Disk, request))
 	}
 }
