@@ -98,7 +98,7 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 			b.Cleanup(func() { requireNoError(b, os.RemoveAll(diskDirectory)) })
 		}
 		service, err := diskservice.Open(diskservice.Config{
-			FS: vfs.Default, Directory: diskDirectory, CapacityBytes: 4 * benchmarkSizeBytes, Logger: logger,
+			FS: vfs.Default, Directory: diskDirectory, CapacityBytes: 64 * benchmarkSizeBytes, Logger: logger,
 			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host, Role: membership.RoleAgent}),
 			GetObjectStore: c.objects.Load,
 			RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
