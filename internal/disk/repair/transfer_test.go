@@ -136,10 +136,11 @@ func FuzzReadOfferFrame(f *testing.F) {
 	message := encodeOffer(replicastore.Offer{End: 128, Blocks: []replicastore.Block{{Index: 3, Stamp: testStamp}}}, nil)
 	f.Add(append(binary.LittleEndian.AppendUint32(nil, uint32(len(message))), message...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		message, err := readFrame(bytes.NewReader(stream))
+		buffer, err := readFrame(bytes.NewReader(stream))
 		if err != nil {
 			return
 		}
+		message := buffer.Bytes
 		if !bytes.HasPrefix(stream[frameLengthSize:], message) {
 			t.Fatalf("message %x is not the start of the stream", message)
 		}
