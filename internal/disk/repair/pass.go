@@ -31,6 +31,10 @@ const (
 	minHedgeDelay = 500 * time.Millisecond
 	// pollInterval is the period at which a job asks the replicas that have not answered again.
 	pollInterval = 5 * time.Second
+	// One goroutine encrypts and sends a stream, at about streamBytesPerSecond. Each further stream needs minStreamBytes of the job.
+	streamBytesPerSecond = 750 << 20
+	minStreamBytes       = 128 << 20
+	maxStreamCount       = 3
 )
 
 var errPlanChanged = errors.New("the rank or the sources of the fill have changed")
@@ -132,6 +136,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		return false, errNoSlot
 	}
 	defer release()
+	streamCount := selectStreamCount(r.remainingBytes.Load(), node.Transport.GetScheduler().GetRate())
 	sources := []source{p.newCheckpointSource(p.situation.selectStored(planned), func() (linksched.Class, int) {
 		priority := copyrank.SelectPriority(*r.fill.Load())
 		return priority.Class, priority.Order
@@ -140,7 +145,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		if !planned.usesOnlyStore {
 			sources = append(sources, source{
 				covered: other.covered, preferred: p.situation.selectEndangered(planned.needed, other.lifetime),
-				connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host) },
+				streamCount: streamCount, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host, streamCount) },
 			})
 		}
 	}
@@ -248,8 +253,31 @@ func (r *runningJob) getPriority(state hoststate.State) copyrank.Priority {
 	return priority
 }
 
-// connectPeer opens a stream that ends with ctx, or when host becomes suspect.
-func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID) (_ fetchFunc, err error) {
+// selectStreamCount returns the number of streams per source for a job of jobBytes. A linkRate of zero is unlimited.
+func selectStreamCount(jobBytes, linkRate int64) int {
+	count := min(1+jobBytes/minStreamBytes, maxStreamCount)
+	if linkRate > 0 {
+		count = min(count, 1+linkRate/streamBytesPerSecond)
+	}
+	return int(count)
+}
+
+// connectPeer spreads the requests over streamCount streams. The first one holds the source's slot, and its failure ends ctx.
+func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID, streamCount int) (_ fetchFunc, err error) {
+	streams := make([]fetchFunc, streamCount)
+	for index := range streams {
+		if streams[index], err = r.openStream(ctx, host, index == 0); err != nil {
+			return nil, err
+		}
+	}
+	var sentCount atomic.Int64
+	return func(ctx context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
+		return streams[sentCount.Add(1)%int64(streamCount)](ctx, request)
+	}, nil
+}
+
+// openStream opens a stream that ends with ctx, or when host becomes suspect.
+func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bool) (_ fetchFunc, err error) {
 	node, fill := r.receiver.node, *r.fill.Load()
 	describeFailure := func(err error) error {
 		if err == nil {
@@ -275,7 +303,7 @@ func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID) (_ fetchF
 		}
 	}()
 	offers := newOfferStream(stream)
-	_, err = offers.exchangeRequest(streamHeader{Disk: r.disk, NeedsSlot: needsSlot(fill), Rank: fill.Rank, TimeToDeadline: fill.TimeToDeadline})
+	_, err = offers.exchangeRequest(streamHeader{Disk: r.disk, NeedsSlot: isFirst && needsSlot(fill), Rank: fill.Rank, TimeToDeadline: fill.TimeToDeadline})
 	return func(_ context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
 		offer, err := offers.exchangeRequest(request)
 		return offer, describeFailure(err)

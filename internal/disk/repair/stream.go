@@ -29,7 +29,7 @@ var errSourceBusy = wire.NewError("repair.source_busy", "source is serving its m
 
 type streamHeader struct {
 	Disk ids.VMID `cbor:"1,keyasint"`
-	// NeedsSlot is false for a fill that is too small to delay others.
+	// NeedsSlot is false for a fill that is too small to delay others, and for the further streams of one that has a slot.
 	NeedsSlot      bool          `cbor:"2,keyasint,omitempty"`
 	Rank           copyrank.Rank `cbor:"3,keyasint,omitempty"`
 	TimeToDeadline time.Duration `cbor:"4,keyasint,omitempty"`

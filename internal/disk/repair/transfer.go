@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// requestCount requests are in flight per source, so that its reads, the link and the local syncs overlap.
+	// requestCount requests are in flight per stream, so that its reads, the link and the local syncs overlap.
 	requestCount = 3
 	// maxWindowExtentCount keeps the end of a window far from an overflow.
 	maxWindowExtentCount = replicastore.MaxSizeBytes / replicastore.ExtentBytes
@@ -35,6 +35,8 @@ type source struct {
 	covered coverage.Set
 	// preferred is what it supplies first.
 	preferred coverage.Set
+	// streamCount, if above one, is the number of streams that connect opens.
+	streamCount int
 	// connect returns a function that is valid until ctx ends.
 	connect func(ctx context.Context) (fetchFunc, error)
 }
@@ -138,7 +140,7 @@ func (t *transfer) drainSource(ctx context.Context, index int, s source) error {
 	if err != nil {
 		return err
 	}
-	for range requestCount {
+	for range requestCount * max(s.streamCount, 1) {
 		requests.Go(func() error { return t.sendRequests(ctx, index, fetch) })
 	}
 	return requests.Wait()
