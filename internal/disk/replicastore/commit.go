@@ -97,7 +97,13 @@ func (r *Replica) storeTable() (*tableSnapshot, error) {
 	}
 	snapshot.description.Undo = snapshot.undo.encryptBatches(r.files)
 	snapshot.description.Copy.encryptPending(r.files)
-	return snapshot, syncFiles(r.files.listFiles())
+	// Concurrent writebacks of scattered blocks contend for the device's queue, and delay the journal's syncs.
+	for _, file := range r.files.listFiles() {
+		if err := file.syncWrites(); err != nil {
+			return nil, err
+		}
+	}
+	return snapshot, nil
 }
 
 func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
