@@ -180,7 +180,7 @@ func (p *pipeline) commitOldestRound() {
 		p.committed = r.stamp
 		p.unannouncedBlockCount += r.changeCount
 		p.members.recordLatencies(r)
-		p.window.recordCommit(r.weight, time.Since(r.startTime), d.client.node.Transport.GetScheduler().GetRate())
+		p.window.recordCommit(r.weight, d.queue.getWeight(depthDivisor*minWindowBlockCount), time.Since(r.startTime), d.client.node.Transport.GetScheduler().GetRate())
 	}
 	r.acknowledgeWrites()
 	for _, reader := range r.readers {

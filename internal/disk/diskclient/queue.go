@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -89,10 +90,20 @@ func (q *requestQueue) waitForEncoder() {
 	defer q.encodeMu.Unlock()
 }
 
+// getWeight returns the weight of the queued writes, or limit if that is less.
+func (q *requestQueue) getWeight(limit int) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return sumWeights(q.writes, limit)
+}
+
 // takeRequests dequeues the readers, and the writes that w selects for the next entry. The caller holds q.encodeMu.
 func (q *requestQueue) takeRequests(w *window) (writes []queuedWrite, readers []chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if len(q.readers) == 0 && w.expectsMoreWrites(q.writes, time.Now()) {
+		return nil, nil
+	}
 	for len(writes) == 0 {
 		count, isFull := w.countEntryWrites(q.writes)
 		if w.isFull = w.isFull || isFull; count == 0 {

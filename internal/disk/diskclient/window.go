@@ -15,6 +15,8 @@ const (
 	targetEntryDuration = 200 * time.Millisecond
 	// maxWindowLinkTime bounds how long the blocks in flight occupy the link, and so how long other disks wait behind them.
 	maxWindowLinkTime = 40 * time.Millisecond
+	// depthDivisor is the ratio of the guest's queue depth to the size for which an entry waits. journal/performance/log-speed.md has its gain.
+	depthDivisor = 2
 )
 
 // window limits the blocks in flight.
@@ -22,16 +24,31 @@ type window struct {
 	blockCount, inFlightBlockCount int
 	// isFull means that the window has kept writes waiting since it last grew.
 	isFull bool
+	// depth counts the blocks that were in flight or queued at the last commit, at depthTime.
+	depth     int
+	depthTime time.Time
+}
+
+// sumWeights returns the weight of queue, or limit if that is less.
+func sumWeights(queue []queuedWrite, limit int) (weight int) {
+	for index := 0; index < len(queue) && weight < limit; index++ {
+		weight += queue[index].getWeight()
+	}
+	return min(weight, limit)
+}
+
+// expectsMoreWrites reports whether an entry that would follow one in flight is still far below the guest's queue depth.
+// The first write that a commit lets the guest submit would otherwise take an entry for itself.
+func (w *window) expectsMoreWrites(queue []queuedWrite, now time.Time) bool {
+	minWeight := min(w.depth/depthDivisor, minWindowBlockCount)
+	return w.inFlightBlockCount > 0 && now.Sub(w.depthTime) < tickInterval && sumWeights(queue, minWeight) < minWeight
 }
 
 // getEntryLimit spreads the blocks that are in flight or in queue over all entries, in whole extents. A replica stores an entry
 // only once it has all of it, so only separate entries overlap with their transfer.
 func (w *window) getEntryLimit(queue []queuedWrite) int {
-	demand := w.inFlightBlockCount
-	for index := 0; index < len(queue) && demand < w.blockCount; index++ {
-		demand += queue[index].getWeight()
-	}
-	extentCount := max(min(demand, w.blockCount)/diskprotocol.MaxInFlightEntryCount/replicastore.ExtentBlockCount, 1)
+	demand := w.inFlightBlockCount + sumWeights(queue, w.blockCount-w.inFlightBlockCount)
+	extentCount := max(demand/diskprotocol.MaxInFlightEntryCount/replicastore.ExtentBlockCount, 1)
 	return min(w.blockCount-w.inFlightBlockCount, extentCount*replicastore.ExtentBlockCount)
 }
 
@@ -60,8 +77,9 @@ func (w *window) countEntryWrites(queue []queuedWrite) (count int, isFull bool) 
 	return count, isFull
 }
 
-// recordCommit takes the duration of an entry, and the link's bytes per second, which is zero if it is unlimited.
-func (w *window) recordCommit(blockCount int, duration time.Duration, linkRate int64) {
+// recordCommit takes the size and the duration of an entry, and the link's bytes per second, which is zero if it is unlimited.
+func (w *window) recordCommit(blockCount, queuedBlockCount int, duration time.Duration, linkRate int64) {
+	w.depth, w.depthTime = w.inFlightBlockCount+queuedBlockCount, time.Now()
 	w.inFlightBlockCount -= blockCount
 	limit := maxWindowBlockCount
 	if linkRate > 0 {

@@ -1,6 +1,28 @@
 package diskclient
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
+
+func TestEntryWaitsBrieflyForHalfOfTheQueueDepth(t *testing.T) {
+	now := time.Now()
+	for name, test := range map[string]struct {
+		queuedCount int
+		window      window
+		expected    bool
+	}{
+		"below half of the depth": {15, window{inFlightBlockCount: 16, depth: 32, depthTime: now}, true},
+		"half of the depth":       {16, window{inFlightBlockCount: 16, depth: 32, depthTime: now}, false},
+		"nothing in flight":       {1, window{depth: 32, depthTime: now}, false},
+		"no recent commit":        {1, window{inFlightBlockCount: 16, depth: 32, depthTime: now.Add(-tickInterval)}, false},
+		"large depth":             {minWindowBlockCount, window{inFlightBlockCount: 16, depth: 2048, depthTime: now}, false},
+	} {
+		if actual := test.window.expectsMoreWrites(make([]queuedWrite, test.queuedCount), now); actual != test.expected {
+			t.Errorf("%s: expectsMoreWrites is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
 
 func TestEntryEndsAtExtentBoundaryUnlessNoOtherFollows(t *testing.T) {
 	newQueue := func(firstBlocks ...int64) (queue []queuedWrite) {
