@@ -149,3 +149,14 @@ func FuzzReadOfferFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyALargeJobOnAFastLinkHasSeveralStreams(t *testing.T) {
+	for _, test := range []struct {
+		jobBytes, linkRate int64
+		expected           int
+	}{{minStreamBytes - 1, 0, 1}, {minStreamBytes, 0, 2}, {1 << 40, 0, maxStreamCount}, {1 << 40, 125e6, 1}, {1 << 40, 1250e6, 2}} {
+		if actual := selectStreamCount(test.jobBytes, test.linkRate); actual != test.expected {
+			t.Errorf("%d bytes at %d bytes/s have %d streams, expected %d", test.jobBytes, test.linkRate, actual, test.expected)
+		}
+	}
+}

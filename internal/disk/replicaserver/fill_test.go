@@ -2,12 +2,15 @@ package replicaserver
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
 )
 
 // slowLinkRate carries testSizeBytes in 8 s.
@@ -166,6 +169,27 @@ func TestReadFillsItsExtentAheadOfTheBackgroundFill(t *testing.T) {
 		}
 		if count := len(c.listUnservedBlocks(target)); count < testBlockCount/2 {
 			c.Errorf("only %d blocks are missing, so the read has waited for the background fill", count)
+		}
+	})
+}
+
+func TestEndOfAFillIsAnnouncedToTheHostsOfTheReplicas(t *testing.T) {
+	runCluster(t, slowLinkRate, func(c *testCluster) {
+		var announcementCount atomic.Int64
+		c.hosts[0].server.replicas.config.Node.Transport.HandleMessage(diskprotocol.FillEndMessageName, func(from ids.HostID, payload []byte) {
+			if disk, err := wire.Decode[ids.VMID](payload); err == nil && disk == testDisk && from == c.hosts[3].id {
+				announcementCount.Add(1)
+			}
+		})
+		c.writeBlocks(0, testBlockCount)
+		c.closeLog()
+		c.addReplicas(c.hosts[3])
+		if time.Sleep(time.Second); announcementCount.Load() != 0 {
+			c.Errorf("%d announcements have arrived during the fill", announcementCount.Load())
+		}
+		c.waitUntilComplete(c.hosts[3])
+		if time.Sleep(100 * time.Millisecond); announcementCount.Load() != 1 {
+			c.Errorf("%d announcements have arrived 100 ms after the fill, expected 1", announcementCount.Load())
 		}
 	})
 }
