@@ -46,5 +46,5 @@ The replay of old Raft commands is in `diskrecord/legacy.go`, and that of old jo
 
 ## Speed
 
-[The first comparison](../../docs/performance.md#disk-writes) came after the deletion. The design had expected 1.6 times the rate of random writes, and tmpfs gives 1.15 at depth 32. Sequential writes of 128 KiB
-have half the rate. A rebuild of 1 GiB took 2.51 to 2.52 s instead of 0.28 to 0.34 s; so constant a time suggests a timer or a rate limit before the report of completion, and not the copy. Neither was traced.
+The first comparison came after the deletion. The design had expected 1.6 times the rate of random writes, and tmpfs gives 1.15 at depth 32. Sequential writes of 128 KiB
+have half the rate. A rebuild of 1 GiB took 2.51 to 2.52 s instead of 0.28 to 0.34 s; so constant a time suggests a timer or a rate limit before the report of completion, and not the copy. [Both were traced and fixed later](../performance/log-speed.md).

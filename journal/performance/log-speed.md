@@ -1,0 +1,78 @@
+# Speed of the disk log
+
+## Problem
+
+The [new disk protocol](../disks/protocol-switch.md#speed) was to double the random 4 KiB writes of release 5e8de8cd at depth 32 on ext4, and to triple them with 32 disks at
+depth 1. Sequential writes and rebuilds were to be no slower. It reached 1.16 times the random writes, 0.70 of the sequential 128 KiB writes and 0.44 of the rebuild rate.
+
+All figures are from the benchmarks of `internal/disk/diskservice` on an otherwise idle VM with 32 cores: three hosts in one process, and **one virtio device with one queue** for all
+three. Each series had a fresh VM, and the same binary varied by up to 30% between series, so only the figures within one row compare.
+
+## Result
+
+Three alternating runs, in their order. The release got the same `BenchmarkManyDisks`.
+
+| | 5e8de8cd | Now | Ratio of the medians | Target |
+|---|---|---|---|---|
+| ext4, random at depth 32, writes/s | 5,885; 6,770; 5,997 | 10,602; 11,774; 10,243 | 1.77 | **2, missed** |
+| The same, CPU µs per write | 672; 593; 643 | 182; 158; 183 | 0.28 | |
+| ext4, 32 disks at depth 1, writes/s | 5,320; 5,489; 4,510 | 9,455; 10,383; 9,529 | 1.79 | **3, missed** |
+| ext4, sequential 128 KiB, MB/s | 311; 311; 273 | 291; 307; 271 | 0.94 | 1 |
+| ext4, sequential 1 MiB, MB/s | 461; 413; 385 | 426; 353; 391 | 0.95 | 1 |
+| ext4, rebuild of 1 GiB, GB/s | 0.90; 0.76; 0.68 | 0.82; 0.72; 0.79 | 1.04 | 1 |
+| tmpfs, random at depth 32, writes/s | 18,155; 18,770; 16,498 | 22,309; 21,490; 21,597 | 1.19 | |
+| tmpfs, sequential 128 KiB, MB/s | 756; 791; 704 | 737; 673; 716 | 0.95 | |
+| tmpfs, sequential 1 MiB, MB/s | 1,040; 1,010; 915 | 1,020; 917; 1,050 | 1.01 | |
+| tmpfs, rebuild of 1 GiB, GB/s | 4.35; 4.29; 3.89 | 3.19; 2.86; 3.03 | 0.71 | |
+
+The sequential medians on ext4 lie within the release's range, but five of the six pairs are lower, so a loss of about 5% is likely.
+
+## Roofline
+
+`fio` with direct I/O at depth 64 reached 80,000 random 4 KiB writes per second and 1.4 GB/s of 512 KiB writes (one run of 2 s each). The limits are arithmetic on those.
+
+| Workload | The device's work | Limit | Reached |
+|---|---|---|---|
+| Sequential writes | Three copies of each byte | 470 MB/s | 290 to 390 |
+| Rebuild | One read and one write of each byte, if a read costs as much as a write | 0.7 GB/s | 0.8 |
+| Random writes | 3 blocks and 0.75 entry pages in place (47 µs), 12 KiB of journal (9 µs), and at least 3 journal requests per 16 writes (2 µs) | 17,000/s | 10,600 |
+
+**Three times the release with 32 disks is 16,000 writes/s, which is that limit.** Twice the release at depth 32 needs 70% of it. Hosts with a device each would have three times these limits; that was not measured.
+
+## Causes, and each change by itself
+
+| Cause | Change | Measure | Before | After |
+|---|---|---|---|---|
+| An entry took whatever was queued, so most extents were split and went through the journal and then in place. The profile had 2.0 s in `applyChanges` against 0.26 s. | An entry ends at an extent's boundary, and takes a quarter of the demand | 128 KiB on ext4, as a ratio to the release in the same series | 0.70 | 0.94 |
+| The constant 2.5 s of a rebuild was the leader's poll: 0.1 + 0.2 + 0.4 + 0.8 + 1 s | A replica announces the end of its fill | Last byte until the report | Up to 1 s | 1 to 16 ms |
+| Each byte of a fill was in four new allocations | Pooled buffers, together with reads that overlap the sending | CPU s per GB on ext4; the release has 3.2 to 3.5 | 6.6 to 7.3 | 3.9 to 4.3 |
+| One goroutine encrypts and sends a stream, at 0.75 GB/s | Up to three streams per source, with three requests each | GB/s on ext4, two pairs | 0.80; 0.69 | 0.98; 0.80 |
+| | | GB/s on tmpfs, different series | 1.5 | 3.1 |
+| A table commit wrote back all nine files of a replica at once. The kernel spent most of the process's time there, probably on the device's one queue. | One file at a time | Depth 32: writes/s, CPU µs (one pair) | 8,507; 446 | 10,064; 197 |
+| | | 32 disks: the same | 6,814; 1,247 | 9,811; 656 |
+| The first write after a commit took one of the four entries for itself | An entry waits for half of the queue depth while another is in flight | Depth 32 on ext4 | 8,652; 9,130; 9,520 | 9,618; 9,669; 10,435 |
+| | | On tmpfs (one pair) | 21,233 | 25,011 |
+
+The release had both rules for entries and several streams, and the rewrite had dropped them. The serial syncs would have helped the release too, so little of the gain is the protocol's.
+They lengthen a table commit on a volume whose flushes are slow, which was not measured.
+
+## Tried and not kept
+
+These were temporary switches, and their code is not in the history.
+
+| Variant | Writes/s without | With | Why not |
+|---|---|---|---|
+| Writeback of four slots at a time by `sync_file_range`, before the sync | 9,618; 9,669; 10,435 | 11,717; 11,211; 10,508 | The best next step. The call consumes the file's writeback error, so it must feed `syncErr`, and the simulated file system cannot test that. A large disk also needs a list of its dirty slots. |
+| Acknowledging an entry at its sync, before the earlier entries are written in place | The same | 11,025; 11,122; 10,461 | Reads and offers expect an acknowledged entry to be pending already. 32 disks gained nothing. |
+| Journal segments of 128 MiB | The same | 8,570; 9,995; 10,193 | The prototype had promised a third. They gained 16% before the serial syncs, and nothing after them. |
+| Two entries in flight | 7,155 | 6,257 | Slower |
+| Eight replicas at a time in a table commit, 32 disks | 6,836 | 6,365 | Slower. My first guess was too little concurrency, and the cause was too much. |
+| Offers of 4 MiB, GB/s | 0.98; 0.80 | 1.01; 0.75 | No gain |
+
+The CPU profile hid the writeback: a long system call gets one sample, so the profile had 19 s, setup included, of a run that used 26 s without it.
+
+## What remains
+
+- **32 disks** send one message per write and member, with 228 allocations per write, and reach only 23,000 writes/s on tmpfs. `AppendMethod` accepts the entries of many disks in one request, but no writer sends that yet.
+- **A rebuild on tmpfs** copies each byte twice on the source and once on the target, and syncs the journal once per 2 MiB.
+- `fio` in a Linux guest was not run.
