@@ -3,7 +3,7 @@
 ## Problem
 
 The [new disk protocol](../disks/protocol-switch.md#speed) was to double the random 4 KiB writes of release 5e8de8cd at depth 32 on ext4, and to triple them with 32 disks at
-depth 1. Sequential writes and rebuilds were to be no slower. It reached 1.16 times the random writes, 0.70 of the sequential 128 KiB writes and 0.44 of the rebuild rate.
+depth 1. Sequential writes and rebuilds were to be no slower. It reached 1.17 times the random writes, 0.70 of the sequential 128 KiB writes and 0.44 of the rebuild rate.
 
 All figures are from the benchmarks of `internal/disk/diskservice` on an otherwise idle VM with 32 cores: three hosts in one process, and **one virtio device with one queue** for all
 three. Each series had a fresh VM, and the same binary varied by up to 30% between series, so only the figures within one row compare.
@@ -43,7 +43,7 @@ The sequential medians on ext4 lie within the release's range, but five of the s
 
 | Cause | Change | Measure | Before | After |
 |---|---|---|---|---|
-| An entry took whatever was queued, so most extents were split and went through the journal and then in place. The profile had 2.0 s in `applyChanges` against 0.26 s. | An entry ends at an extent's boundary, and takes a quarter of the demand | 128 KiB on ext4, as a ratio to the release in the same series | 0.70 | 0.94 |
+| An entry took whatever was queued, so most extents were split and went through the journal and then in place. The profile had 2.0 s in `applyChanges` against 0.26 s. | An entry ends at an extent's boundary, and takes a quarter of the demand | 128 KiB on ext4, as a ratio to the release; the second series has all changes | 0.70 | 0.94 |
 | The constant 2.5 s of a rebuild was the leader's poll: 0.1 + 0.2 + 0.4 + 0.8 + 1 s | A replica announces the end of its fill | Last byte until the report | Up to 1 s | 1 to 16 ms |
 | Each byte of a fill was in four new allocations | Pooled buffers, together with reads that overlap the sending | CPU s per GB on ext4; the release has 3.2 to 3.5 | 6.6 to 7.3 | 3.9 to 4.3 |
 | One goroutine encrypts and sends a stream, at 0.75 GB/s | Up to three streams per source, with three requests each | GB/s on ext4, two pairs | 0.80; 0.69 | 0.98; 0.80 |
