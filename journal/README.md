@@ -462,6 +462,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Idle cost: wake-ups, not work](performance/idle-cost.md)
 - [Label rules admitted nobody above 16 MiB of labels](performance/large-directory.md)
 - [A catalog shard above 16 MiB got no new voter](performance/large-shards.md)
+- [Speed of the disk log](performance/log-speed.md)
 - [Tuning the evacuation after the baseline](performance/performance-tuning.md)
 - [Redis and a Go server beside tuned QEMU](performance/qemu-comparison.md)
 - [What a refresh costs, and where the worst host's time goes](performance/refresh-cost.md)
