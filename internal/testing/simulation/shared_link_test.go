@@ -202,18 +202,16 @@ func TestMigrationThatWaitsLongForTheTargetsLinkIsNotAborted(t *testing.T) {
 	for _, hasStandby := range []bool{false, true} {
 		t.Run(fmt.Sprint("standby=", hasStandby), func(t *testing.T) {
 			runSharedLinkClusterOfRate(t, hasStandby, 1e6, func(c *Cluster, batchHost, importantHost *Host) {
-				if hasStandby {
-					c.AllowRestart("batch") // The known issue missed-deadline-on-slow-links takes it in a tenth of the runs.
-				}
 				c.RequireNoError(importantHost.Revoke(2 * time.Minute))
 				time.Sleep(time.Second)
 				c.RequireNoError(batchHost.Revoke(18 * time.Second))
-				if time.Sleep(45 * time.Second); !hasStandby {
-					requireBootCount(c, "batch", 1)
-				}
-				requireBootCount(c, "important", 1)
-				if count := countEvents(c, "important", vmrecord.EventMigrationAborted); count != 0 || !hasEvent(c, "important", vmrecord.EventMigrated) {
-					c.t.Errorf("important has %d aborted migrations, expected none and a complete one", count)
+				time.Sleep(45 * time.Second)
+				for _, name := range []string{"batch", "important"} {
+					// A suspension would keep the boot count too.
+					requireBootCount(c, name, 1)
+					if count := countEvents(c, name, vmrecord.EventMigrationAborted); count != 0 || !hasEvent(c, name, vmrecord.EventMigrated) {
+						c.t.Errorf("%s has %d aborted migrations, expected none and a complete one", name, count)
+					}
 				}
 			})
 		})
