@@ -75,6 +75,7 @@ type estimator struct {
 	// jitter and lossFraction are the moving averages of the observations.
 	jitter       time.Duration
 	lossFraction float64
+	background   backgroundLoss
 
 	intervalStart  time.Time
 	byteCounts     [2]int // per direction, since intervalStart
@@ -140,11 +141,14 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 		e.jitter += (min(observed.jitter, threshold) - e.jitter) / schedulingDelaySampleCount
 	}
 	e.lossFraction += (observed.lossFraction - e.lossFraction) * float64(roundsPerInterval*probeInterval) / float64(averageTimeConstant)
+	e.background.recordInterval(now, observed.lossFraction, e.rate <= e.configuredRate*minRateFraction)
+	backgroundFraction := e.background.getFraction(now)
+	isPoliced := e.lossFraction > backgroundFraction+policedLossFraction
 	switch {
-	case observed.standingDelay > threshold && e.lossFraction <= policedLossFraction && e.isRateDelivered(throughput, observed):
+	case observed.standingDelay > threshold && !isPoliced && e.isRateDelivered(throughput, observed):
 		// This is latency, or a queue that no longer grows. Draining it costs less than a lower rate would.
 		return e.drainQueue(now, observed)
-	case (observed.standingDelay > threshold || e.lossFraction > policedLossFraction) && isThroughputValid:
+	case (observed.standingDelay > threshold || isPoliced) && isThroughputValid:
 		if e.lossFraction = 0; observed.standingDelay <= threshold {
 			// An interval of a slow link counts one or two whole quanta, and losses outlast their cause.
 			throughput += minQuantumBytes / 2 / now.Sub(e.intervalStart).Seconds()
@@ -152,7 +156,7 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
 		e.growth, e.confirmedTime = minGrowth, now
 		return e.drainQueue(now, observed)
-	case observed.wasExhausted && observed.latestDelay < threshold && observed.lossFraction == 0 && now.Sub(e.drainedTime) > increaseHoldoff:
+	case observed.wasExhausted && observed.latestDelay < threshold && observed.lossFraction <= backgroundFraction && now.Sub(e.drainedTime) > increaseHoldoff:
 		e.rate = min(e.rate*(1+e.growth), e.configuredRate)
 		e.growth = min(e.growth*growthFactor, maxGrowth)
 	}

@@ -26,3 +26,30 @@ func TestSchedulingDelayIsNotTakenForCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLossThatDependsOnTheRateKeepsItLow(t *testing.T) {
+	const configuredRate, interval, intervalCount = 12e6, roundsPerInterval * probeInterval, 600
+	for name, test := range map[string]struct {
+		// The mean rate is expected between these fractions of configuredRate.
+		backgroundFraction, policedFraction, minFraction, maxFraction float64
+	}{
+		"faulty link":               {0.5, 1, 0.3, 1},
+		"policer":                   {0, 0.02, 0.01, 0.03},
+		"policer on a faulty link":  {0.5, 0.02, minRateFraction, 0.04},
+		"policer below the minimum": {0, minRateFraction / 2, minRateFraction, 2 * minRateFraction},
+	} {
+		e, now, meanFraction := newEstimator(configuredRate), time.Now(), 0.0
+		for index := range 2 * intervalCount {
+			deliveredFraction := min(test.policedFraction*configuredRate/e.rate, 1) * (1 - test.backgroundFraction)
+			e.startInterval(now)
+			e.byteCounts[Egress], now = int(deliveredFraction*e.rate*interval.Seconds()), now.Add(interval)
+			e.updateRate(now, observation{hasDelay: true, wasExhausted: true, lossFraction: 1 - deliveredFraction})
+			if index >= intervalCount {
+				meanFraction += e.rate / configuredRate / intervalCount
+			}
+		}
+		if meanFraction < 0.99*test.minFraction || meanFraction > test.maxFraction {
+			t.Errorf("%s: the mean rate is %.4f of the link, expected %v to %v", name, meanFraction, test.minFraction, test.maxFraction)
+		}
+	}
+}
