@@ -57,6 +57,11 @@ func (s tickSample) isMajority(peerCount int) bool {
 	return peerCount >= minImpairedPeerCount && 2*peerCount > s.heardCount
 }
 
+// isTied reports whether exactly half of the paths are lossy, which shows neither a faulty host nor a healthy one.
+func (s tickSample) isTied() bool {
+	return s.lossyCount >= minImpairedPeerCount && 2*s.lossyCount == s.heardCount
+}
+
 // slowness is the local host's judgment of itself, after the local health multiplier of Lifeguard.
 type slowness struct {
 	score  int
@@ -82,6 +87,7 @@ func (s *slowness) recordTick(sample tickSample) {
 		s.score, s.cause = s.score+lateTickPoints, "its timers fire late, for lack of CPU time"
 	case sample.isMajority(sample.lossyCount):
 		s.score, s.cause = s.score+lossyTickPoints, "it loses packets with most of its peers"
+	case sample.isTied() && !s.isSlow:
 	default:
 		s.score--
 	}

@@ -25,6 +25,8 @@ func TestScoreNeedsLastingEvidenceAboutMostPeers(t *testing.T) {
 		"first loss":             {repeat(1, lossy), false, 2},
 		"lasting loss":           {repeat(9, lossy), true, MaxTimeoutFactor},
 		"loss with half":         {repeat(100, tickSample{heardCount: 6, lossyCount: 3}), false, 2},
+		"loss with ties":         {slices.Repeat([]tickSample{lossy, {heardCount: 6, lossyCount: 3}}, slowScore), true, MaxTimeoutFactor},
+		"recovered beside ties":  {append(repeat(100, late), repeat(maxScore, tickSample{heardCount: 6, lossyCount: 3})...), false, 2},
 		"loss with few":          {repeat(100, tickSample{heardCount: 7, lossyCount: 2}), false, 1},
 		"loss with the only one": {repeat(100, tickSample{heardCount: 1, lossyCount: 1}), false, 1},
 		"unheard by most":        {repeat(100, tickSample{heardCount: 6, staleEchoCount: 4}), false, MaxTimeoutFactor},
