@@ -39,6 +39,8 @@ type receivedClaim struct {
 type linkClaims struct {
 	mu   sync.Mutex
 	byVM map[ids.VMID]receivedClaim
+	// grants is the result of the latest storeClaim, and is never modified.
+	grants map[ids.VMID]linkGrant
 }
 
 // storeClaim removes the claim of a lease that has ended, and passes the resulting ranks to link.
@@ -51,7 +53,8 @@ func (c *linkClaims) storeClaim(claim receivedClaim, link *linksched.Scheduler) 
 	maps.DeleteFunc(c.byVM, func(_ ids.VMID, other receivedClaim) bool {
 		return claim.requestTime.Sub(other.requestTime) > linksched.LeaseLifetime
 	})
-	grants, ranks := grantClaims(c.byVM, claim.requestTime, link), map[ids.VMID]int{}
+	grants, ranks := grantClaims(c.byVM, c.grants, claim.requestTime, link), map[ids.VMID]int{}
+	c.grants = grants
 	for vm, grant := range grants {
 		ranks[vm] = grant.rank
 	}
@@ -73,10 +76,10 @@ func isClaimPaused(claim receivedClaim, claims map[ids.VMID]receivedClaim, grant
 // previewClaim returns the grant that claim would get, and whether that would precede those of all standby loads.
 func (c *linkClaims) previewClaim(claim receivedClaim, link *linksched.Scheduler) (grant linkGrant, precedesLoads bool) {
 	c.mu.Lock()
-	claims := maps.Clone(c.byVM)
+	claims, previous := maps.Clone(c.byVM), c.grants
 	c.mu.Unlock()
 	claims[claim.lease.VM] = claim
-	grants := grantClaims(claims, claim.requestTime, link)
+	grants := grantClaims(claims, previous, claim.requestTime, link)
 	grant, precedesLoads = grants[claim.lease.VM]
 	for vm, other := range claims {
 		if otherGrant, isRanked := grants[vm]; isRanked && vm != claim.lease.VM && other.lease.HasLoad && otherGrant.rank <= grant.rank {
@@ -86,8 +89,12 @@ func (c *linkClaims) previewClaim(claim receivedClaim, link *linksched.Scheduler
 	return grant, precedesLoads
 }
 
-func grantClaims(claims map[ids.VMID]receivedClaim, now time.Time, link *linksched.Scheduler) map[ids.VMID]linkGrant {
-	return grantLink(listInboundTransfers(claims, now), computeBestRate(link.GetBudget(linksched.Ingress)))
+func grantClaims(claims map[ids.VMID]receivedClaim, previous map[ids.VMID]linkGrant, now time.Time, link *linksched.Scheduler) map[ids.VMID]linkGrant {
+	transfers := listInboundTransfers(claims, now)
+	for index, transfer := range transfers {
+		transfers[index].wasEndangered = previous[transfer.VM].wasEndangered
+	}
+	return grantLink(transfers, computeBestRate(link.GetBudget(linksched.Ingress)))
 }
 
 // listInboundTransfers returns the latest plan of each source, and then its leases that this plan omits, by priority.

@@ -34,6 +34,8 @@ type Action struct {
 	VM   *VM
 	// IsEarly marks an ActionStart before the VM's turn.
 	IsEarly bool
+	// OmitsRemoteBases is the result of shouldOmitRemoteBases, for an action that begins a migration.
+	OmitsRemoteBases bool
 	// BusyTargets holds, for an ActionStart, the wire bytes of the transfers that will still fill a host's link after its setup.
 	BusyTargets map[ids.HostID]int64
 	Reason      error
@@ -86,6 +88,9 @@ func Decide(snapshot *Snapshot) Decision {
 		d.reviewOnwardMove(transfer.state)
 	}
 	d.startLoad(d.startTransfer())
+	for index, action := range d.Actions {
+		d.Actions[index].OmitsRemoteBases = action.VM.Outgoing == nil && d.shouldOmitRemoteBases(action.VM)
+	}
 	d.assignLink()
 	d.assignClaims()
 	return d.Decision

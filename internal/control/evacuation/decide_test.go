@@ -278,6 +278,29 @@ func TestDecisionNamesBusyTargetsAndRemoteHolders(t *testing.T) {
 	}
 }
 
+func TestBasesAreOmittedIfTheTargetsLinkEndsLastAndMissesTheGoal(t *testing.T) {
+	// The VM needs 10 s of its target's link, and 11.5 s with its bases.
+	addBases := func(vm *VM) { vm.Standby.BaseBytes, vm.Standby.SavedBytes = 2*testRate, testRate/2 }
+	for name, test := range map[string]struct {
+		notice   time.Duration
+		holder   ids.HostID
+		others   []*VM
+		expected bool
+	}{
+		"short notice":         {14 * time.Second, 9, nil, true},
+		"long notice":          {20 * time.Second, 9, nil, false},
+		"holder is the target": {14 * time.Second, 1, nil, false},
+		"shared target":        {20 * time.Second, 9, []*VM{newVM(2, 4, setTarget(1, 1))}, true},
+		"uplink ends last":     {14 * time.Second, 9, []*VM{newVM(2, 11)}, false},
+	} {
+		vm := newVM(1, 2, addCopy(test.holder, 0.08), addBases)
+		actions := Decide(newSnapshot(test.notice, append(test.others, vm)...)).Actions
+		if index := slices.IndexFunc(actions, func(action Action) bool { return action.VM == vm }); index < 0 || actions[index].OmitsRemoteBases != test.expected {
+			t.Errorf("%s: the actions are %+v, expected one for VM 1 with OmitsRemoteBases %t", name, actions, test.expected)
+		}
+	}
+}
+
 func TestTransfersStopYieldingCPUTimeIfTheirRateMissesTheGoal(t *testing.T) {
 	for _, test := range []struct {
 		notice       time.Duration

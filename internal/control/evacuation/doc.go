@@ -24,6 +24,7 @@
 //   - A prefetch (ActionLoad) starts when it needs a third of the time for which the link has work. If it crosses the
 //     target's link, it waits while the prefetches there, from any source, would exceed four or together outlast
 //     goalFraction of the notice. Waiting prefetches start by priority, smallest first.
+//   - A prefetch omits the bases of patches if they would make the target's link miss the goal and outlast the local one.
 //   - A VM that no longer fits is aborted if one that fits is waiting. So is a VM that fits the local link but that of no
 //     target, and shares its target with one that fits; if both have started, it gets the lowest rank instead.
 //
@@ -60,8 +61,8 @@
 //     all admitted ones fit. A lower priority never takes the margin of a higher one.
 //   - All other VMs. Their sources look for other targets, and otherwise warn the guests.
 //
-// A waiting transfer keeps its pages and its memory on the target, and its guest is neither throttled nor post-copied. A
-// relocation for a displaced VM never waits.
+// The order lasts until the endangered VMs have arrived. A waiting transfer keeps its pages and its memory on the target,
+// and its guest is neither throttled nor post-copied. A relocation for a displaced VM never waits.
 //
 // # Suspensions
 //

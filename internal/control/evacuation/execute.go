@@ -113,6 +113,7 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	vm := action.VM
 	request := supervisor.MigrationRequest{
 		Key: vm.Key, Target: vm.Target.Owner, Deadline: getTransferDeadline(deadline), Rank: assigned.Rank, Queued: action.Kind == ActionLoad, Strategy: assigned.Strategy,
+		OmitsRemoteBases: action.OmitsRemoteBases,
 	}
 	m := &managedMigration{assignment: assigned, isEarly: action.IsEarly, isQueued: request.Queued, startTime: time.Now(), startPacketCount: vm.SentPacketCount}
 	e.reservations.takeReservation(vm.Key.VM)

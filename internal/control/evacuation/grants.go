@@ -26,6 +26,8 @@ type inboundTransfer struct {
 	sourceRate float64
 	// position is the index in the plan of source.
 	position int
+	// wasEndangered repeats linkGrant.wasEndangered of the previous grant.
+	wasEndangered bool
 }
 
 // linkGrant is the position of one VM on the local downlink.
@@ -35,22 +37,27 @@ type linkGrant struct {
 	// waitTime is the link time that the VM loses to other sources.
 	waitTime time.Duration
 	isLate   bool
+	// wasEndangered is set if even sharing would have left the VM no margin, at any time since the order began.
+	wasEndangered bool
 }
 
 // grantLink returns a grant for each of transfers on a link of rate, or nil if sharing the link evenly is as good.
-// It is a pure function.
+// An order lasts until the VMs that needed it have arrived, unless sharing becomes better. Their slack would otherwise
+// be given away as it accrues, on a prediction that ignores how many streams each source has. It is a pure function.
 func grantLink(transfers []inboundTransfer, rate float64) map[ids.VMID]linkGrant {
 	if !slices.ContainsFunc(transfers, func(other inboundTransfer) bool { return other.source != transfers[0].source }) {
 		return nil
 	}
 	shared := slices.SortedFunc(slices.Values(transfers), compareByDeadline)
 	sharedPredictions := predictSharedLink(shared, rate)
-	if countEndangered(shared, sharedPredictions) == 0 {
+	endangered := findEndangered(shared, sharedPredictions)
+	if len(endangered) == 0 {
 		return nil
 	}
 	ordered := orderByUrgency(transfers, rate)
 	predictions, waitTimes := predictOrderedLink(ordered, rate)
-	if slices.Compare(scoreSchedule(ordered, predictions), scoreSchedule(shared, sharedPredictions)) <= 0 {
+	gain := slices.Compare(scoreSchedule(ordered, predictions), scoreSchedule(shared, sharedPredictions))
+	if gain < 0 || gain == 0 && !slices.ContainsFunc(transfers, func(transfer inboundTransfer) bool { return transfer.wasEndangered }) {
 		return nil
 	}
 	grants, rank := map[ids.VMID]linkGrant{}, 0
@@ -58,7 +65,9 @@ func grantLink(transfers []inboundTransfer, rate float64) map[ids.VMID]linkGrant
 		if index > 0 && transfer.source != ordered[index-1].source {
 			rank++
 		}
-		grants[transfer.VM] = linkGrant{rank: rank, waitTime: waitTimes[index], isLate: predictions[index].Outcome != completion.OutcomeLive}
+		grants[transfer.VM] = linkGrant{
+			rank: rank, waitTime: waitTimes[index], isLate: predictions[index].Outcome != completion.OutcomeLive, wasEndangered: endangered[transfer.VM],
+		}
 	}
 	return grants
 }
@@ -162,13 +171,14 @@ func predictSharedLink(transfers []inboundTransfer, rate float64) []completion.P
 	return completion.Predict(flows)
 }
 
-func countEndangered(transfers []inboundTransfer, predictions []completion.Prediction) (count int) {
+func findEndangered(transfers []inboundTransfer, predictions []completion.Prediction) map[ids.VMID]bool {
+	endangered := map[ids.VMID]bool{}
 	for index, transfer := range transfers {
-		if !transfer.hasMargin(predictions[index].Duration) {
-			count++
+		if transfer.wasEndangered || !transfer.hasMargin(predictions[index].Duration) {
+			endangered[transfer.VM] = true
 		}
 	}
-	return count
+	return endangered
 }
 
 // scoreSchedule returns the number of VMs that arrive in time for each priority, highest first, followed by the

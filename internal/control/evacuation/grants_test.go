@@ -68,6 +68,28 @@ func TestTargetOrdersSourcesOnlyIfThatSavesAVM(t *testing.T) {
 	}
 }
 
+func TestOrderLastsUntilTheEndangeredVMHasArrived(t *testing.T) {
+	link, now := linksched.New(testRate), time.Now()
+	defer link.Close()
+	claims := linkClaims{byVM: map[ids.VMID]receivedClaim{}}
+	isPaused := func(vm ids.VMID, timeToStop time.Duration, sizeMegabytes int64) bool {
+		lease := linksched.Lease{VM: vm, Bytes: sizeMegabytes * megabyte, MaxRate: testRate}
+		_, isPaused := claims.storeClaim(receivedClaim{linkClaim: linkClaim{TimeToStop: timeToStop}, lease: lease, source: ids.HostID(vm), requestTime: now}, link)
+		return isPaused
+	}
+	// The last MB of VM 1 would fit a shared link. VM 3 has time to share it.
+	for _, step := range []struct {
+		vm            ids.VMID
+		sizeMegabytes int64
+		isOtherPaused bool
+	}{{1, 1, false}, {1, 90, true}, {1, 1, true}, {3, 1, true}, {1, 0, false}} {
+		isPaused(step.vm, 12*time.Second, step.sizeMegabytes)
+		if actual := isPaused(2, time.Minute, 100); actual != step.isOtherPaused {
+			t.Errorf("after %+v, VM 2 is paused: %t", step, actual)
+		}
+	}
+}
+
 func TestTargetSavesEveryVMIfAnyOrderDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var transfers []inboundTransfer

@@ -110,6 +110,28 @@ func shouldChangeTarget(progress float64, sourceSlack, targetSlack time.Duration
 	return sourceSlack > targetSlack
 }
 
+// shouldOmitRemoteBases reports whether the stale pages of vm should be sent whole. A patch shortens only the local link,
+// and its base crosses the target's link in addition. That is wrong if the target's link then misses the goal and ends last.
+func (d *decider) shouldOmitRemoteBases(vm *VM) bool {
+	if vm.Standby.BaseBytes == 0 || vm.getRemoteLoadBytes() == 0 || vm.Target.Rate == 0 {
+		return false
+	}
+	var receivedBytes, sentBytes int64
+	for _, transfer := range d.order {
+		other := transfer.state
+		if sentBytes += transfer.Bytes; other.Target.Host != vm.Target.Host {
+			continue
+		}
+		if other.getRemoteLoadBytes() == 0 {
+			receivedBytes += transfer.Bytes
+			continue
+		}
+		receivedBytes += other.estimateReceivedBytes(d.LinkRate) + migration.ConvertToWireBytes(other.Profile, other.Standby.BaseBytes-other.Standby.SavedBytes)
+		sentBytes += migration.ConvertToWireBytes(other.Profile, other.Standby.SavedBytes)
+	}
+	return computeLinkTime(receivedBytes, vm.Target.Rate) > max(d.TimeToGoal, computeLinkTime(sentBytes, d.rate))
+}
+
 // chooseStrategy decides what happens if the pre-copy of vm does not converge. Post-copy sends the fewest
 // bytes. But it loses the VM if either host fails, and each request may wait for a page fault, so that
 // requests queue up once their rate times the fault time nears 1.

@@ -26,6 +26,8 @@ type MigrationRequest struct {
 	Rank int
 	// Queued makes the target load the standby pages, and sends no others until DequeueMigration.
 	Queued bool
+	// OmitsRemoteBases is that of standby.DelegationOptions.
+	OmitsRemoteBases bool
 	// Strategy applies until SetStrategy.
 	Strategy migration.Strategy
 	// FailureCount is how many migrations to Target have failed in a row. It lengthens the timeouts.

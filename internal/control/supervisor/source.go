@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
+	"evac/internal/memory/standby"
 )
 
 const (
@@ -120,7 +121,8 @@ func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	if err != nil {
 		return fmt.Errorf("prepare the target: %w", err)
 	}
-	o.setSender(o.openSender(o.targetKey, target.Host, reply.IsAdopted))
+	loadOptions := standby.DelegationOptions{IsAdopted: reply.IsAdopted, OmitsRemoteBases: o.request.OmitsRemoteBases}
+	o.setSender(o.openSender(o.targetKey, target.Host, loadOptions))
 	// The request for the outcome is sent ahead, so that the pause pays only for its reply.
 	o.operations.Go(o.awaitCommit)
 	return nil

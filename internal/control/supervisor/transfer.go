@@ -44,13 +44,13 @@ func (i *instance) isStreamed() bool {
 }
 
 // openSender returns the sender, and an idempotent function that closes it with what it depends on.
-func (i *instance) openSender(key migration.Key, target ids.HostID, isAdopted bool) (memorySender, func()) {
+func (i *instance) openSender(key migration.Key, target ids.HostID, loadOptions standby.DelegationOptions) (memorySender, func()) {
 	options := migration.SenderOptions{Throttle: i.setThrottle}
 	if migrator, ok := i.guest.(driver.StreamMigrator); ok {
 		sender := i.streams.NewSender(key, target, migrator, i.getProfile().NonZeroBytes, options)
 		return sender, sender.Close
 	}
-	delegation := i.standbyCopy.DelegatePages(target, isAdopted)
+	delegation := i.standbyCopy.DelegatePages(target, loadOptions)
 	options.DelegatedPages = delegation.GetPages()
 	sender := i.Migrations.NewSender(key, target, i.region, options)
 	delegation.StartLoad(key, sender)

@@ -58,6 +58,8 @@ type Copy struct {
 	offerTime  time.Time
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
+	// omitsBases is set if the latest migration loads no stale pages although their patches may pay.
+	omitsBases bool
 	// delegated is the replica of the latest migration, and handedOver holds those of which it told its target.
 	delegated  *replica
 	handedOver []location

@@ -44,10 +44,18 @@ type Delegation struct {
 	tasks          sync.WaitGroup
 }
 
+// DelegationOptions describe the target of a migration.
+type DelegationOptions struct {
+	// IsAdopted means that the target has adopted the copy. It loads nothing, and the migration engine verifies the current pages.
+	IsAdopted bool
+	// OmitsRemoteBases keeps the stale pages off the link of a target other than the holder.
+	OmitsRemoteBases bool
+}
+
 // DelegatePages prepares the load for one migration attempt. The target loads the stale pages too, as the bases
-// of patches, if those pay or if it is the holder, which reads whole blocks anyway. If target has adopted the copy,
-// it loads nothing, and the migration engine verifies the current pages.
-func (c *Copy) DelegatePages(target ids.HostID, isAdopted bool) *Delegation {
+// of patches, if those pay or if it is the holder, which reads whole blocks anyway.
+func (c *Copy) DelegatePages(target ids.HostID, options DelegationOptions) *Delegation {
+	isAdopted := options.IsAdopted
 	d := &Delegation{copy: c, target: target, isAdopted: isAdopted}
 	d.ctx, d.cancel = context.WithCancelCause(c.ctx)
 	isUseful := c.GetStatus().Holder != 0 && c.guest.Region.Scan() == nil
@@ -59,11 +67,12 @@ func (c *Copy) DelegatePages(target ids.HostID, isAdopted bool) *Delegation {
 		r = ranked[max(slices.IndexFunc(ranked, func(r *replica) bool { return isAdopted && r.location.Holder == target }), 0)]
 	}
 	c.delegationCount, c.delegated, c.handedOver = c.delegationCount+1, r, nil
+	c.omitsBases = r != nil && options.OmitsRemoteBases && target != r.location.Holder
 	if !isUseful || r == nil {
 		return d
 	}
 	// Replicas have different stale pages, so only a load that includes those can take any block from any replica.
-	if target != r.location.Holder && r.getStatus().BaseBytes > 0 {
+	if target != r.location.Holder && !c.omitsBases && r.getStatus().BaseBytes > 0 {
 		for _, other := range c.selectSimilar(excludeReplica(ranked, r), r, secondaryPenalty) {
 			d.otherSources = append(d.otherSources, other.location)
 		}
@@ -72,7 +81,7 @@ func (c *Copy) DelegatePages(target ids.HostID, isAdopted bool) *Delegation {
 	defer r.mu.Unlock()
 	r.collectWritesLocked()
 	pages := r.current.Clone()
-	if !isAdopted && (target == r.location.Holder || r.patches.getSavedFraction() > 0) {
+	if !isAdopted && !c.omitsBases && (target == r.location.Holder || r.patches.getSavedFraction() > 0) {
 		pages.AddAll(r.stale)
 	}
 	if pages.GetCount() > 0 {

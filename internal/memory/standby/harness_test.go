@@ -313,7 +313,7 @@ func (g *testGuest) startAttempt(target *testHost) *testAttempt {
 	key := migration.Key{VM: g.vm, Epoch: g.epoch}
 	a := &testAttempt{testGuest: g, target: target}
 	a.memory, a.releaseTarget = target.provideMemory(g.t, g.vm, true)
-	a.targetRegion, a.delegation = a.memory.Region, g.copy.DelegatePages(target.id, a.memory.IsAdopted)
+	a.targetRegion, a.delegation = a.memory.Region, g.copy.DelegatePages(target.id, DelegationOptions{IsAdopted: a.memory.IsAdopted})
 	a.receiver = target.engine.Receive(key, a.targetRegion)
 	a.load = target.AcceptLoad(key, a.targetRegion, a.receiver)
 	a.sender = g.host.engine.NewSender(key, target.id, g.region, migration.SenderOptions{DelegatedPages: a.delegation.GetPages()})

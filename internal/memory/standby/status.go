@@ -82,7 +82,9 @@ func (c *Copy) GetStatus() (status Status) {
 	case c.manager.isHolderLeaving(chosen.location.Holder):
 		status = Status{Holder: chosen.location.Holder, IsHolderIneligible: true, IsHolderLeaving: true}
 	default:
-		status = chosen.getStatus()
+		if status = chosen.getStatus(); c.delegationCount > 0 && c.omitsBases {
+			status.BaseBytes, status.SavedBytes = 0, 0
+		}
 		targets := c.selectSimilar(ranked, chosen, ineligiblePenalty-secondaryPenalty)
 		for index, r := range targets[:min(len(targets), MaxHolderCount)] {
 			status.Targets[index] = r.location.Holder
