@@ -299,7 +299,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Timeouts that follow the round trip](hosts/recovery-from-delay.md)
 - [A released host was reported as down](hosts/release-across-a-postponement.md)
 - [A release that reached the catalog before the host did](hosts/release-before-the-record.md)
-- [A test waited too briefly for a release on busy CPUs](hosts/release-on-busy-cpus.md)
+- [A release waits on busy CPUs](hosts/release-on-busy-cpus.md)
 - [A removed host that boots again](hosts/removed-host.md)
 - [A restart ended a guest that could not boot again](hosts/restart-on-closed-host.md)
 - [A returning host hid the replacement that had its name](hosts/returning-namesake.md)

@@ -49,6 +49,28 @@ was the slow host. A slow host now counts as tried already. The maxima of four r
 Peers do not remember whom they have suspected. The host's own condition and the placer's 40 ms limit for stragglers kept all 21 new VMs away, and a memory of suspicions
 would let a slow observer shun healthy hosts.
 
+## Random loss that looked like a policer
+
+`TestSlowHostGetsNoNewWorkAndItsVMsLeaveLive/lossy` failed on a few schedules, with a move of over 3 minutes or without `host_slow` after 10 s. Neither failure occurred in 80 further schedules, so I traced
+the slowest runs that passed.
+
+**The move.** No migration was aborted in the slowest run. It sent 20 kB/s, and its guest was throttled to 1%. The link estimator takes lost probes for a policer, and raises the rate only after an
+interval without a loss. With 30% loss it therefore stayed at its minimum, 0.5% of the link.
+
+| Option | Verdict |
+|---|---|
+| A higher minimum for losses without a queue | Rejected on paper. A policer may leave less than 1% of a burstable link. |
+| Ignore losses while the host is lossy | Rejected on paper. A policer or an overload also drops heartbeats, and needs the lower rate. |
+| **Subtract the losses that ten intervals at the minimum still have** | Chosen. A policer adds losses above those, so it still bounds the rate. The measurement expires after 10 s. |
+
+| From the start of the drain until both VMs have left; the test allows about 113 s | Schedules | Best | Median | Worst |
+|---|---|---|---|---|
+| Before | 83 | 6 s | 86 s | 107 s |
+| After | 20 | 17 s | 31 s | 65 s |
+
+**The detection.** A path shows a loss in only about four of five ticks. With six peers, a tick in ten therefore has no majority, and delays the verdict by two ticks. Most of those are ties, which now
+keep the score of a host that is not slow yet. The detection remains a matter of probability, and the gain of this rule was not measured.
+
 ## Signs of life
 
 The effective silence is the time since the latest sign of life, but at least the silence less 15 s. One function thus serves evictions, suspensions of addresses, lost disks and any failover timeout.

@@ -47,12 +47,28 @@ I expected the grants to close `missed-deadline-on-slow-links`. They do not: the
 | 2084 | The largest VM goes to the slowest target while the other source uses the faster ones | Open. It needs an assignment of VMs to targets across sources |
 | 2015 | A busy guest's standby load and its pre-copy share one slow target, and the pre-copy's pages are written again during the load | Open |
 
-`TestMigrationThatWaitsLongForTheTargetsLinkIsNotAborted` with standby copies lost the VM that has the link in 3 of 32 runs. Its 13.7 MB fit 82% of the time. In each of those runs a third of its standby pages
-were stale, the load took over 15 s, and the pre-copy had not ended 2 s later. That resembles seed 2015, but was not traced further. The test now permits that restart, and still requires that the waiting VM is not aborted.
+## A standby load on a shared link
+
+`TestMigrationThatWaitsLongForTheTargetsLinkIsNotAborted` with standby copies lost the VM that has the link in 3 of 32 runs. Its 13.7 MB fit 82% of the 17.4 s. For a while the test permitted
+that restart, which was wrong. It now requires a live move of both VMs without an abort.
+
+My first guess was that a third of the standby pages were stale. Most of that third were pages that the source had reclaimed. Traces of every plan showed two other causes.
+
+| Cause | Rule | Failed schedules | Time of the move |
+|---|---|---|---|
+| | None | 6 of 36 | |
+| A probe of a few pages sometimes measured that patches save 15 to 20%. The target then loaded 1.3 MB of stale pages as bases, and received most of them again | A load omits the bases if the target's link would miss the goal with them, and would outlast the source's | 0 of 48 | 17.0 to 17.2 s |
+| Near the end, even sharing seemed to suffice, and the target gave up its order. The other VM's load has four streams, so this VM got a fifth of the link and not half | An order lasts until the VMs that needed it have arrived, unless sharing becomes better | 0 of 18, with both rules | 16.0 to 16.7 s |
+
+The second rule was not measured alone. Two alternatives were rejected on paper. A higher threshold for patches only moves the loss, because a base always costs the target a whole page.
+Shares by the number of streams would still give away the slack as soon as it appears, since every renewal predicts again.
+
+About 0.7 s is still lost where the load meets the reclaimed pages, because both senders supply the last three blocks.
 
 ## Tests
 
-`TestTargetOrdersSourcesOnlyIfThatSavesAVM`, `TestTargetSavesEveryVMIfAnyOrderDoes`, `TestReceiverOrdersSendersByGrantRankUntilThatExpires`,
+`TestTargetOrdersSourcesOnlyIfThatSavesAVM`, `TestOrderLastsUntilTheEndangeredVMHasArrived`, `TestBasesAreOmittedIfTheTargetsLinkEndsLastAndMissesTheGoal`,
+`TestTargetSavesEveryVMIfAnyOrderDoes`, `TestReceiverOrdersSendersByGrantRankUntilThatExpires`,
 `TestSlightlyLaterDeadlineOfAnotherSourceYieldsTheTargetsLink` and `TestVMThatMovesToALeavingHostKeepsTheCapacityForItsOnwardMove`.
 
 ## A VM with little slack lost its claim

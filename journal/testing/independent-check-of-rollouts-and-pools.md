@@ -35,7 +35,7 @@ No fault inside a phase of a rollout lost a write.
 | Those that call `DisableRelays` | As strict. They no longer run the default, which the records did. |
 | Ten that cut a link and kept their relays | A relay can now hide the fault that they are about. All ten passed once with relays disabled. |
 | Those of the predictor and of shared links in 0d46eaf7 | As strict or stricter |
-| `TestMigrationThatWaitsLongForTheTargetsLinkIsNotAborted` in 12e8e1ee | **Weaker:** with a standby copy it accepts a restart. |
+| `TestMigrationThatWaitsLongForTheTargetsLinkIsNotAborted` in 12e8e1ee | **Weaker:** with a standby copy it accepted a restart. It is [strict again](../migration/link-grants.md#a-standby-load-on-a-shared-link). |
 | `TestStartRightAfterARecoveryDoesNotReportALostDisk` | As strict: it fails without the fix of fca865a4. |
 | `TestOldMajorityWithGatewayIsFencedWhenPartitionEnds`, `TestRecoveryThatFailsAfterAdoptionNamesAdoptedHost` | As strict, by reading |
 | The simulated operator in c0eef3f0 | The checks of data are unchanged. A recovery that wrongly reports a lost manifest would now pass, because the operator does not compare that with the injected faults. |

@@ -52,5 +52,5 @@ The gain of each change by itself was not measured.
 | About 1,150 runs of scripted simulations at other schedules | No failure |
 | The dashboard, promise and upgrade tests on 6 cores | Passed in 99, 69 and 130 s |
 
-`TestSlowHostGetsNoNewWorkAndItsVMsLeaveLive/lossy` still depends on its schedule. It passed 44 of 44 schedules at one commit, and failed twice at earlier ones:
-once without `host_slow` after 10 s of 30% packet loss, and once with a move that took over 3 minutes. Neither cause was traced.
+`TestSlowHostGetsNoNewWorkAndItsVMsLeaveLive/lossy` depended on its schedule. It passed 44 of 44 schedules at one commit, and failed twice at earlier ones:
+once without `host_slow` after 10 s of 30% packet loss, and once with a move that took over 3 minutes. [Slow hosts](../hosts/slow-hosts.md#random-loss-that-looked-like-a-policer) has the causes.

@@ -41,6 +41,33 @@ func TestRefreshSendsOnlyChangedBlocks(t *testing.T) {
 	}
 }
 
+func TestOmittedBasesAreNeitherLoadedNorCounted(t *testing.T) {
+	runCluster(t, 4, defaultOptions, func(t *testing.T, c *testCluster) {
+		guest := c.bootGuest(1)
+		guest.pauseGuest()
+		holder := guest.waitUntilFilled()
+		for page := range testPageCount / 2 {
+			offset := page * memory.PageSize
+			guest.reference[offset]++
+			requireSuccess(t, guest.region.WriteAsGuest(int64(offset), guest.reference[offset:][:1]))
+		}
+		for deadline := time.Now().Add(time.Minute); guest.copy.GetStatus().BaseBytes == 0 && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		other := c.selectOtherHost(append(guest.listHolders(), guest.host)...)
+		for _, test := range []struct {
+			target                   *testHost
+			omitsBases, expectsBases bool
+		}{{other, false, true}, {other, true, false}, {holder, true, true}} {
+			delegation := guest.copy.DelegatePages(test.target.id, DelegationOptions{OmitsRemoteBases: test.omitsBases})
+			status, delegatedBytes := guest.copy.GetStatus(), int64(delegation.GetPages().GetCount())*memory.PageSize
+			if delegation.Close(); status.BaseBytes > 0 != test.expectsBases || delegatedBytes != status.GetLoadBytes() {
+				t.Errorf("host %v loads %d bytes with the status %+v, expected bases: %t", test.target.id, delegatedBytes, status, test.expectsBases)
+			}
+		}
+	})
+}
+
 func TestHolderEndsStreamThatViolatesBatchRules(t *testing.T) {
 	for name, kinds := range map[string][]messageKind{
 		"oversized batch":       slices.Repeat([]messageKind{kindQuery}, maxQueryCount+1),
