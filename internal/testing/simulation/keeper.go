@@ -75,6 +75,7 @@ func (o *oracle) recordOrphanFault(h *Host, isFatal bool) {
 	}
 	if isFatal {
 		h.orphans, h.keptData = nil, nil
+		o.allowLossOfSavedStatesLocked()
 	}
 }
 

@@ -177,6 +177,7 @@ func (o *oracle) recordCrash(p *process, captureFiles func()) {
 	defer o.mu.Unlock()
 	captureFiles()
 	p.crash()
+	o.allowLossOfSavedStatesLocked()
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
 		g.vm.mayRestart = true
 		g.terminateLocked()

@@ -16,6 +16,13 @@ func (p *process) isSuspending(vm ids.VMID) bool {
 	})
 }
 
+// allowLossOfSavedStatesLocked follows the crash of a host, which may have held any saved state.
+func (o *oracle) allowLossOfSavedStatesLocked() {
+	for _, vm := range o.vms {
+		vm.mayRestart = vm.mayRestart || len(vm.boots) > 0 && vm.boots[len(vm.boots)-1].isSaved
+	}
+}
+
 // checkSuspendedVMs requires that the pinned copies are exactly the saved states of the records, and that priorities
 // decide which VMs are suspended.
 func (s *clusterSnapshot) checkSuspendedVMs() error {

@@ -297,7 +297,8 @@ func waitForSaveHolder(c *Cluster, owner *Host) (holder *Host) {
 		guests := owner.GetNode().Supervisor
 		for _, instance := range guests.ListInstances() {
 			for _, holder = range c.ListRunningHosts() {
-				if instance.Record.Spec.Name == subjectVM && guests.GetSaveOption(instance.Key, nil).Holder == holder.GetID() {
+				hasCopy := slices.Contains(holder.GetNode().Standby.ListHeldCopies(), subjectVM) // The owner learns of a loss only at a renewal.
+				if hasCopy && instance.Record.Spec.Name == subjectVM && guests.GetSaveOption(instance.Key, nil).Holder == holder.GetID() {
 					return nil
 				}
 			}
