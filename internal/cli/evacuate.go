@@ -186,7 +186,7 @@ func (s *session) followEvacuation(ctx context.Context, hosts []*evacv1.Host, gu
 }
 
 func (s *session) describeEvacuation(ctx context.Context, host *evacv1.Host, waitTarget string) []progressLine {
-	summary := progressLine{state: fmt.Sprintf("%s: %d VMs left", host.Name, host.VmCount), detail: ", about " + formatDuration(host.ProjectedEvacuationTime)}
+	summary := progressLine{state: fmt.Sprintf("%s: VMs left: %d", host.Name, host.VmCount), detail: ", about " + formatDuration(host.ProjectedEvacuationTime)}
 	if host.VmsEvacuated && waitTarget == waitForRelease {
 		summary = progressLine{state: fmt.Sprintf("%s: %s left", host.Name, describeRemainder(host))}
 	}

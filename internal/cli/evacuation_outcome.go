@@ -191,7 +191,7 @@ func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, track
 		}
 	}
 	if len(neededHosts) > 0 {
-		printLine(s.messages, "Disk replicas or Raft members remain on %s; --wait released waits for them.", strings.Join(neededHosts, ", "))
+		printLine(s.messages, "Disk replicas or Raft members are still moving off %s in the background. Before you turn a host off yourself, repeat this with --wait released.", strings.Join(neededHosts, ", "))
 	}
 	var failures []string
 	for _, outcome := range []guestOutcome{outcomeMemoryLost, outcomeSuspended} {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -79,7 +80,7 @@ func newHostPoolListCommand() *cobra.Command {
 }
 
 // newHostPoolViewCommand prints the plan if printDetail is nil.
-func newHostPoolViewCommand(name, summary string, printDetail func(io.Writer, *evacv1.HostPool)) *cobra.Command {
+func newHostPoolViewCommand(name, summary string, printDetail func(io.Writer, *evacv1.HostPool, []*evacv1.Host)) *cobra.Command {
 	return newClientCommand(&cobra.Command{Use: name + " POOL", Short: summary, Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions},
 		func(ctx context.Context, s *session, arguments []string) error {
 			response, err := s.listHostPools(ctx)
@@ -90,7 +91,11 @@ func newHostPoolViewCommand(name, summary string, printDetail func(io.Writer, *e
 			case pool == nil:
 				return newExitError(exitNotFound, "the cluster has no host pool %.80q; see evac host-pool list", arguments[0])
 			case printDetail != nil:
-				return s.printResult(pool, func(table io.Writer) { printDetail(table, pool) })
+				hosts, err := s.ListHosts(ctx, &evacv1.ListHostsRequest{})
+				if err != nil {
+					printLine(s.messages, "Warning: the states of the hosts are unknown: %s", formatError(err))
+				}
+				return s.printResult(pool, func(table io.Writer) { printDetail(table, pool, hosts.GetHosts()) })
 			case len(pool.Plan) == 0:
 				return newExitError(exitFailed, "no controller has a plan for host pool %s yet", pool.Spec.Name)
 			default:
@@ -104,7 +109,7 @@ func newHostPoolViewCommand(name, summary string, printDetail func(io.Writer, *e
 		})
 }
 
-func printHostPool(table io.Writer, pool *evacv1.HostPool) {
+func printHostPool(table io.Writer, pool *evacv1.HostPool, hosts []*evacv1.Host) {
 	spec := pool.Spec
 	printRow(table, "Name:", spec.Name)
 	printRow(table, "State:", pool.State)
@@ -117,9 +122,18 @@ func printHostPool(table io.Writer, pool *evacv1.HostPool) {
 	printRow(table, "Timing:", fmt.Sprintf("fallback_after %v, return_to_spot_after %v, consolidate_after %v, join_timeout %v, skip_failed_for %v", spec.FallbackAfter.AsDuration(),
 		spec.ReturnToSpotAfter.AsDuration(), spec.ConsolidateAfter.AsDuration(), spec.JoinTimeout.AsDuration(), spec.SkipFailedFor.AsDuration()))
 	printLine(table, "")
+	hostStates := map[string]string{}
+	for _, host := range hosts {
+		hostStates[host.Name] = formatEnum(host.State)
+	}
 	printRow(table, "INSTANCE", "HOST", "STATE", "TYPE", "ZONE", "LIFECYCLE", "ADDRESS", "LAUNCHED")
 	for _, instance := range pool.Instances {
-		printRow(table, instance.Id, instance.Host, instance.State, instance.InstanceType, instance.Zone, instance.Lifecycle, instance.Address, formatTimestamp(instance.LaunchTime))
+		state := instance.State
+		// A joined instance keeps that state through a notice or a crash, so its host's state says more.
+		if state == string(hostpool.StateJoined) {
+			state = cmp.Or(hostStates[instance.Host], state)
+		}
+		printRow(table, instance.Id, instance.Host, state, instance.InstanceType, instance.Zone, instance.Lifecycle, instance.Address, formatTimestamp(instance.LaunchTime))
 	}
 	printLine(table, "")
 	printRow(table, "LAUNCH", "TIME", "REASON", "ZONE", "LIFECYCLE", "INSTANCES", "FAILURES")

@@ -255,7 +255,7 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Epoch:", vm.Epoch)
 	printRow(table, "Boot ID:", vm.BootId)
 	printActivityTotals(table, vm.Activity)
-	printRow(table, "Standby holder:", vm.StandbyHolder)
+	printRow(table, "Standby host:", vm.StandbyHolder)
 	for _, replica := range vm.DiskReplicas {
 		state := "rebuilding"
 		if replica.Backed {

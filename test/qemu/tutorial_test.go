@@ -40,7 +40,7 @@ func TestTutorialRunsAsWritten(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	for _, pattern := range []string{`VMs migrated live: 1 \(lobby\)`, `\n +200 \d+\n9000\n`, `\nlocal-5 `, `migrated +lobby`, "The cluster is stopped"} {
+	for _, pattern := range []string{`VMs migrated live: 1 \(lobby\)`, `has moved from \S+ to \S+\n +\d+ \d+\n9000\n`, `host_launched +- +local-5 `, `migrated +lobby`, "The cluster is stopped"} {
 		if !regexp.MustCompile(pattern).Match(output) {
 			t.Errorf("the output does not match %q:\n%s", pattern, output)
 		}

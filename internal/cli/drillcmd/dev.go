@@ -48,7 +48,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.link, "link", "1Gbit", "link rate of each host")
 	flags.BoolVar(&options.disableStandby, "no-standby", false, "run without standby memory")
 	flags.BoolVar(&options.hasObjectStore, "object-store", true, "run an S3 server for checkpoints, snapshots and images")
-	flags.BoolVar(&options.hasHostPool, "host-pool", false, "launch the hosts through a host pool, which replaces revoked ones and grows to twice --hosts")
+	flags.BoolVar(&options.hasHostPool, "host-pool", false, "launch the hosts through a host pool, which replaces revoked ones and grows to twice --hosts; adds three controllers")
 	addDurationFlag := func(target *time.Duration, name string, value time.Duration, usage string) {
 		flags.DurationVar(target, name, value, "with --host-pool: "+usage)
 	}
@@ -162,7 +162,11 @@ func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []st
 		return err
 	}
 	output := command.OutOrStdout()
-	fmt.Fprintf(output, "Starting %d hosts and %d gateways...\n", o.hostCount, len(config.Gateways))
+	if o.hasHostPool {
+		fmt.Fprintf(output, "Starting %d spot hosts, %d controllers that launch them, and %d gateways...\n", o.hostCount, len(config.Hosts), len(config.Gateways))
+	} else {
+		fmt.Fprintf(output, "Starting %d hosts and %d gateways...\n", o.hostCount, len(config.Gateways))
+	}
 	ctx, stop := watchSignals(command)
 	defer stop()
 	if err := startSupervisor(ctx, state); err != nil {
@@ -175,9 +179,9 @@ func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []st
 	if os.Getenv("SUDO_USER") != "" {
 		prefix = "sudo " + prefix
 	}
-	fmt.Fprintf(output, `The cluster is ready. Logs are in %[2]s. Next:
+	fmt.Fprintf(output, `The cluster is ready. Logs are in %[2]s. For example:
 
-  %[1]s exec -- evac vm create lobby --memory 64MiB --disk 1GiB
+  %[1]s exec -- evac vm create example --memory 64MiB --disk 1GiB
   %[1]s exec -- evac vm list
   %[1]s exec -- redis-cli -h VM_ADDRESS INCR visits
   %[1]s exec -- evac host revoke HOST --notice 30s

@@ -66,7 +66,7 @@ export function renderVMDetail(vm) {
     Address: vm.address, Memory: formatBytes(vm.spec.memoryBytes), Disk: formatBytes(vm.spec.diskBytes), Priority: String(vm.spec.priority), Driver: vm.spec.driver,
     ...listActivityFields(vm.activity),
     "Disk copies": vm.diskReplicas.map((replica) => `${replica.host} (${replica.complete ? replica.zone || "zone unknown" : "rebuilding"})`).join(", "),
-    Voters: vm.groups[0]?.voters.join(", "), "Standby holder": createHostLink(vm.standbyHolder), Labels: formatLabels(vm.spec.labels),
+    Voters: vm.groups[0]?.voters.join(", "), "Standby host": createHostLink(vm.standbyHolder), Labels: formatLabels(vm.spec.labels),
     "Anti-affinity group": vm.spec.antiAffinityGroup, Created: formatTime(vm.createTime), ID: vm.id, Epoch: vm.epoch, "Boot ID": vm.bootId,
   };
   patchChildren(getElement("vm-fields"), Object.entries(fields).flatMap(([label, value]) =>
