@@ -19,4 +19,8 @@
 //  4. The manifest is stored, the record commits it, and the objects that the commit has dropped are deleted.
 //
 // journal/backups/checkpoints.md has the reasons for the design, and journal/disks/one-checkpoint-service.md those for the interface.
+//
+// A disk that is short of copies is uploaded every second. A missing object is found within an hour and a damaged one within a
+// day, and a full replica then uploads the disk again. A revoked host with a full replica waits for its successors to become
+// full, until 15 s before its deadline.
 package checkpointer
