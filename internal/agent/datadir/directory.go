@@ -22,6 +22,16 @@
 // accepted the part. After a mount over a validated part, the agent drains for at most its expected notice.
 //
 // A host that has lost its root but kept disks joins under a new ID by itself, and quarantines its replicas.
+//
+// # Refusals
+//
+//   - "is empty", "lacks this host's Raft store": the volume is not mounted, or was lost. Mount it, or accept the empty one.
+//   - "belongs to host", "has since replaced": the volume is another host's, or an earlier one of this host. Mount the right
+//     one, or accept it.
+//   - "holds the disks directory": two volumes are swapped. Mount each at its own path.
+//   - "belongs to cluster": a part or the join token comes from another cluster. Correct the token, or choose an empty data_dir.
+//   - "of an unknown cluster or program": identity and authority are missing. Restore authority, or choose an empty data_dir.
+//   - "is damaged": an identity file cannot be parsed. Accept the part. In the root, rename the file.
 package datadir
 
 import (

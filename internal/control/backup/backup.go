@@ -61,6 +61,13 @@
 // An object of a checkpoint is deleted once a committed record lists it in neither the latest checkpoint nor a pin, and can
 // no longer come to. Without conditional writes, one of two simultaneous changes to a head can be lost. For GCS the
 // condition is x-goog-if-generation-match, which is tested only against an imitation.
+//
+// The restore reports a VM, does not start it, and fails in these cases. If the old cluster still writes to the bucket, the
+// operator turns it off and repeats the restore. If the latest checkpoint is unreadable or incomplete, the VM gets an earlier
+// one; after an outage of the store, a repetition replaces that. If the disk's copies diverged after a recovery, it gets the
+// last checkpoint, which may lack writes. Without a usable checkpoint it cannot start until a disk is imported. It is skipped
+// if its first import was unfinished or its spec is unreadable, becomes NAME-conflict-N if a newer VM has its name, and is
+// unchanged if it still exists in this cluster.
 package backup
 
 import (

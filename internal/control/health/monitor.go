@@ -25,6 +25,9 @@
 // A host that lacks CPU time or loses packets distrusts its own timeouts. It hands over its Raft leaderships, and waits up to
 // liveness.MaxTimeoutFactor times as long, at most a minute, before it removes a disk replica or gives up a migration target.
 // It sends API clients to another agent for changes, and names itself as the cause of a failed call.
+//
+// A timer is late after 300 ms, and the agent lacks CPU time while over a quarter of its timers are. KindLargePacketsLost is
+// not detected if packets of 576 bytes are lost too, and neither is packet loss on an empty host.
 package health
 
 import (

@@ -14,4 +14,8 @@
 // A group that is rebuilt without a usable copy gets an undecided history, because its log may be outdated. Its
 // leader performs steps 2 and 3 once enough of the recorded replicas have returned.
 // journal/recovery/branches-of-a-log.md has the reasons.
+//
+// An old copy of disks goes unnoticed in two cases: on the only surviving replica, if it lacks at most the last two seconds or
+// raft was rolled back with it; and on several hosts, if it lacks only the last second before a crash of those hosts and the
+// VM's host.
 package diskrecovery

@@ -40,6 +40,8 @@
 // samples the savings of patches, and sends none for a guest that rewrites whole pages.
 //
 // After a post-copy, a VM occupies its full memory size on the target, including its zero pages.
+//
+// If a partition keeps most voters of the VM's group from reaching the target, the guest stays on its source.
 package migration
 
 import (

@@ -12,6 +12,34 @@
 //
 // # Actions
 //
+// Each action takes hosts, except the last five. The key for is the duration of a fault.
+//
+//	Action                        Other keys                    Effect
+//	revoke                        notice                        The host is killed and erased by its deadline.
+//	crash
+//	restart                       disk: intact, empty or stale
+//	pause, freeze_guest           for                           Freezes the whole host, or only its guests.
+//	partition                     for, one_way                  Disconnects the hosts from all other nodes.
+//	cut_gateways                  for                           Disconnects them only from the gateways.
+//	cut_pair                      for, peers                    Disconnects them only from peers.
+//	set_link                      link, for                     Changes the rate without telling the agent.
+//	drop_large_packets            for, max_packet
+//	slow                          for, cpu, storage_delay,      cpu is the share of time for which the agent runs.
+//	                              packet_loss
+//	fill_disk, break_driver       for                           Fills the data directory; lets no guest start.
+//	kill_agent, crash_loop        for                           Kills only the agent, once or repeatedly.
+//	restart_agent                                               Kills the agent for 1 s.
+//	add_hosts                     those of an entry of hosts
+//	create_vms                    name, count
+//	set_load                      vms, and any load field
+//	empty_spot, crash_controller  for                           Fails the host pool's spot launches; crashes its controller.
+//
+// The keys of hosts are zone, count, role, vm and event. The roles are any, vm_owner, migration_source, migration_target,
+// raft_leader, disk_replica, standby_holder, gateway and object_store. With vm, a host must have the role for that VM, and
+// raft_leader is the leader of its VM group. With event, only the hosts that the earlier event with that id has selected match.
+//
+// The actions have these details:
+//
 //   - revoke skips hosts under notice unless vm selects one; the earlier deadline then stands. A revoked host ends at its
 //     deadline, or at a random earlier time after its release.
 //   - restart with a stale disk uses a copy from the warm-up. A one-way partition lets the hosts send but not receive.
@@ -31,7 +59,7 @@
 //
 // # Host pool
 //
-// The on-demand hosts are the controllers. The drill starts when min_hosts have joined, so those must hold the VMs. It
+// On one machine, the key host_pool adds a pool of local processes. The on-demand hosts are the controllers. The drill starts when min_hosts have joined, so those must hold the VMs. It
 // fails if the cloud ever exceeds the limits, if a terminated host had a guest or a replica, or unless the pool ends on
 // exactly its planned number of spot hosts. The keys of host_pool, with their defaults, are:
 //   - max_hosts, which is required, min_hosts, max_on_demand_hosts, wave_hosts and the keys of timing, as in a manifest;
