@@ -11,3 +11,16 @@ gone or damaged. An outage is no such evidence. It fails the import, [before any
 **Cost.** Up to 4,095 bytes that nobody could read become zeros.
 
 **Tests.** `TestImportEndsInsideABlockWhoseObjectIsLost`, `TestImportThatCannotReadItsLastBlockChangesNothing`, `TestPaddingIsOmittedOnlyForACorruptBlock`.
+
+## A lost object in the last extent
+
+The first test failed in 1 of 88 schedules, and in 2 of 19 on another build: the import succeeded, and an export 9 ms later said "disk is lost".
+
+**Wrong guess.** Two timeouts of 30 s tie, so the import should wait until the loss is cleared. It would have waited for ever: the disk was declared lost in every
+schedule that lasted 30 s, and the test had passed by ending a few milliseconds earlier.
+
+**Cause.** A hole reaches to `EndOfDisk` until a source has answered for the blocks beyond its size. The offer for an extent with a lost object covered nothing. In the
+middle of a disk the next offer closed the rest, and only the reads of that extent failed. In the last extent no offer followed, so the hole looked like an interrupted
+fill, and the whole disk was lost. That also refused the import that could have repaired it.
+
+**Fix.** That offer covers the blocks beyond the disk, which the intact manifest proves empty. `TestLostObjectOfTheLastExtentLeavesTheDiskAttachable` waits past the timeout.

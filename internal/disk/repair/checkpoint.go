@@ -52,7 +52,8 @@ func (f *Filler) newCheckpointSource(covered coverage.Set, priority objectstore.
 	return source{covered: covered, connect: func(context.Context) (fetchFunc, error) { return fetch, nil }}
 }
 
-// readCheckpointOffer also returns an offer with an error. That offer covers nothing, and ends after the extent that has failed.
+// readCheckpointOffer also returns an offer with an error. That offer has no values, and omits the extent that has failed. After the
+// last extent it still covers the blocks beyond the disk, or the remaining hole would look like that of an interrupted fill.
 func readCheckpointOffer(ctx context.Context, reader *checkpoint.Reader, request replicastore.FillRequest) (replicastore.Offer, error) {
 	manifest := reader.Manifest
 	builder, held := replicastore.NewOfferBuilder(request, manifest.SizeBytes), coverage.Coverage{Applied: manifest.Stamp}
@@ -67,7 +68,8 @@ func readCheckpointOffer(ctx context.Context, reader *checkpoint.Reader, request
 		blocks, err = reader.ReadExtents(ctx, extent, end)
 	}
 	if err != nil {
-		return builder.BuildOffer(end, coverage.Coverage{}), err
+		held.Holes = coverage.NewSet(0, end*replicastore.ExtentBlockCount, coverage.Interval{Through: manifest.Stamp})
+		return builder.BuildOffer(end, held), err
 	}
 	for ; extent < end && !builder.IsFull(); extent++ {
 		blockCount := min(len(blocks), replicastore.ExtentBlockCount)

@@ -43,6 +43,18 @@ func TestImportEndsInsideABlockWhoseObjectIsLost(t *testing.T) {
 	})
 }
 
+func TestLostObjectOfTheLastExtentLeavesTheDiskAttachable(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createUnreadableClone(objectstore.ErrNotFound)
+		time.Sleep(time.Minute) // It exceeds the time after which an unavailable disk is reported as lost.
+		b.RequireNoError(b.importBootSector())
+		time.Sleep(time.Minute)
+		b.clearHook()
+		b.requireDiskPrefix(append(bytes.Repeat([]byte{2}, 512), make([]byte, 4096-512)...))
+	})
+}
+
 func TestImportThatCannotReadItsLastBlockChangesNothing(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, nil, func(b *backupCluster) {
