@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/replicastore"
 	"evac/internal/operator/apiserver"
 	"evac/internal/vm/driver"
 )
@@ -84,6 +87,24 @@ func TestOracleReportsRemovalBesideDamagedCopies(t *testing.T) {
 			c.RequireNoError(getError(gate.Authorize(removal.NewDiskSubject(disk, hosts[0].GetID()), evidence)))
 		}, "0 other hosts store the acknowledged value")
 	})
+}
+
+func TestOracleCountsNoEmptyCopyAsHolderOfADiscard(t *testing.T) {
+	t.Parallel()
+	engine, err := replicastore.Open(replicastore.Config{FS: vfs.NewMem(), Directory: diskDirectory, SegmentBytes: journalSegmentBytes, CapacityBytes: DefaultDiskBytes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer engine.Close()
+	empty, err := engine.CreateCopy(t.Context(), 1, 2*replicastore.BlockSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Block 0 has an acknowledged write, block 1 has none, and a discard of both is in flight.
+	disk := diskModel{blocks: []blockModel{{current: blockValue{1, 1}}, {}}, discards: []diskChange{{value: blockValue{1, 2}, end: 2}}}
+	if hasValue, expected := compareCopy(empty, disk, nil).hasValue, []bool{false, true}; !slices.Equal(hasValue, expected) {
+		t.Errorf("hasValue is %v, expected %v", hasValue, expected)
+	}
 }
 
 func TestOracleReportsZerosWithoutDiscard(t *testing.T) {

@@ -102,6 +102,9 @@ func compareCopy(local *replicastore.Copy, disk diskModel, readCheckpoint func()
 	local.Grow(int64(len(disk.blocks)) * replicastore.BlockSize) // The new blocks of an older copy were never written.
 	status, _ := local.GetStatus()                               // A failed copy has no blocks either.
 	result := storedCopy{isRebuilding: len(status.Coverage.Holes) > 0, hasValue: make([]bool, len(disk.blocks))}
+	if !diskrecord.OriginStamp.IsBefore(status.Coverage.Applied) && status.LastValue.IsZero() && len(status.Pending) == 0 {
+		disk.discards = nil // The zeros of a copy that has received nothing are not the result of a discard.
+	}
 	var blocks []replicastore.Block
 	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
 		applied, _ := local.ReadBlocks(diskrecord.Stamp{}, int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
