@@ -115,6 +115,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Detecting a rolled-back data directory](consensus/rollback-detection.md)
 - [A commit that outlasted its caller's timeout never returned](consensus/slow-commits.md)
 - [Elections did not finish under slow syncs](consensus/slow-elections.md)
+- [No rule expires a Raft tombstone](consensus/tombstone-expiry.md)
 - [A removal of voters committed after the remaining ones were lost](consensus/uncommitted-voter-removal.md)
 - [Hosts that send heartbeats but cannot serve as voters](consensus/unfit-voters.md)
 - [When a leaving host gives up its votes](consensus/vote-handover.md)
