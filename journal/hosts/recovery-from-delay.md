@@ -53,7 +53,7 @@ No safety rule reads a factor.
 ## Results
 
 The simulated network gives each host a queue of up to 3 s that passes 16 packets a second per host of the fleet. Hosts run Raft, heartbeats and the transport, with groups of five, and each reads one group a second.
-Other traffic suddenly holds every queue at 1.5 s, for 20 s. The packet limit stays afterwards. The command is `go test ./internal/cluster/multiraft -v -run SuddenDelay -congested-packets 16`,
+Other traffic suddenly holds every queue at 1.5 s, for 20 s. The packet limit stays afterwards. The command is `go test ./internal/cluster/multiraft -v -run SuddenDelay`,
 with `-congested-hosts 40 -congested-replicas 150` for the larger fleet. Time is virtual. Rates are per host and second, and those of the overload cover its last 15 s.
 
 | Fleet | Version | Healthy packets | Packets in the overload | Raft messages in the overload | Leaderless replicas 10 s after it | 23 s after it |
@@ -72,7 +72,9 @@ Of the reads in the overload, whose timeout is 10 s, 38 to 51% still fail in the
 | No health probes and no extra heartbeats to late peers | 9 whole agents with 18 VMs, whose healthy rate is 150 | 160 to 200 packets in the overload, and a relapse afterwards | 45 to 70, and none |
 
 The small fleet uses half of that limit when it is healthy. In three runs of 300 s without other traffic, a few reads of one leader sometimes saturated its link, and left replicas without a leader for up to 15 s.
-That failed about one test run in fifty, so CI uses twice the limit, at which the earlier version fails too.
+That failed about one test run in fifty. We first doubled the tests' packet limit and judged each replica by itself, which hid a bug. A follower that held a hedged request ignored its leader's
+message to quiesce, timed out 1 to 2 s later, and woke the whole group with a pre-vote, on the link that was late already. Such a follower now stops its election timer, and ticks only until the request ends.
+The three tests have their first limits and checks again. With those, 3 of 300 runs failed before the change, and none of 700 after it. Holding back a heartbeat while its predecessor is unanswered was considered, and not needed.
 
 The rule for stalled hosts and the tick factor per group were added together with a change of the test, and have no figure of their own.
 The simulated network has no retransmission timer, so only a unit test covers the scaled limit of that timer.

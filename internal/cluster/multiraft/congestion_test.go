@@ -18,11 +18,10 @@ import (
 var (
 	congestedHostCount    = flag.Int("congested-hosts", 9, "number of hosts in the congestion tests")
 	congestedReplicaCount = flag.Int("congested-replicas", 60, "number of replicas per host in the congestion tests")
-	// At half the default, a few reads of one leader saturate its link without any other traffic.
-	congestedPacketRate = flag.Int("congested-packets", 32, "packets per second of each link, per host of the fleet, in the congestion tests")
 )
 
-// congestedFleet has groups of five on random hosts, each of which reads one random group per second.
+// congestedFleet has groups of five on random hosts, each of which reads one random group per second. Its links carry
+// eight times the heartbeats.
 type congestedFleet struct {
 	*testCluster
 	groupCount  int
@@ -79,7 +78,7 @@ func (f *congestedFleet) readRandomGroup(ctx context.Context, node *Node) {
 
 func (f *congestedFleet) setQueueDelay(hosts []*testHost, delay time.Duration) {
 	for _, h := range hosts {
-		f.network.SetSlowdown(h.id, simnet.Slowdown{PacketsPerSecond: *congestedPacketRate * len(f.hosts), MinQueueDelay: delay})
+		f.network.SetSlowdown(h.id, simnet.Slowdown{PacketsPerSecond: 16 * len(f.hosts), MinQueueDelay: delay})
 	}
 }
 
@@ -125,17 +124,9 @@ func (f *congestedFleet) requireRecovery(healthy fleetSample) {
 	if final := f.measureFleet("recovered", 3); final.suspectCount+final.failedReadCount > 0 || final.packetRate > 2*healthy.packetRate {
 		f.t.Errorf("20 s after the overload the fleet has %+v, expected about %+v", final, healthy)
 	}
-	// Also in a healthy fleet, a follower that stays awake beside a quiescent leader loses it for one round trip.
-	// Such times of different replicas can overlap.
-	var pending []func() bool
-	for _, h := range f.hosts {
-		for _, info := range h.node.ListLocalGroups() {
-			pending = append(pending, func() bool { current, _ := h.node.GetLocalInfo(info.Group); return current.Leader != 0 })
-		}
-	}
-	f.waitUntil(time.Second, "each replica has had a leader", func() bool {
-		pending = slices.DeleteFunc(pending, func(hasLeader func() bool) bool { return hasLeader() })
-		return len(pending) == 0
+	// Also in a healthy fleet, a follower that a hedge has kept awake is without a leader for one round trip.
+	f.waitUntil(time.Second, "every replica has a leader", func() bool {
+		return !slices.ContainsFunc(f.hosts, func(h *testHost) bool { return countLeaderlessReplicas(h.node) > 0 })
 	})
 }
 
@@ -176,9 +167,6 @@ func TestLateHostsKeepTheirLeaderships(t *testing.T) {
 func TestStalledHostKeepsItsLeadersUntilTheyHaveFailed(t *testing.T) {
 	t.Parallel()
 	runCongestedFleet(t, 5, func(f *congestedFleet) {
-		// The packet limit of so few hosts would keep many groups awake.
-		f.network.Heal()
-		time.Sleep(5 * time.Second)
 		f.network.Isolate(f.hosts[0].id)
 		time.Sleep(3 * time.Second)
 		// The replicas with a request are awake, and time out.

@@ -19,8 +19,9 @@
 //
 // A leader stops ticking, and tells its followers to, when it has applied its whole log, a quorum
 // is responsive, and every member that lags or has not answered since the last liveness change is
-// suspect or unverified. Requests, messages and liveness changes wake a group. Followers campaign as
-// soon as the leader's host is suspect.
+// suspect or unverified. Requests, messages and liveness changes wake a group. A follower that still
+// holds a request ticks until that ends, without an election timeout. Followers campaign as soon as the
+// leader's host is suspect.
 //
 // # Restart rule
 //

@@ -20,8 +20,6 @@ const (
 	splitVoteTicks = 3
 	// probeIntervalTicks is the period at which a replica without a leader requests reports.
 	probeIntervalTicks = 10
-	// idleTicks must pass without a request before a leader quiesces.
-	idleTicks = 2
 )
 
 func (r *replica) handleTick() {
@@ -35,7 +33,7 @@ func (r *replica) handleTick() {
 	if r.verification.countTick() || r.verification == nil && r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 {
 		r.probeMembers()
 	}
-	if !r.isActive() || r.isLeader() && r.quiesceLeader() || r.isElectionSyncing() {
+	if !r.isActive() || r.isLeader() && r.quiesceLeader() || r.completeQuiescence() || r.isElectionSyncing() {
 		return
 	}
 	r.raw.Tick()
@@ -172,54 +170,4 @@ func (r *replica) resolveSplitVote(request *pb.Message) {
 		r.splitVoteTerm, r.campaignTicks = status.GetTerm(), splitVoteTicks
 		r.awaitElectionSteps(status.GetTerm(), 0)
 	}
-}
-
-// quiesceLeader stops the ticks of the group if it is idle, and reports whether it did.
-func (r *replica) quiesceLeader() bool {
-	l, s := r.leadership, &r.storage
-	lastIndex := s.getLastPosition().Index
-	if r.awakeTicks < idleTicks || len(r.requests) > 0 || s.Applied.Index != lastIndex || s.Config.isJoint() ||
-		l.target.isActive() || l.isTransferActive() || !s.Config.hasQuorum(r.isResponsive) {
-		return false
-	}
-	matchIndexes := r.getMatchIndexes()
-	for _, m := range s.Config.Members {
-		if r.isResponsive(m) && (matchIndexes[m.ID] != lastIndex || m.ID != r.id && !l.answered[m.ID]) {
-			return false
-		}
-	}
-	if _, found := r.chooseTransferee(); found {
-		return false
-	}
-	for _, m := range s.Config.Members {
-		if m.ID != r.id && r.isResponsive(m) {
-			r.sendHeartbeat(m.ID, kindQuiesce)
-		}
-	}
-	r.stopTicking()
-	return true
-}
-
-func (r *replica) sendHeartbeat(to uint64, kind envelopeKind) {
-	if !r.isClearedBy(r.getReplicaHost(to)) {
-		return
-	}
-	r.sendEnvelope(member{ID: to, Host: r.getReplicaHost(to)}, kind, encodeProto(&pb.Message{
-		Type: pb.MsgHeartbeat.Enum(), From: new(r.id), To: new(to), Term: new(r.leadership.term),
-		Commit: new(min(r.storage.Commit, r.getMatchIndexes()[to])),
-	}))
-}
-
-func (r *replica) quiesceFollower(heartbeat *pb.Message) {
-	r.processReady()
-	s := &r.storage
-	if r.isActive() && r.verification == nil && len(r.requests) == 0 && r.leaderID == heartbeat.GetFrom() && s.replicaRecord.Term == heartbeat.GetTerm() &&
-		s.getLastPosition().Index == heartbeat.GetCommit() && !r.node.getHostStatus(r.getLeaderHost()).Suspect {
-		r.stopTicking()
-	}
-}
-
-func (r *replica) stopTicking() {
-	delete(r.node.awake, r)
-	r.storage.truncateLog(0)
 }

@@ -39,6 +39,8 @@ type replica struct {
 	watchedHosts   []ids.HostID
 
 	wakeQueued bool
+	// isLeaderQuiescent is true on a follower from its leader's kindQuiesce until its next wake-up.
+	isLeaderQuiescent bool
 	// awakeTicks counts the ticks since the last request or wake-up.
 	awakeTicks int
 	// tickCredit is the sum of the local delay factors since the latest tick that admitTick has admitted.
@@ -142,7 +144,7 @@ func (r *replica) isVoter() bool {
 
 func (r *replica) wakeReplica() {
 	if !r.removed {
-		r.awakeTicks = 0
+		r.awakeTicks, r.isLeaderQuiescent = 0, false
 		r.node.awake[r] = struct{}{}
 		r.markDirty()
 	}

@@ -133,6 +133,9 @@ func (n *Node) serveRequest(ctx context.Context, from ids.HostID, received group
 		r.requests = append(r.requests, &request{
 			groupRequest: received, ctx: ctx, sender: from, respond: respond, callTime: now.Add(-received.Age), arrivalTime: now,
 		})
+		if r.isLeaderQuiescent {
+			r.stopTicking() // If r holds this request, processRequests then probes the leader.
+		}
 		r.markDirty()
 	})
 	if result.state != nil && received.Operation == operationQuery {
