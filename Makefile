@@ -37,9 +37,9 @@ build:
 demo: build
 	$(SUDO) bin/evac drill run scenarios/demo.yaml --output-dir drill-output/demo
 
-# The loop before a commit. It needs no root, installs no package, and skips the tests that would need either.
+# The loop before a commit. It needs no root, installs no package, and skips the tests that would need either, and the simulations.
 check: lint
-	go test $(filter-out %/simulation,$(shell go list ./...))
+	go test -skip '$(DISK_SCENARIOS)' $(filter-out %/simulation,$(shell go list ./...))
 
 # The stages run one after the other, and each also after a failure of an earlier one.
 test:
