@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -26,6 +29,23 @@ type testCluster struct {
 	members *membership.Static
 	hosts   []ids.HostID
 	nodes   []*multiraft.Node
+
+	mu              sync.Mutex
+	heartbeatCounts map[ids.HostID]int
+}
+
+func (c *testCluster) countHeartbeat(gateway ids.HostID, _ GatewayState, _ addresspool.Ranges) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heartbeatCounts[gateway]++
+}
+
+// takeHeartbeatCounts returns the heartbeats of each gateway since the previous call.
+func (c *testCluster) takeHeartbeatCounts() map[ids.HostID]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer clear(c.heartbeatCounts)
+	return maps.Clone(c.heartbeatCounts)
 }
 
 func (c *testCluster) requireSuccess(err error) {
@@ -42,7 +62,7 @@ func (c *testCluster) newContext() context.Context {
 }
 
 func startCluster(t *testing.T, seed uint64) *testCluster {
-	c := &testCluster{T: t, network: simnet.New(seed), members: membership.NewStatic()}
+	c := &testCluster{T: t, network: simnet.New(seed), members: membership.NewStatic(), heartbeatCounts: map[ids.HostID]int{}}
 	t.Cleanup(c.network.Close)
 	for range 6 {
 		fs := vfs.NewMem()
@@ -59,19 +79,21 @@ func startCluster(t *testing.T, seed uint64) *testCluster {
 		})
 		c.requireSuccess(err)
 		t.Cleanup(func() { _ = node.Close() })
-		t.Cleanup(StartVoucher(peers, node, nil).Close)
+		t.Cleanup(StartVoucher(peers, node, c.countHeartbeat).Close)
 		c.members.Join(membership.Member{ID: host})
 		c.hosts, c.nodes = append(c.hosts, host), append(c.nodes, node)
 	}
 	return c
 }
 
-func (c *testCluster) startGateway(host ids.HostID) *Table {
+func (c *testCluster) startGateway(host ids.HostID) *Table { return c.startClient(host).GetTable() }
+
+func (c *testCluster) startClient(host ids.HostID) *Client {
 	peers, err := c.network.NewTransport(host)
 	c.requireSuccess(err)
 	client := StartClient(peers, c.members.Join(membership.Member{ID: host, Role: membership.RoleGateway}), nil)
 	c.Cleanup(client.Close)
-	return client.GetTable()
+	return client
 }
 
 func (c *testCluster) createGroup() {

@@ -1,6 +1,7 @@
 package routelease
 
 import (
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -9,6 +10,7 @@ import (
 
 // In a large fleet, most agents have no part in the routes that one gateway uses. Such an idle agent gets only every
 // idleTickCount-th heartbeat. That still renews its leases without a gap, but leaves less time for a late reply.
+// After a change of owner or voters the lease can lapse, and the route's first packet then waits for a round trip.
 //
 // A route is in use if its address is in a pool of the gateway, or a packet has recently needed it. Its owner and voters are
 // not idle. Nothing here grants or extends a lease, so the invariant does not depend on it.
@@ -28,10 +30,19 @@ func isIdleHeartbeatDue(dueTime time.Time, agent ids.HostID) bool {
 	return (uint64(dueTime.UnixNano()/int64(HeartbeatInterval))+uint64(agent)>>32)%idleTickCount == 0
 }
 
+// setPools ends the idleness of the hosts of the routes in pools, whose leases may have lapsed at a change.
 func (t *Table) setPools(pools addresspool.Ranges) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if slices.Equal(pools, t.pools) {
+		return
+	}
 	t.pools = pools
+	for _, route := range t.routes {
+		if pools.Contains(route.Address) {
+			t.recordRouteUseLocked(route)
+		}
+	}
 }
 
 // isAgentIdle is false for an agent that has never answered.
@@ -56,11 +67,16 @@ func (t *Table) recordPacketLocked(route *routeState) {
 	}
 	wasInUse := t.isInUseLocked(route)
 	if route.packetTime = t.lastTick; !wasInUse {
-		for voter := range route.vouches {
-			t.recordUseLocked(voter)
-		}
+		t.recordRouteUseLocked(route)
 	}
 	// An agent sends its guests' output only to gateways whose heartbeats are recent.
+	t.recordUseLocked(route.Owner)
+}
+
+func (t *Table) recordRouteUseLocked(route *routeState) {
+	for voter := range route.vouches {
+		t.recordUseLocked(voter)
+	}
 	t.recordUseLocked(route.Owner)
 }
 

@@ -6,7 +6,7 @@
 // an address group, and exists only while the local replica is a Settled voter. The gateway's Table
 // renews a route when a majority of the voters (of both halves of a joint configuration) vouch for
 // the same epoch and configuration. The lease runs for LeaseDuration from the SEND time of the
-// oldest heartbeat in that majority. A voucher nudges the gateways when it has a new vouch.
+// oldest heartbeat in that majority. A voucher with a new vouch nudges the gateways that need it (nudges.go).
 //
 // Invariant: TakeoverDelay after SetOwner(e) commits, no Table accepts an epoch below e.
 //

@@ -3,7 +3,6 @@ package routelease
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -42,10 +41,10 @@ type Voucher struct {
 	// mu guards the fields below. It is held while a replica is read.
 	mu  sync.Mutex
 	log *vouchLog
-	// contacts holds the arrival time of each active gateway's latest heartbeat.
-	contacts map[ids.HostID]time.Time
-	// needsNudge is true if log has a vouch that the gateways have not been nudged about.
-	needsNudge bool
+	// contacts holds the active gateways.
+	contacts gatewayContacts
+	// establishedRoutes holds the VMs whose routes the gateways can already have leased.
+	establishedRoutes map[ids.VMID]bool
 }
 
 // StartVoucher registers the heartbeat handler on t. If onHeartbeat is not nil, it is called for
@@ -57,7 +56,9 @@ func StartVoucher(t *transport.Transport, groups *multiraft.Node, onHeartbeat He
 		onHeartbeat: onHeartbeat,
 		changed:     make(chan struct{}, 1),
 		log:         newVouchLog(),
-		contacts:    make(map[ids.HostID]time.Time),
+		contacts:    gatewayContacts{},
+
+		establishedRoutes: map[ids.VMID]bool{},
 	}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.unsubscribe = groups.OnChange(ids.KindAddress, v.markDirty)
@@ -90,13 +91,7 @@ func (v *Voucher) handleHeartbeat(_ context.Context, gateway ids.HostID, request
 	v.mu.Lock()
 	v.refreshLocked()
 	reply := v.log.buildReply(request.Known)
-	now := time.Now()
-	v.contacts[gateway] = now
-	for other, contactTime := range v.contacts {
-		if now.Sub(contactTime) > LeaseDuration {
-			delete(v.contacts, other)
-		}
-	}
+	v.contacts.recordHeartbeat(gateway, request.Pools)
 	v.mu.Unlock()
 	if v.onHeartbeat != nil {
 		v.onHeartbeat(gateway, request.State, request.Pools)
@@ -109,6 +104,12 @@ func (v *Voucher) refreshLocked() {
 		v.dirty.Delete(key)
 		vm := key.(ids.VMID)
 		record, info, ok := addressrecord.Type.GetLocal(v.groups, vm)
+		hasRoute := ok && !record.Suspended && record.Owner != 0
+		if !hasRoute {
+			delete(v.establishedRoutes, vm)
+		} else if host := v.transport.GetHost(); !slices.Contains(info.Voters, host) && !slices.Contains(info.OutgoingVoters, host) {
+			v.establishedRoutes[vm] = true // The voters that this replica is joining have offered the route.
+		}
 		if !ok || !info.Settled || record.Suspended {
 			v.log.withdrawVouch(vm)
 			continue
@@ -121,8 +122,11 @@ func (v *Voucher) refreshLocked() {
 		})
 		// The record of a new VM has no route to offer, and no epoch to end.
 		if isNew && record.Epoch != 0 {
-			v.needsNudge = true
+			v.contacts.requestNudges(record.Address, v.establishedRoutes[vm])
 			workqueue.Notify(v.changed)
+		}
+		if hasRoute {
+			v.establishedRoutes[vm] = true
 		}
 	}
 }
@@ -136,11 +140,7 @@ func (v *Voucher) runNudges() {
 		}
 		v.mu.Lock()
 		v.refreshLocked()
-		var gateways []ids.HostID
-		if v.needsNudge {
-			gateways = slices.Collect(maps.Keys(v.contacts))
-		}
-		v.needsNudge = false
+		gateways := v.contacts.takeNudges()
 		v.mu.Unlock()
 		if len(gateways) == 0 {
 			continue
