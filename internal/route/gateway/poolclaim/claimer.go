@@ -18,7 +18,7 @@
 // A gateway without a hook lists the pools of its zone, which its operator routes to it.
 //
 // A gateway that gets SIGTERM keeps forwarding until the others have claimed its pools, for at most 30 s. One whose hook
-// has failed tries again after 30 s.
+// has failed tries again after 2 s, but for 30 s only if no other gateway is ready for that pool.
 package poolclaim
 
 import (
