@@ -18,7 +18,7 @@
 // Guest output returns through the gateway from which its flow's input last arrived, while that
 // gateway's heartbeats arrive and report it ready, and it answers pings about as fast as the others. Other
 // flows are spread by rendezvous hashing over such gateways: those that serve the VM's address pool if there are any,
-// or else those of this host's zone.
+// or else those of this host's zone. A gateway that alone serves the pool is used even if it is slow.
 //
 // # Limits
 //

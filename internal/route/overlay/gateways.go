@@ -146,9 +146,17 @@ func (s *gatewaySet) finishPingLocked(contact *gatewayContact) {
 	}
 }
 
+// isOnlyEntryLocked reports whether the network routes address to slow, and to no gateway that is ready and fast. The input
+// of address then waits for slow anyway, and output through others would spread the overload and fill fewer datagrams.
+func (s *gatewaySet) isOnlyEntryLocked(slow *gatewayContact, address netip.Addr, now time.Time) bool {
+	return slow.pools.Contains(address) && !slices.ContainsFunc(s.contacts, func(other gatewayContact) bool {
+		return other.state == routelease.GatewayReady && !now.Before(other.slowUntil) && now.Sub(other.lastHeartbeat) < gatewayTimeout && other.pools.Contains(address)
+	})
+}
+
 // appendUsable appends the gateways for guest output: the live ones with the best state, without the
-// slow ones unless acceptsSlow is set or no others remain. If all are silent, as after a local freeze, it appends the one that was
-// heard last. The first preferredCount of them have the highest affinity to address.
+// slow ones unless acceptsSlow is set, they are the only entry of address, or no others remain. If all are silent, as after a
+// local freeze, it appends the one that was heard last. The first preferredCount of them have the highest affinity to address.
 func (s *gatewaySet) appendUsable(gateways []ids.HostID, address netip.Addr, acceptsSlow bool) (usable []ids.HostID, preferredCount int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -156,7 +164,7 @@ func (s *gatewaySet) appendUsable(gateways []ids.HostID, address netip.Addr, acc
 	for i := range s.contacts {
 		contact := &s.contacts[i]
 		rank := 2 * int(contact.state)
-		if now.Before(contact.slowUntil) && !acceptsSlow {
+		if now.Before(contact.slowUntil) && !acceptsSlow && !s.isOnlyEntryLocked(contact, address, now) {
 			rank++
 		}
 		if rank > bestRank || i < len(s.contacts)-1 && now.Sub(contact.lastHeartbeat) >= gatewayTimeout {

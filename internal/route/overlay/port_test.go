@@ -185,3 +185,22 @@ func TestOutputPrefersTheGatewayOfItsPool(t *testing.T) {
 		}
 	}
 }
+
+func TestOutputLeavesTheSlowGatewayOfItsPoolOnlyForAnotherOfThatPool(t *testing.T) {
+	pools, _ := addresspool.SplitPrefix(netip.MustParsePrefix("10.200.0.0/26"), "a")
+	synctest.Test(t, func(t *testing.T) {
+		var set gatewaySet
+		set.recordHeartbeat(1, routelease.GatewayReady, true, pools.MergeRanges())
+		set.updateContact(1, func(contact *gatewayContact) { contact.slowUntil = time.Now().Add(slowGatewayDuration) })
+		for index, step := range []struct {
+			otherPools addresspool.Ranges
+			address    string
+			expected   []ids.HostID
+		}{{nil, "10.200.0.1", []ids.HostID{1, 2}}, {nil, "10.200.0.64", []ids.HostID{2}}, {pools.MergeRanges(), "10.200.0.1", []ids.HostID{2}}} {
+			set.recordHeartbeat(2, routelease.GatewayReady, true, step.otherPools)
+			if gateways, preferredCount := set.appendUsable(nil, netip.MustParseAddr(step.address), false); preferredCount != 1 || !slices.Equal(gateways, step.expected) {
+				t.Errorf("step %d prefers the first %d of %v, expected the first of %v", index, preferredCount, gateways, step.expected)
+			}
+		}
+	})
+}
