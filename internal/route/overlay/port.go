@@ -28,6 +28,9 @@ const (
 	maxForwardWait = 100 * time.Millisecond
 	// redirectTimeout ends the redirects to a gateway that sends heartbeats but never acknowledges.
 	redirectTimeout = 2 * routelease.LeaseDuration
+	// urgentOutputDuration is how long after Deliver a guest's output skips the packing interval. It answers packets that
+	// have already waited for the cutover.
+	urgentOutputDuration = 50 * time.Millisecond
 	// deliveryBatchSize limits one call of the deliver function during a flush.
 	deliveryBatchSize = 256
 	// typicalGatewayCount sizes a stack buffer; more gateways cost an allocation per batch.
@@ -44,6 +47,8 @@ type Port struct {
 	redirectAcknowledged chan struct{}
 	closed               atomic.Bool
 	permits              permitIssuer
+	// urgentOutputEnd is nil once that time has passed.
+	urgentOutputEnd atomic.Pointer[time.Time]
 
 	// mu guards the fields below. It is held while deliver runs.
 	mu sync.Mutex
@@ -84,6 +89,7 @@ func (p *Port) sendOutput(packets [][]byte, isPublic bool) {
 	}
 	writer := e.writer
 	defer writer.Flush()
+	isUrgent := p.isOutputUrgent()
 	usedGateways := make([]ids.HostID, 0, typicalGatewayCount)
 	for _, packet := range packets {
 		if source, _, ok := tunnel.ParseAddresses(packet); !ok || source != p.address && !isPublic {
@@ -99,6 +105,18 @@ func (p *Port) sendOutput(packets [][]byte, isPublic bool) {
 		}
 		writer.Append(gateway, tunnel.Record{Kind: tunnel.KindFromGuest, VM: p.vm, Epoch: p.epoch, Payload: packet})
 	}
+	if isUrgent {
+		writer.Expedite(usedGateways)
+	}
+}
+
+func (p *Port) isOutputUrgent() bool {
+	end := p.urgentOutputEnd.Load()
+	if end != nil && time.Until(*end) <= 0 {
+		p.urgentOutputEnd.CompareAndSwap(end, nil)
+		return false
+	}
+	return end != nil
 }
 
 // Deliver passes the held packets and all later ones to deliver, in order, and announces the port to
@@ -111,6 +129,7 @@ func (p *Port) Deliver(deliver func(packets [][]byte)) {
 		return
 	}
 	p.restorePermits()
+	p.urgentOutputEnd.Store(new(time.Now().Add(urgentOutputDuration)))
 	p.deliver = deliver
 	for packets := range slices.Chunk(p.held.takePackets(), deliveryBatchSize) {
 		p.deliverPacketsLocked(packets)

@@ -11,6 +11,8 @@ const (
 	confirmationInterval = 200 * time.Millisecond
 	// searchInterval is the time between two rounds that also probe larger sizes.
 	searchInterval = 10 * time.Second
+	// minSavedDatagramCount is what large datagrams must save between two rounds. It is twice the datagrams of a round.
+	minSavedDatagramCount = 8
 )
 
 // probedMTUs are, in descending order, the jumbo frames of GCP (which fit those of AWS and of Ethernet), of an AWS
@@ -28,18 +30,30 @@ type pathState struct {
 	round, answeredRound ids.Epoch
 	// The next round, and the next search, are due at these times on readClock.
 	roundTime, searchTime time.Duration
+	// savedDatagramCount is the number of datagrams that an unlimited MTU would have saved since a round was last due.
+	savedDatagramCount int
+	// isIdle is set if that was too little at that time. The path then has no probes and no large datagrams.
+	isIdle bool
 }
 
-func (p *pathState) getMTU() int { return max(p.mtu, PathMTU) }
+func (p *pathState) getMTU() int {
+	if p.isIdle {
+		return PathMTU
+	}
+	return max(p.mtu, PathMTU)
+}
 
-// startRound returns the MTUs to probe in a new round, or none if no round is due.
-func (p *pathState) startRound(now time.Duration) []int {
-	isSearchDue := now >= p.searchTime
-	if now < p.roundTime || !isSearchDue && p.getMTU() == PathMTU {
+// startRound follows a send of byteCount bytes. It returns the MTUs to probe in a new round, or none if no round is due.
+func (p *pathState) startRound(now time.Duration, byteCount int) []int {
+	if p.savedDatagramCount += byteCount / basePlaintextSize; now < p.roundTime {
 		return nil
 	}
-	p.round, p.roundTime = p.round+1, now+confirmationInterval
-	if isSearchDue {
+	p.isIdle, p.savedDatagramCount, p.roundTime = p.savedDatagramCount < minSavedDatagramCount, 0, now+confirmationInterval
+	isSearchDue := now >= p.searchTime
+	if p.isIdle || !isSearchDue && p.getMTU() == PathMTU {
+		return nil
+	}
+	if p.round++; isSearchDue {
 		p.searchTime = now + searchInterval
 		return probedMTUs
 	}

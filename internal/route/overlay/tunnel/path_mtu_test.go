@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"evac/internal/base/ids"
 )
@@ -81,7 +82,7 @@ func TestPathStateChangesOnlyOnEvidence(t *testing.T) {
 		{nil, nil, PathMTU},
 	} {
 		now += confirmationInterval
-		if probed := path.startRound(now); !slices.Equal(probed, step.probed) || path.startRound(now) != nil {
+		if probed := path.startRound(now, maxQueuedBytes); !slices.Equal(probed, step.probed) || path.startRound(now, maxQueuedBytes) != nil {
 			t.Fatalf("step %d probed %v, expected %v once", index, probed, step.probed)
 		}
 		for _, mtu := range step.acknowledged {
@@ -92,7 +93,23 @@ func TestPathStateChangesOnlyOnEvidence(t *testing.T) {
 			t.Fatalf("step %d gave the MTU %d, expected %d", index, path.getMTU(), step.expected)
 		}
 	}
-	if probed := path.startRound(now + searchInterval); !slices.Equal(probed, probedMTUs) {
+	if probed := path.startRound(now+searchInterval, maxQueuedBytes); !slices.Equal(probed, probedMTUs) {
 		t.Errorf("the search probed %v, expected %v", probed, probedMTUs)
+	}
+}
+
+func TestPathIsProbedAndUsedOnlyWhileLargeDatagramsSaveMoreThanTheProbesCost(t *testing.T) {
+	path, now := pathState{mtu: 8896, searchTime: searchInterval}, time.Duration(0)
+	for _, step := range []struct{ largeSendCount, expectedProbeCount, expectedMTU int }{
+		{minSavedDatagramCount - 1, 0, PathMTU}, {minSavedDatagramCount, 2, 8896}, {0, 0, PathMTU},
+	} {
+		path.roundTime = now + confirmationInterval
+		for range step.largeSendCount {
+			path.startRound(now, basePlaintextSize+1)
+		}
+		now += confirmationInterval
+		if probed := path.startRound(now, 100); len(probed) != step.expectedProbeCount || path.getMTU() != step.expectedMTU {
+			t.Errorf("%+v: probed %v, and the MTU is %d", step, probed, path.getMTU())
+		}
 	}
 }

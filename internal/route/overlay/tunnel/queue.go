@@ -39,9 +39,7 @@ type peerQueue struct {
 	hasControl bool
 	// hasTimer is set while a writer has the queue in its waiting list.
 	hasTimer bool
-	// needsLargeDatagrams is set if the records since the last send exceed a datagram of PathMTU.
-	needsLargeDatagrams bool
-	path                pathState
+	path     pathState
 }
 
 func (q *peerQueue) getPartialSizeLocked() int {
@@ -62,9 +60,6 @@ func (q *peerQueue) appendRecordLocked(record Record, isControl bool) {
 	maxSize, size := getMaxPlaintextSize(q.path.getMTU()), recordHeaderSize+len(record.Payload)
 	if isControl || q.hasControl {
 		maxSize = basePlaintextSize
-	}
-	if !isControl && len(q.plaintexts)+size > basePlaintextSize {
-		q.needsLargeDatagrams = true
 	}
 	if q.getPartialSizeLocked()+size > maxSize {
 		q.completeDatagramLocked()

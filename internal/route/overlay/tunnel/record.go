@@ -15,7 +15,7 @@
 // at once, and so does a queue with a control record or with maxQueuedBytes. The interval is zero on a quiet node,
 // and grows with its packet rate (see Packing). An agent also keeps to its gateway's interval.
 //
-// A record with a payload of driver.MTU bytes fits PathMTU over IPv4 and IPv6. A queue that fills such
+// A record with a payload of driver.MTU bytes fits PathMTU over IPv4 and IPv6. A queue that often fills such
 // datagrams probes for a larger MTU, and keeps confirming it (see pathState).
 //
 // A gateway has a second socket, the fence socket, which receives a copy of each KindAnnounce and

@@ -185,6 +185,15 @@ func TestPacketsWaitForTheIntervalUnlessFirstOrFollowedByControlRecord(t *testin
 	p.sender.GetWriter(0).Append(2, buildPacketRecord(11, 64))
 	p.sender.GetWriter(1).FlushAll()
 	requireDatagramCount(3)
+	for _, step := range []struct {
+		expedited []ids.HostID
+		expected  int64
+	}{{[]ids.HostID{3}, 3}, {[]ids.HostID{2}, 4}, {nil, 4}} {
+		p.sender.GetWriter(0).Append(2, buildPacketRecord(12, 64))
+		p.sender.GetWriter(0).Expedite(step.expedited)
+		p.sender.GetWriter(0).Flush()
+		requireDatagramCount(step.expected)
+	}
 }
 
 func TestAgentAdoptsTheIntervalThatItsGatewayRequests(t *testing.T) {
@@ -251,7 +260,7 @@ func FuzzDecodeMessages(f *testing.F) {
 		encoded := bytes.Clone(plaintext[:datagramHeaderSize])
 		receiver := Receiver{socket: &Socket{}}
 		queue := receiver.socket.queues.ensureQueue(1, 0)
-		queue.path.startRound(0)
+		queue.path.startRound(0, maxQueuedBytes)
 		for _, message := range messages {
 			encoded = appendRecord(encoded, message.Record)
 			message.GetRedirectOwner()

@@ -39,8 +39,8 @@ type Writer struct {
 
 // writerPeer is what one Writer has appended to a queue since its last Flush.
 type writerPeer struct {
-	queue                 *peerQueue
-	hasRecord, hasControl bool
+	queue               *peerQueue
+	hasRecord, isUrgent bool
 }
 
 // Append queues a copy of record, whose payload must not exceed driver.MTU. After the next Flush, it leaves within the
@@ -64,7 +64,7 @@ func (w *Writer) appendRecord(to ids.HostID, record Record, isControl bool) {
 	if !peer.hasRecord {
 		w.appended = append(w.appended, peer)
 	}
-	peer.hasRecord, peer.hasControl = true, peer.hasControl || isControl
+	peer.hasRecord, peer.isUrgent = true, peer.isUrgent || isControl
 	if isLong {
 		w.sendQueueLocked(peer.queue, readClock(), true)
 	}
@@ -94,10 +94,21 @@ func (w *Writer) Flush() {
 	}
 	now := readClock()
 	for _, peer := range w.appended {
-		w.sendQueueLocked(peer.queue, now, peer.hasControl)
-		peer.hasRecord, peer.hasControl = false, false
+		w.sendQueueLocked(peer.queue, now, peer.isUrgent)
+		peer.hasRecord, peer.isUrgent = false, false
 	}
 	w.appended = w.appended[:0]
+}
+
+// Expedite makes the next Flush send the records that this writer has appended for peers, whether or not they are due.
+func (w *Writer) Expedite(peers []ids.HostID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, host := range peers {
+		if peer := w.peers[host]; peer != nil && peer.hasRecord {
+			peer.isUrgent = true
+		}
+	}
 }
 
 // FlushAll passes all records of all writers to the kernel, whether or not they are due.
@@ -137,15 +148,13 @@ func (w *Writer) sendQueueLocked(q *peerQueue, now time.Duration, isUrgent bool)
 	q.sendMu.Lock()
 	defer q.sendMu.Unlock()
 	q.mu.Lock()
-	var probedMTUs []int
 	if len(q.plaintexts) == 0 {
 		q.mu.Unlock()
 		return
 	}
-	if q.useTime = now; q.needsLargeDatagrams {
-		q.needsLargeDatagrams, probedMTUs = false, q.path.startRound(now)
-	}
+	probedMTUs := q.path.startRound(now, len(q.plaintexts))
 	round := q.path.round
+	q.useTime = now
 	recordCount := q.removeDatagramsLocked(func(plaintext []byte) { w.sealDatagramLocked(q.host, plaintext) })
 	q.mu.Unlock()
 	w.socket.intervals.recordCount.Add(int64(recordCount))
