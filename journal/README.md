@@ -547,6 +547,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Model checking of the handoff, route leases and the replica set](testing/model-checking.md)
 - [A VM left before its host was erased](testing/move-before-the-erasure.md)
 - [The drill on several machines](testing/multi-machine-drill.md)
+- [What a new reader could not follow in the manual](testing/newcomer-reading.md)
 - [Probing every cutover](testing/probing-every-cutover.md)
 - [Tests whose results depend only on the code](testing/replay-in-ci.md)
 - [Two tests that passed without their fixes](testing/replica-test-sensitivity.md)
