@@ -112,7 +112,7 @@ func (g *guest) runDiskWorkload() {
 		default:
 			_ = g.readBlock(block)
 		}
-		if workqueue.Sleep(g.ctx, addJitter(workload.Interval, random)) != nil {
+		if workqueue.Sleep(g.ctx, addJitter(cmp.Or(workload.DiskInterval, workload.Interval), random)) != nil {
 			return
 		}
 	}

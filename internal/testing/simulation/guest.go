@@ -26,6 +26,9 @@ type Workload struct {
 	DirtyPageCount int
 	// PacketBytes is the size of the packet, which counts on the host's link.
 	PacketBytes int
+	// DiskInterval, unless it is zero, replaces Interval for the disk.
+	DiskInterval time.Duration
+	Pattern      WritePattern
 }
 
 // With the default sizes, the first two workloads move by pre-copy and HotWorkload by post-copy.
@@ -133,10 +136,10 @@ func (g *guest) Boot(ctx context.Context, bootID ids.BootID) error {
 		g.reportViolation("boot ID %s booted twice", bootID)
 	}
 	boot := &bootModel{id: bootID, epoch: g.config.Epoch, pageVersions: make([]uint32, g.config.MemoryBytes/memory.PageSize)}
+	boot.pattern, boot.startTime = g.oracle.workloads[g.vm.name].Pattern, time.Now()
 	g.vm.boots = append(g.vm.boots, boot)
 	g.runLocked(boot)
-	// A quarter of the pages stays zero until the workload writes it.
-	for page := range len(boot.pageVersions) * 3 / 4 {
+	for page := range boot.pattern.countInitialPages(len(boot.pageVersions)) {
 		g.writePageLocked(page)
 	}
 	return nil
@@ -153,7 +156,7 @@ func (vm *vmModel) findBoot(id ids.BootID) *bootModel {
 
 func (g *guest) runLocked(boot *bootModel) {
 	if g.boot == nil {
-		g.oracle.cluster.tasks.Go(g.runMemoryWorkload)
+		g.oracle.cluster.tasks.Go(func() { g.runMemoryWorkload(boot) })
 		g.oracle.cluster.tasks.Go(g.runDiskWorkload)
 	}
 	g.boot, boot.running, boot.isSaved = boot, g, false
@@ -281,7 +284,7 @@ func (g *guest) getWorkload() (Workload, bool) {
 	return workload, g.isRunningLocked()
 }
 
-func (g *guest) runMemoryWorkload() {
+func (g *guest) runMemoryWorkload(boot *bootModel) {
 	random := g.oracle.cluster.NewRandom(uint64(g.config.Epoch))
 	pageCount := int(g.config.MemoryBytes / memory.PageSize)
 	for {
@@ -291,7 +294,7 @@ func (g *guest) runMemoryWorkload() {
 				finish()
 			}
 			for range workload.DirtyPageCount {
-				page := random.IntN(pageCount)
+				page := boot.pattern.drawPage(random, pageCount, time.Since(boot.startTime))
 				if g.verifyPage(page) {
 					g.writePageIfRunning(page)
 				}
@@ -311,10 +314,7 @@ func addJitter(interval time.Duration, random *rand.Rand) time.Duration {
 func (g *guest) buildPageLocked(page int) []byte {
 	content := make([]byte, memory.PageSize)
 	if version := g.boot.pageVersions[page]; version > 0 {
-		copy(content, g.oracle.noise[(page*memory.PageSize+int(version)*7919)%(len(g.oracle.noise)-memory.PageSize):])
-		binary.BigEndian.PutUint64(content, uint64(g.boot.id))
-		binary.BigEndian.PutUint32(content[8:], uint32(page))
-		binary.BigEndian.PutUint32(content[12:], version)
+		g.boot.pattern.fillPage(content, g.oracle.noise, uint64(g.boot.id), page, version)
 	}
 	return content
 }

@@ -73,6 +73,8 @@ type bootModel struct {
 	isSaved bool
 	// pageVersions counts the writes to each page.
 	pageVersions []uint32
+	pattern      WritePattern
+	startTime    time.Time
 	running      *guest
 	// pauseCount identifies the only device state from which the boot may continue.
 	pauseCount uint64
