@@ -246,7 +246,9 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(startTask(context.Background(), coordinator.CoordinateUpgrades))
 
 	n.Objects = objectstore.NewFollower(objectstore.FollowerConfig{Catalog: catalogClient, Scheduler: t.GetScheduler(), Authority: config.Authority, OpenBucket: config.OpenBucket})
-	placer := &placement.Placer{Transport: t, Members: config.Members, GetAddressPools: catalogClient.GetAddressPools}
+	waves, stopWaveDetector := hoststate.StartWaveDetector(hoststate.View{Members: config.Members, Liveness: monitor})
+	n.cleanup.pushCloser(stopWaveDetector)
+	placer := &placement.Placer{Transport: t, Members: config.Members, GetAddressPools: catalogClient.GetAddressPools, Waves: waves}
 	n.Disks, err = diskservice.Open(diskservice.Config{
 		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,
 		WitnessPath: config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.DiskProgressFile),
@@ -278,7 +280,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Standby, err = standby.Start(standby.Config{
 		Options: config.StandbyOptions, FS: config.FS, Directory: datadir.Standby.GetPath(config.FS, config.DataDirectory),
 		Transport: t, Members: config.Members, Ledger: ledger, NewRegion: config.NewRegion, Disks: n.Disks, GetObjectStore: n.Objects.GetStore, Logger: logger,
-		GetAddressPools: catalogClient.GetAddressPools, BulkBudget: bulkBudget, Keeper: config.Keeper,
+		GetAddressPools: catalogClient.GetAddressPools, BulkBudget: bulkBudget, Keeper: config.Keeper, Waves: waves,
 	})
 	if err != nil {
 		return err

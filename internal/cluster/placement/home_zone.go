@@ -39,7 +39,7 @@ func (p *Placer) GetHomeZone(demand Demand) string {
 // ReserveInZone reserves memory on a host of zone that needs no concession. Unlike ReserveMemory, it may miss a slow host.
 func (p *Placer) ReserveInZone(ctx context.Context, demand Demand, zone string, excluded ...ids.HostID) (owner vmrecord.Owner, isReserved bool) {
 	search := memorySearch{placer: p, demand: demand, startTime: time.Now()}
-	hosts := slices.DeleteFunc(p.listShuffledHosts(demand.VM, excluded), func(host membership.Member) bool { return host.Zone != zone })
+	hosts := slices.DeleteFunc(p.listShuffledHosts(demand.VM, excluded), func(host membership.Member) bool { return host.Zone != zone || p.Waves.IsEndangered(host.ID) })
 	fetchCtx, cancel := context.WithTimeout(ctx, homeZoneTimeout)
 	defer cancel()
 	for _, sample := range splitSamples(hosts) {

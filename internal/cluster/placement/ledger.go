@@ -48,6 +48,10 @@ type Demand struct {
 	PreemptsMigrations bool `cbor:"-"`
 	// SuspendsVMs extends that to the suspension of running VMs of lower priorities.
 	SuspendsVMs bool `cbor:"500,keyasint,omitempty"`
+	// TimeToDeadline is that of the VM's leaving host, or zero.
+	TimeToDeadline time.Duration `cbor:"501,keyasint,omitempty"`
+	// IsUrgent lets the VM take the memory of reservations that have no higher priority and minDeadlineGap more time.
+	IsUrgent bool `cbor:"502,keyasint,omitempty"`
 	// LinkDeadline is when the host's downlink must be free for the VM to arrive in time, or zero. Only the
 	// searching host uses it.
 	LinkDeadline time.Time `cbor:"-"`
@@ -61,6 +65,14 @@ type Demand struct {
 	LastHost   string   `cbor:"-"`
 	// Address selects the home zone, which applies if the fields above prefer none. Only the searching host uses it.
 	Address netip.Addr `cbor:"-"`
+}
+
+// minDeadlineGap is the time in which a VM that loses its reservation finds another host and receives its pages there.
+const minDeadlineGap = 10 * time.Second
+
+func (d Demand) mayPreempt(reserved Demand) bool {
+	return d.AllowsPreemption && reserved.Priority < d.Priority ||
+		d.IsUrgent && reserved.Priority <= d.Priority && reserved.TimeToDeadline >= d.TimeToDeadline+minDeadlineGap
 }
 
 type reservation struct {
@@ -128,16 +140,16 @@ func (l *Ledger) reserveUnlessFuller(demand Demand, seenUsedBytes *int64) (*Memo
 	}
 	l.reservations[demand.VM] = reservation{demand: demand, expiry: time.Now().Add(ReservationTTL)}
 	l.stopAwaitingLocked(demand.VM)
-	if demand.AllowsPreemption {
-		l.preemptReservationsLocked()
+	if demand.AllowsPreemption || demand.IsUrgent {
+		l.preemptReservationsLocked(demand)
 	}
 	l.evictCachesLocked()
 	return nil, nil
 }
 
-// preemptReservationsLocked removes reservations, lowest priority and then largest first, until the
+// preemptReservationsLocked removes reservations that demand may preempt, lowest priority and then largest first, until the
 // rest fit. Their holders find out when they renew or acquire them.
-func (l *Ledger) preemptReservationsLocked() {
+func (l *Ledger) preemptReservationsLocked(demand Demand) {
 	load := l.getMemoryLoadLocked()
 	slices.SortFunc(load.Reservations, func(a, b Demand) int {
 		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.MemoryBytes, a.MemoryBytes))
@@ -146,8 +158,10 @@ func (l *Ledger) preemptReservationsLocked() {
 		if load.UsedBytes <= l.capacityBytes {
 			return
 		}
-		delete(l.reservations, preempted.VM)
-		load.UsedBytes -= preempted.MemoryBytes
+		if preempted.VM != demand.VM && demand.mayPreempt(preempted) {
+			delete(l.reservations, preempted.VM)
+			load.UsedBytes -= preempted.MemoryBytes
+		}
 	}
 }
 
@@ -273,6 +287,7 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 			continue
 		}
 		counted := l.subtractReplacedLocked(reservation.demand)
+		counted.TimeToDeadline = max(counted.TimeToDeadline-ReservationTTL+reservation.expiry.Sub(now), 0)
 		load.addDemand(counted)
 		load.Reservations = append(load.Reservations, counted)
 	}

@@ -121,3 +121,32 @@ func TestPreemptionTakesOnlyNeededReservationsOfLowerPriority(t *testing.T) {
 		t.Fatalf("the load is %+v, expected the removal of only the reservation with priority 0", load)
 	}
 }
+
+func TestUrgentDemandPreemptsOnlyReservationsWithMoreTime(t *testing.T) {
+	const age = 2 * time.Second
+	urgent := Demand{VM: 9, MemoryBytes: 50, Priority: 1, TimeToDeadline: 8 * time.Second, IsUrgent: true}
+	for name, row := range map[string]struct {
+		priority          int32
+		timeToDeadline    time.Duration
+		isGrantedExpected bool
+	}{
+		"later deadline":           {1, urgent.TimeToDeadline + minDeadlineGap + age, true},
+		"later before its ageing":  {1, urgent.TimeToDeadline + minDeadlineGap, false},
+		"higher priority":          {2, time.Minute, false},
+		"restart without deadline": {1, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ledger, spared := NewLedger(100, 0), Demand{VM: 1, MemoryBytes: 50, TimeToDeadline: urgent.TimeToDeadline}
+				if err := errors.Join(ledger.Reserve(spared), ledger.Reserve(Demand{VM: 2, MemoryBytes: 50, Priority: row.priority, TimeToDeadline: row.timeToDeadline})); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(age)
+				err := ledger.Reserve(urgent)
+				if load := ledger.GetMemoryLoad(); (err == nil) != row.isGrantedExpected || load.hasReservation(2) == row.isGrantedExpected || !load.hasReservation(spared.VM) {
+					t.Errorf("Reserve returned %v and left %+v, expected a grant in place of VM 2: %t", err, load.Reservations, row.isGrantedExpected)
+				}
+			})
+		})
+	}
+}

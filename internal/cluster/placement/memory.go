@@ -28,6 +28,8 @@ const (
 	// revocations come in waves per zone.
 	noticeZonePenalty     = 1.15
 	lowerPriorityDiscount = 16
+	// endangeredPenalty is no concession, because a VM with a short notice has no time to ask every host.
+	endangeredPenalty = 16
 )
 
 // concessions is the set of preferences that a placement gives up. A lower value is better.
@@ -297,6 +299,9 @@ func (s *memorySearch) computeScore(candidate Candidate) float64 {
 	score *= 1 + candidate.Load.RefreshLoad
 	if s.noticeZones[candidate.Zone] {
 		score *= noticeZonePenalty
+	}
+	if s.placer.Waves.IsEndangered(candidate.ID) {
+		score *= endangeredPenalty
 	}
 	return score
 }

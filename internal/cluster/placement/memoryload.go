@@ -61,7 +61,7 @@ func (l MemoryLoad) GetObtainableBytes(demand Demand) int64 {
 		l.UsedBytes += l.Awaited.MemoryBytes
 	}
 	for _, reserved := range l.Reservations {
-		if reserved.VM == demand.VM || demand.AllowsPreemption && reserved.Priority < demand.Priority {
+		if reserved.VM == demand.VM || demand.mayPreempt(reserved) {
 			l.UsedBytes -= reserved.MemoryBytes
 		}
 	}

@@ -143,6 +143,7 @@ type Placer struct {
 	Members   membership.Directory
 	// GetAddressPools must not block. It is nil if no VM has a home zone.
 	GetAddressPools func() addresspool.Set
+	Waves           *hoststate.WaveDetector
 }
 
 // Candidate is a host that answered a request for its load.

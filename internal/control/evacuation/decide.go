@@ -158,6 +158,10 @@ func (d *decider) hasSpareLink(next *VM) bool {
 			supplyByTarget[vm.Target.Host] += added
 		}
 	}
+	// Round trips can keep small transfers from filling any link, and those to different targets overlap.
+	if d.IsBehindSchedule && next != nil && !d.isTargetUsed(next) && transferCount < maxLateTransferCount {
+		return true
+	}
 	// If several transfers have not filled the link, the cause is probably local.
 	isUnderused := 1-d.IdleFraction < math.Pow(sufficientFraction, float64(transferCount))
 	// Offers vary less than measurements, so they get half the tolerance.
@@ -206,14 +210,15 @@ func (d *decider) listBusyTargets() map[ids.HostID]int64 {
 	return byteCounts
 }
 
+func (d *decider) isTargetUsed(waiting *VM) bool {
+	return slices.ContainsFunc(d.VMs, func(vm *VM) bool { return vm.isTransferring() && vm.Target.Host == waiting.Target.Host })
+}
+
 // compareCandidates puts last the VMs whose cutover has to wait for pages, and prefers an unused target.
 func (d *decider) compareCandidates(a, b Transfer) int {
-	isTargetUsed := func(transfer Transfer) bool {
-		return slices.ContainsFunc(d.VMs, func(vm *VM) bool { return vm.isTransferring() && vm.Target.Host == transfer.state.Target.Host })
-	}
 	return cmp.Or(
 		compareFlags(a.state.Incoming != nil, b.state.Incoming != nil), compareFlags(a.state.isLoading(), b.state.isLoading()),
-		cmp.Compare(b.Priority, a.Priority), compareFlags(isTargetUsed(a), isTargetUsed(b)),
+		cmp.Compare(b.Priority, a.Priority), compareFlags(d.isTargetUsed(a.state), d.isTargetUsed(b.state)),
 	)
 }
 

@@ -74,9 +74,9 @@ type Evacuator struct {
 	pendingWarnings map[ids.VMID][]warningEvent
 
 	// Only the run goroutine uses the rest.
-	lastLoadTime, lastStartTime time.Time
-	meter                       linkMeter
-	warnings                    map[migration.Key]guestWarning
+	lastLoadTime, lastStartTime, lastLogTime time.Time
+	meter                                    linkMeter
+	warnings                                 map[migration.Key]guestWarning
 }
 
 // Start returns an idle evacuator.
@@ -246,11 +246,24 @@ func (e *Evacuator) advanceEvacuation() bool {
 	decision.retainLateGuests(lateVMs)
 	planned := snapshot.planSuspensions(decision.Plan, lateVMs, snapshot.getFleetRates(members), computeShutdownTime(deadline, noticeTime))
 	decision.yieldToSuspensions(planned)
+	e.logProgress(snapshot, decision)
 	e.warnGuests(snapshot, lateVMs, planned.expected, deadline, noticeTime)
 	e.executeDecision(snapshot, decision, deadline)
 	e.executeSuspensions(snapshot, planned, decision.ReservedRate)
 	e.Liveness.SetMigrating(len(snapshot.Suspending) > 0 || slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))
 	return len(instances) > 0
+}
+
+// logProgress records once a second, under a deadline, what an operator needs to explain a missed one.
+func (e *Evacuator) logProgress(s *Snapshot, decision Decision) {
+	if s.TimeToDeadline == noDeadline || len(s.VMs) == 0 || time.Since(e.lastLogTime) < time.Second {
+		return
+	}
+	e.lastLogTime = time.Now()
+	e.Logger.Info("evacuating", "time_to_deadline", s.TimeToDeadline.Round(time.Millisecond), "planned_time", decision.Plan.Duration.Round(time.Millisecond),
+		"vm_count", len(s.VMs), "at_risk_count", len(decision.Plan.AtRisk), "transfer_count", s.countVMs((*VM).isTransferring), "remote_load_count", s.countVMs((*VM).hasRemoteLoad),
+		"link_rate", s.LinkRate, "guest_rate", int64(s.GuestRate), "underused_rate", int64(s.UnderusedRate), "setup_time", s.getSetupTime().Round(time.Millisecond),
+		"scheduling_delay", e.Link.GetSchedulingDelay())
 }
 
 // getSearchDemand returns the demand with which to search a target for record's VM.

@@ -13,6 +13,7 @@ func (e *Evacuator) reserveOnwardRoom(vm *VM, reason error) {
 	}
 	e.mu.Unlock()
 	demand := e.getEvacuationDemand(vm.Record)
+	demand.TimeToDeadline = 0 // The deadline that counts is the target's.
 	if reservedHost != 0 {
 		demand.AllowsColocation = true
 		if _, err := e.Placer.ReserveMemoryOn(e.ctx, reservedHost, demand); err == nil {

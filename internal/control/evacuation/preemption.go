@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -39,8 +40,12 @@ var yieldMemoryMethod = transport.Method[yieldRequest, bool]{Name: "evacuation.y
 // getEvacuationDemand returns the demand of a local VM that has to leave. See reserveInHomeZones for its home zone.
 func (e *Evacuator) getEvacuationDemand(record vmrecord.Record) placement.Demand {
 	demand := ignoreHomeZone(supervisor.GetDemand(record, true))
-	if !e.hasDeadline() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.deadline.IsZero() {
 		demand.Priority = drainPriority
+	} else {
+		demand.TimeToDeadline = time.Until(e.deadline)
 	}
 	return demand
 }

@@ -84,7 +84,7 @@ func (e *Evacuator) confirmQuietTarget(vm ids.VMID, target vmrecord.Owner, isSui
 	isAcceptable := func(candidate placement.Candidate) bool {
 		return candidate.Load.IncomingMigrationCount+len(candidate.Load.Memory.Reservations) <= 1 && isSuitable(candidate.Load)
 	}
-	if !slices.ContainsFunc(e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: target.Host}}, isAcceptable), isAcceptable) {
+	if e.Placer.Waves.IsEndangered(target.Host) || !slices.ContainsFunc(e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: target.Host}}, isAcceptable), isAcceptable) {
 		e.Placer.CancelReservation(e.ctx, target.Host, vm)
 		return false
 	}

@@ -28,6 +28,8 @@ type reservation struct {
 	renewTime time.Time
 	// isForHomeZone is set if the target was chosen only among the hosts of the VM's home zone.
 	isForHomeZone bool
+	// wasEndangered is set if a wave endangered the target when it was chosen.
+	wasEndangered bool
 }
 
 // reservations holds room on other hosts for every VM that waits for its turn, from the notice
@@ -86,7 +88,7 @@ func (r *reservations) takeReservation(vm ids.VMID) {
 func (r *reservations) returnReservation(record vmrecord.Record, target vmrecord.Owner) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.held[record.ID], r.waiting = reservation{target: target}, append(slices.Clip(r.waiting), record)
+	r.held[record.ID], r.waiting = reservation{target: target, wasEndangered: r.evacuator.Placer.Waves.IsEndangered(target.Host)}, append(slices.Clip(r.waiting), record)
 }
 
 // avoidTarget forgets the reservations on host and looks for room elsewhere.
@@ -161,7 +163,7 @@ func (r *reservations) getUnplacedBytes() (byteCount int64) {
 
 func (r *reservations) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		r.cancelUnneeded(ctx)
+		r.cancelOutdated(ctx)
 		r.mu.Lock()
 		waiting := r.waiting
 		r.mu.Unlock()
@@ -212,12 +214,13 @@ func (r *reservations) isWaitingLocked(vm ids.VMID) bool {
 	return slices.ContainsFunc(r.waiting, func(record vmrecord.Record) bool { return record.ID == vm })
 }
 
-func (r *reservations) cancelUnneeded(ctx context.Context) {
+// cancelOutdated cancels the reservations that no VM needs, and those whose hosts a wave has since endangered.
+func (r *reservations) cancelOutdated(ctx context.Context) {
 	var cancellations sync.WaitGroup
 	r.mu.Lock()
 	maps.DeleteFunc(r.awaitingRelocation, func(vm ids.VMID, _ bool) bool { return !r.isWaitingLocked(vm) })
 	for vm, held := range r.held {
-		if !r.isWaitingLocked(vm) {
+		if !r.isWaitingLocked(vm) || !held.wasEndangered && r.evacuator.Placer.Waves.IsEndangered(held.target.Host) {
 			delete(r.held, vm)
 			cancellations.Go(func() { r.evacuator.Placer.CancelReservation(ctx, held.target.Host, vm) })
 		}
@@ -252,7 +255,8 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 		workqueue.Notify(r.wake)
 		return
 	}
-	r.held[record.ID] = reservation{target: target, renewTime: time.Now(), isForHomeZone: held.isForHomeZone}
+	held.target, held.renewTime = target, time.Now()
+	r.held[record.ID] = held
 }
 
 // listExcluded returns the hosts that must not become the target of record's VM. With isSelective it
@@ -297,7 +301,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 }
 
 func (r *reservations) addReservation(vm ids.VMID, added reservation) {
-	added.renewTime = time.Now()
+	added.renewTime, added.wasEndangered = time.Now(), r.evacuator.Placer.Waves.IsEndangered(added.target.Host)
 	r.mu.Lock()
 	r.held[vm] = added
 	r.mu.Unlock()

@@ -61,7 +61,10 @@ func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmreco
 
 func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, records []vmrecord.Record) {
 	for _, record := range records {
-		if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, holder, r.evacuator.getEvacuationDemand(record)); err == nil {
+		// On another host, all pages of the VM would cross one link.
+		demand := r.evacuator.getEvacuationDemand(record)
+		demand.IsUrgent = demand.TimeToDeadline > 0 && demand.TimeToDeadline < safetyFactor*computeLinkTime(record.Spec.MemoryBytes, float64(r.evacuator.Link.GetRate()))
+		if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, holder, demand); err == nil {
 			r.addReservation(record.ID, reservation{target: target})
 		} else if !errors.Is(err, placement.ErrNoCapacity) {
 			return
@@ -75,6 +78,9 @@ func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID, 
 	member, _ := members.GetMember(host)
 	if hoststate.FromGossip(member).IsAvoided() && hoststate.IsAnyGossiped(members, hoststate.State.IsPreferred) || !acceptsZone(record, member.Zone) {
 		return false
+	}
+	if r.evacuator.getHostState(host).IsSuspect() {
+		return false // All other VMs would wait for the timeout of the request.
 	}
 	// Any other target needs all pages over a link, so one failure excludes a holder only for its backoff.
 	return r.needsReservation(record.ID) && !slices.Contains(r.listExcluded(record, r.getFailureCount(record.ID, host) > 1), host)

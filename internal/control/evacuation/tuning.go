@@ -21,6 +21,8 @@ const (
 	// maxTransferCount bounds the migrations that send pages, and maxMigrationCount those that exist.
 	maxTransferCount  = 4
 	maxMigrationCount = 32
+	// maxLateTransferCount replaces maxTransferCount while an underused link would make the host miss its goal.
+	maxLateTransferCount = 8
 	// maxRetargetCount bounds the loss if a transfer is slow for a local reason.
 	maxRetargetCount = 2
 	// minSampleBytes is the least link capacity by which a transfer is judged: eight of the smallest frames.

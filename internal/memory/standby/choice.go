@@ -99,7 +99,7 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, constrain
 	for _, member := range m.config.Members.ListMembers() {
 		switch state := hoststate.FromGossip(member); {
 		case !state.CanHoldReplica() || member.ID == m.config.Transport.GetHost() || slices.Contains(constraints.excluded, member.ID):
-		case m.isInLocalZone(member.ID) == constraints.isInZone && !state.IsAvoided():
+		case m.isInLocalZone(member.ID) == constraints.isInZone && !state.IsAvoided() && !m.config.Waves.IsEndangered(member.ID):
 			preferred = append(preferred, member)
 		case constraints.acceptsAnyZone:
 			others = append(others, member)

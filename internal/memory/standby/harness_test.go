@@ -19,6 +19,8 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
@@ -26,6 +28,7 @@ import (
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -69,6 +72,8 @@ type testHost struct {
 	link   *linksched.Scheduler
 	fs     *vfs.MemFS
 	disk   testDisk
+	// liveness is nil without clusterShape.detectsWaves.
+	liveness *liveness.Monitor
 	// isDiskFailing fails reads and writes of files.
 	isDiskFailing atomic.Bool
 	// blockReadTime is how long each read of a file occupies the disk.
@@ -95,6 +100,7 @@ type clusterShape struct {
 	heapWriteInterval time.Duration
 	// busyFraction is the part of each host's CPU time that is not idle.
 	busyFraction float64
+	detectsWaves bool
 	// getObjectStore may be nil.
 	getObjectStore func(*testHost) *objectstore.Store
 }
@@ -142,11 +148,14 @@ func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
 	if c.getObjectStore != nil {
 		store = c.getObjectStore(host)
 	}
+	members := c.members.Join(membership.Member{
+		ID: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 3), MemoryBytes: 10 * testSizeBytes, LinkBytesPerSecond: c.linkRate, ExpectedNotice: c.expectedNotice,
+	})
 	host.Manager, err = Start(Config{
+		Members: members, Waves: c.startWaveDetector(host, peers, members),
 		GetObjectStore: func() *objectstore.Store { return store },
 		Options:        c.options, FS: errorfs.Wrap(fs, injectFailure), Directory: testDirectory, Transport: peers, Disks: &host.disk,
-		Members: c.members.Join(membership.Member{ID: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 3), LinkBytesPerSecond: c.linkRate, ExpectedNotice: c.expectedNotice}),
-		Ledger:  placement.NewLedger(10*testSizeBytes, 0), Logger: slog.New(slog.DiscardHandler),
+		Ledger: placement.NewLedger(10*testSizeBytes, 0), Logger: slog.New(slog.DiscardHandler),
 		NewRegion: func(_ string, sizeBytes int64) (*memory.Region, error) {
 			return memory.NewSimulatedRegion(sizeBytes), nil
 		},
@@ -154,6 +163,20 @@ func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
 	requireSuccess(c.t, err)
 	c.t.Cleanup(host.Close)
 	c.hosts[id] = host
+}
+
+func (c *testCluster) startWaveDetector(host *testHost, peers *transport.Transport, members membership.Directory) *hoststate.WaveDetector {
+	if !c.detectsWaves {
+		return nil
+	}
+	host.liveness = liveness.New(peers, 1)
+	c.t.Cleanup(host.liveness.Close)
+	for id := range c.hostCount {
+		host.liveness.Watch(id + 1)
+	}
+	detector, stop := hoststate.StartWaveDetector(hoststate.View{Members: members, Liveness: host.liveness})
+	c.t.Cleanup(stop)
+	return detector
 }
 
 // selectOtherHost returns the lowest host that is not excluded.

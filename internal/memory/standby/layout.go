@@ -39,7 +39,7 @@ func (c *Copy) adjustLayout(state *layoutState) {
 		neededCount = max(neededCount, 1)
 	}
 	c.mu.Unlock()
-	if slices.ContainsFunc(replicas, (*replica).hasBeenFilled) {
+	if !c.isFirstFillRunning() {
 		c.endFirstFill()
 	}
 	if c.manager.config.SameZone {
@@ -62,6 +62,10 @@ func (c *Copy) adjustLayout(state *layoutState) {
 	case len(remote) > 1:
 		c.removeReplica(remote[len(remote)-1])
 	}
+}
+
+func (c *Copy) isFirstFillRunning() bool {
+	return !slices.ContainsFunc(c.listReplicas(), (*replica).hasBeenFilled)
 }
 
 func (c *Copy) endFirstFill() {

@@ -132,6 +132,7 @@ func (m *Manager) planRefresh() {
 		guests[index] = c.measureDemand(model.crossZoneRate / float64(len(copies)))
 		model.addGuest(guests[index].exposure)
 	}
+	m.dependsOnCopies.Store(model.dependsOnCopies())
 	crossZoneBytes := model.crossZoneRate * maintenanceInterval.Seconds()
 	repaidBytes := min(m.probeDebtBytes.Load(), int64(crossZoneBytes))
 	m.probeDebtBytes.Add(-repaidBytes)

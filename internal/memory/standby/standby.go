@@ -86,6 +86,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog/addresspool"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
@@ -165,6 +166,7 @@ type Config struct {
 	GetObjectStore func() *objectstore.Store
 	// GetAddressPools must not block. It is nil if no VM has a home zone.
 	GetAddressPools func() addresspool.Set
+	Waves           *hoststate.WaveDetector
 	Logger          *slog.Logger
 }
 
@@ -186,6 +188,12 @@ type Manager struct {
 	// probeDebtBytes counts the probes in other zones that no interval has paid for yet. They come in bursts.
 	probeDebtBytes atomic.Int64
 	fillLimiter    *rate.Limiter
+	// dependsOnCopies is the verdict of the latest deadlineModel.
+	dependsOnCopies atomic.Bool
+	// firstFillTime is when a guest without a filled replica last uploaded a block, in Unix nanoseconds.
+	firstFillTime atomic.Int64
+	// fileReadCount counts the reads of files that loads have in progress.
+	fileReadCount atomic.Int32
 
 	sendThrottle, fillThrottle, memoryThrottle, storeThrottle throttle
 
@@ -245,6 +253,9 @@ func Start(config Config) (*Manager, error) {
 		m.startTask(m.runWriteback)
 		m.startTask(m.runMaintenance)
 		m.startTask(m.runEvictions)
+		if config.Waves != nil {
+			m.startTask(m.runCatchUps)
+		}
 	}
 	return m, nil
 }

@@ -20,6 +20,8 @@ const (
 	secondaryPenalty  = 0.1
 	ineligiblePenalty = 0.35
 	leavingPenalty    = 2
+	// endangeredPenalty applies to a holder that may have to send the VM on, without a copy.
+	endangeredPenalty = 0.3
 )
 
 // MaxHolderCount is the number of replicas of a settled guest.
@@ -115,6 +117,9 @@ func (c *Copy) rankReplicasLocked(target ids.HostID) []*replica {
 		}
 		if target != r.location.Holder && (target != 0 || r.getStatus().IsHolderIneligible) {
 			cost += ineligiblePenalty
+		}
+		if target == 0 && c.manager.config.Waves.IsEndangered(r.location.Holder) {
+			cost += endangeredPenalty
 		}
 		if c.manager.isHolderLeaving(r.location.Holder) {
 			cost += leavingPenalty

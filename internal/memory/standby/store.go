@@ -142,7 +142,7 @@ func (s *pageStore) storeInFile(writer vmrecord.SavedCopy, pages selection, cont
 // storePages stores whole pages by way of image, which does not overlap contents. It drops the copy if the
 // disk fails or is full.
 func (m *Manager) storePages(held *heldCopy, pages selection, contents []byte, image blockImage) error {
-	if err := m.waitForMigrations(); err != nil {
+	if err := m.waitForUploadTurn(held); err != nil {
 		return err
 	}
 	if err := m.memoryThrottle.delayBlock(m.ctx, m.computeSendDelay); err != nil {
@@ -182,7 +182,12 @@ func (m *Manager) waitForDisk(queue throttle, toleratedLatency time.Duration) er
 
 // loadPages is readPages for a load, whose deep queue of reads can starve the syncs of the disk replicas.
 func (m *Manager) loadPages(ctx context.Context, held *heldCopy, pages selection, buffer []byte) ([]byte, error) {
-	if delay := m.config.Disks.GetSyncLatency() - loadSyncLatency; delay > 0 && !held.isResident() {
+	if held.isResident() {
+		return held.readPages(pages, buffer)
+	}
+	m.fileReadCount.Add(1)
+	defer m.fileReadCount.Add(-1)
+	if delay := m.config.Disks.GetSyncLatency() - loadSyncLatency; delay > 0 {
 		if err := workqueue.Sleep(ctx, min(delay, maxReadDelay)); err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -86,7 +87,9 @@ func (u *uploader) runUploads(ctx context.Context) {
 	}
 }
 
-func (u *uploader) isPaused() bool { return u.copy.isSuspended() || u.manager.isYielding() }
+func (u *uploader) isPaused() bool {
+	return u.copy.isSuspended() || u.manager.isYielding() && !u.isCatchingUp()
+}
 
 // visitBlocks calls upload for the pages of each block of set that have at most maxScore, from firstPage to the end of
 // memory, until upload returns false. It reports whether it has reached the end, which it does not during a migration.
@@ -115,11 +118,11 @@ func (u *uploader) visitBlocks(ctx context.Context, set *memory.Bitmap, firstPag
 
 // fillPages makes one pass over the unsent pages, which need no grant.
 func (u *uploader) fillPages(ctx context.Context) error {
-	_, err := u.visitBlocks(ctx, u.unsent, 0, u.getPatchEstimate().getMaxScore(), func(pages selection) (bool, error) {
-		if !u.canFill() {
+	_, err := u.visitBlocks(ctx, u.unsent, 0, u.getMaxUploadScore(), func(pages selection) (bool, error) {
+		if !u.canFill() || u.shouldPostponeFill() {
 			return false, nil
 		}
-		if err := u.manager.delayFill(ctx, pages); err != nil {
+		if err := u.delayFill(ctx, pages); err != nil {
 			return false, err
 		}
 		if err := u.claimPages(ctx, u.unsent, pages); err != nil {
@@ -143,6 +146,10 @@ func (u *uploader) useGrant(ctx context.Context) error {
 	}
 	if err := u.probePatches(ctx, grant.probePageCount); err != nil {
 		return err
+	}
+	if u.isCatchingUp() {
+		grant.maxScore, grant.wireBytes = u.getMaxUploadScore(), u.manager.fillLimiter.Tokens()
+		defer func(startBytes float64) { u.manager.fillLimiter.ReserveN(time.Now(), int(u.wireBytes-startBytes)) }(u.wireBytes)
 	}
 	patches, limitBytes := u.getPatchEstimate(), u.wireBytes+grant.wireBytes-u.debtBytes
 	defer func() { u.debtBytes = max(u.wireBytes-limitBytes, 0) }()
