@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -24,6 +25,22 @@ var ErrRelocationPossible = errors.New("a host may later move smaller VMs away")
 
 // MakeRoomMethod succeeds if the host will have room for the demand once its migrations have ended.
 var MakeRoomMethod = transport.Method[Demand, struct{}]{Name: "placement.make-room", Class: linksched.ClassControl}
+
+// RequestRoomOn reports whether host lacks only memory for demand, and will have that once its migrations have ended.
+func (p *Placer) RequestRoomOn(ctx context.Context, host ids.HostID, demand Demand) bool {
+	lacksOnlyMemory := func(candidate Candidate) bool {
+		load := candidate.Load
+		return load.CanRun(demand) && !load.Memory.hasGroupConflict(demand) && load.Memory.checkMemory(demand) != nil
+	}
+	return slices.ContainsFunc(p.FetchLoads(ctx, []membership.Member{{ID: host}}, lacksOnlyMemory), lacksOnlyMemory) && p.callMakeRoom(ctx, host, demand) == nil
+}
+
+func (p *Placer) callMakeRoom(ctx context.Context, host ids.HostID, demand Demand) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := MakeRoomMethod.Call(ctx, p.Transport, host, demand)
+	return err
+}
 
 // AwaitDemand keeps the memory that is or becomes free for demand, until its reservation or for
 // ReservationTTL. It fails if the host is closed or awaits another VM of at least the same priority.
@@ -120,7 +137,6 @@ func (s *memorySearch) requestRoom(ctx context.Context) bool {
 		if ctx.Err() != nil || !host.Load.Memory.isAwaiting(s.demand.VM) && !s.canMakeRoom(host) {
 			return false
 		}
-		_, err := MakeRoomMethod.Call(ctx, s.placer.Transport, host.ID, s.demand)
-		return err == nil
+		return s.placer.callMakeRoom(ctx, host.ID, s.demand) == nil
 	})
 }

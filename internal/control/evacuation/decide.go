@@ -224,7 +224,7 @@ func (d *decider) compareCandidates(a, b Transfer) int {
 
 // startLoad starts at most one. Standby pages can take several times as long as a VM's other pages, so the
 // targets load in parallel, ahead of the link. A load starts no earlier than it must, and apart from the
-// previous one, because handshakes and hashing delay the guests.
+// previous one, because handshakes and hashing delay the guests. One that takes half of the time to the goal cannot wait for that.
 func (d *decider) startLoad(isLinkUnclaimed bool) {
 	var backlogBytes int64
 	for _, transfer := range d.Plan.Saved {
@@ -233,9 +233,10 @@ func (d *decider) startLoad(isLinkUnclaimed bool) {
 		}
 	}
 	leadTime := EstimateDuration(backlogBytes, d.rate) / safetyFactor
-	if d.TimeSinceLoad < max(planInterval, min(d.setupTime, leadTime)) || !d.canAddMigration() {
+	if d.TimeSinceLoad < planInterval || !d.canAddMigration() {
 		return
 	}
+	isSpaced := d.TimeSinceLoad >= min(d.setupTime, leadTime)
 	var next *VM
 	areLinksScarce := d.areTargetLinksScarce()
 	for _, transfer := range d.Plan.Saved {
@@ -244,6 +245,7 @@ func (d *decider) startLoad(isLinkUnclaimed bool) {
 			continue
 		}
 		switch {
+		case !isSpaced && 2*computeLinkTime(vm.getRemoteLoadBytes(), vm.Target.Rate) < d.TimeToGoal:
 		case next == nil:
 			next = vm
 		case areLinksScarce && next.hasRemoteLoad() && vm.hasRemoteLoad():

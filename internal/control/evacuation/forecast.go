@@ -76,7 +76,7 @@ func (e *Evacuator) predictTarget(instance supervisor.InstanceStatus) ids.HostID
 	if instance.Outgoing != nil {
 		return instance.Outgoing.Target.Host
 	}
-	if target, isReserved := e.reservations.getTarget(instance.Key.VM); isReserved {
+	if target, _ := e.reservations.getTarget(instance.Key.VM); target.Host != 0 {
 		return target.Host
 	}
 	if holder, _ := e.Placer.Members.GetMember(instance.Standby.Holder); hasSubstantialCopy(instance) && hoststate.FromGossip(holder).IsPreferred() && !instance.Standby.IsHolderIneligible {

@@ -50,8 +50,13 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 	excludedHolders := append(e.listExcludedHolders(), revokedHosts...)
 	var vms []*VM
 	for _, instance := range instances {
+		target := e.describeTarget(instance)
+		if status := &instance.Standby; status.IsHolderIneligible && status.Holder == target.Host {
+			// The renewal that found the holder full has counted the VM's own reservation, or preceded a preemption.
+			status.LoadBytesPerSecond = status.LocalBytesPerSecond
+		}
 		vms = append(vms, &VM{
-			InstanceStatus: instance, Target: e.describeTarget(instance), IsUnplaced: e.isUnplaced(instance.Key),
+			InstanceStatus: instance, Target: target, IsUnplaced: e.isUnplaced(instance.Key),
 			Save: e.Supervisor.GetSaveOption(instance.Key, excludedHolders),
 		})
 	}
@@ -90,8 +95,8 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 
 // describeTarget returns what gossip and heartbeats show.
 func (e *Evacuator) describeTarget(instance supervisor.InstanceStatus) (target Target) {
-	if target.Owner, _ = e.reservations.getTarget(instance.Key.VM); instance.Outgoing != nil {
-		target.Owner = instance.Outgoing.Target
+	if target.Owner, target.IsMakingRoom = e.reservations.getTarget(instance.Key.VM); instance.Outgoing != nil {
+		target.Owner, target.IsMakingRoom = instance.Outgoing.Target, false
 	}
 	member, _ := e.Placer.Members.GetMember(target.Host)
 	state := e.getHostState(target.Host)

@@ -1,8 +1,10 @@
 package evacuation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -28,12 +30,14 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		sizes = append(sizes, instance.Record.Spec.MemoryBytes)
 	}
 	targets := map[migration.Key]vmrecord.Owner{}
+	if demand.IsUrgent && missingBytes > 0 {
+		if instance, target, isReserved := e.reserveQuickestMove(ctx, movable, missingBytes, demand.Priority); isReserved {
+			targets[instance.Key], missingBytes = target, 0
+		}
+	}
 	hasRoom := placement.SelectRelocated(sizes, missingBytes, demand.MemoryBytes, func(index int) bool {
 		record := movable[index].Record
-		relocated := supervisor.GetDemand(record, true)
-		// An evacuee that outranks demand may take the reservation.
-		relocated.Priority = min(relocated.Priority, demand.Priority)
-		target, err := e.Placer.ReserveRelocation(ctx, relocated, e.reservations.listExcluded(record, false)...)
+		target, err := e.Placer.ReserveRelocation(ctx, getRelocationDemand(record, demand.Priority), e.reservations.listExcluded(record, false)...)
 		if err == nil {
 			targets[movable[index].Key] = target
 		}
@@ -54,6 +58,31 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		return struct{}{}, fmt.Errorf("%w: the host's smaller VMs have no room elsewhere", placement.ErrNoCapacity)
 	}
 	return struct{}{}, nil
+}
+
+// getRelocationDemand lets an evacuee that outranks the awaited VM take the reservation.
+func getRelocationDemand(record vmrecord.Record, awaitedPriority int32) placement.Demand {
+	demand := supervisor.GetDemand(record, true)
+	demand.Priority = min(demand.Priority, awaitedPriority)
+	return demand
+}
+
+// reserveQuickestMove returns the instance that frees missingBytes with the fewest bytes on a link, by a move to its standby holder.
+func (e *Evacuator) reserveQuickestMove(ctx context.Context, movable []supervisor.InstanceStatus, missingBytes int64, awaitedPriority int32) (_ supervisor.InstanceStatus, _ vmrecord.Owner, isReserved bool) {
+	linkRate := e.Link.GetRate()
+	for _, instance := range slices.SortedFunc(slices.Values(movable), func(a, b supervisor.InstanceStatus) int {
+		return cmp.Compare(a.Standby.EstimateWireBytes(a.Profile, linkRate), b.Standby.EstimateWireBytes(b.Profile, linkRate))
+	}) {
+		record, holder := instance.Record, instance.Standby.Holder
+		state := e.getHostState(holder)
+		if record.Spec.MemoryBytes < missingBytes || !hasSubstantialCopy(instance) || !state.IsPreferred() || state.IsSuspect() || e.Placer.Waves.IsEndangered(holder) {
+			continue
+		}
+		if target, err := e.Placer.ReserveMemoryUnlessBusy(ctx, holder, getRelocationDemand(record, awaitedPriority)); err == nil {
+			return instance, target, true
+		}
+	}
+	return supervisor.InstanceStatus{}, vmrecord.Owner{}, false
 }
 
 // computeMissingBytes returns the instances that can move, and what demand lacks after the running migrations.

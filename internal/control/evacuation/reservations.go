@@ -21,6 +21,8 @@ const (
 	renewInterval = placement.ReservationTTL / 4
 	// searchRetryDelay is the pause after a pass in which some VM found no room.
 	searchRetryDelay = 300 * time.Millisecond
+	// roomPollInterval replaces it while a standby holder makes room.
+	roomPollInterval = 100 * time.Millisecond
 )
 
 type reservation struct {
@@ -30,6 +32,8 @@ type reservation struct {
 	isForHomeZone bool
 	// wasEndangered is set if a wave endangered the target when it was chosen.
 	wasEndangered bool
+	// roomDeadline, unless it is zero, is how long the VM waits for a target that is making room. Only target.Host is set then.
+	roomDeadline time.Time
 }
 
 // reservations holds room on other hosts for every VM that waits for its turn, from the notice
@@ -68,12 +72,12 @@ func (r *reservations) setWaiting(saved, atRisk []vmrecord.Record) {
 	}
 }
 
-// getTarget returns the host that holds room for vm.
-func (r *reservations) getTarget(vm ids.VMID) (vmrecord.Owner, bool) {
+// getTarget returns the host that holds or makes room for vm, or zero.
+func (r *reservations) getTarget(vm ids.VMID) (_ vmrecord.Owner, isMakingRoom bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	held, ok := r.held[vm]
-	return held.target, ok
+	held := r.held[vm]
+	return held.target, !held.roomDeadline.IsZero()
 }
 
 // takeReservation hands the reservation of vm to its migration.
@@ -174,7 +178,9 @@ func (r *reservations) run(ctx context.Context) {
 		r.reserveByPriority(ctx, waiting)
 		renewals.Wait()
 		var retry <-chan time.Time
-		if len(waiting) > 0 {
+		if r.isAwaitingRoom() {
+			retry = time.After(roomPollInterval)
+		} else if len(waiting) > 0 {
 			retry = time.After(searchRetryDelay)
 		}
 		select {
@@ -183,6 +189,12 @@ func (r *reservations) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (r *reservations) isAwaitingRoom() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.waiting, func(record vmrecord.Record) bool { return !r.held[record.ID].roomDeadline.IsZero() })
 }
 
 // reserveByPriority finishes the VMs of one priority before it reserves anything for the next.
@@ -234,7 +246,7 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	held, ok := r.held[record.ID]
 	r.mu.Unlock()
 	state := hoststate.GetGossipedState(r.evacuator.Placer.Members, held.target.Host)
-	if !ok || time.Since(held.renewTime) < renewInterval && state.CanHostVM() {
+	if !ok || time.Since(held.renewTime) < renewInterval && state.CanHostVM() && held.roomDeadline.IsZero() {
 		return
 	}
 	// A new search chooses a degraded host again only if no other has room.
@@ -244,7 +256,7 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.held[record.ID] != held {
+	if r.held[record.ID] != held || errors.Is(err, placement.ErrNoCapacity) && time.Now().Before(held.roomDeadline) {
 		return
 	}
 	if err != nil {
@@ -255,7 +267,7 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 		workqueue.Notify(r.wake)
 		return
 	}
-	held.target, held.renewTime = target, time.Now()
+	held.target, held.renewTime, held.roomDeadline = target, time.Now(), time.Time{}
 	r.held[record.ID] = held
 }
 

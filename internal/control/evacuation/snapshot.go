@@ -82,6 +82,8 @@ type Target struct {
 	// LoadTime is the longest backlog of other VMs' loads during those samples, at the configured rate.
 	LoadTime              time.Duration
 	IsDegraded, IsLeaving bool
+	// IsMakingRoom is set while the target moves another VM away, and has not reserved the memory yet.
+	IsMakingRoom bool
 	// IsRefusingLoads is set while the loads that the target has admitted need its link.
 	IsRefusingLoads bool
 	// WaitTime is the link time that the target grants to other sources before this VM.
@@ -115,7 +117,7 @@ func (vm *VM) isWaiting() bool {
 }
 
 func (vm *VM) canStart() bool {
-	return vm.isWaiting() && vm.Target.Host != 0 && (vm.isQueued() || !vm.Target.IsRefusingLoads || !vm.hasRemoteLoad())
+	return vm.isWaiting() && vm.Target.Host != 0 && !vm.Target.IsMakingRoom && (vm.isQueued() || !vm.Target.IsRefusingLoads || !vm.hasRemoteLoad())
 }
 
 // hasRemoteLoad reports whether a substantial copy crosses the target's link. It stays true until the migration ends.

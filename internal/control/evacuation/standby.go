@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
@@ -13,6 +14,9 @@ import (
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
 )
+
+// minRelocationTime spans the migration that makes room and the one that takes it.
+const minRelocationTime = 4 * time.Second
 
 // reserveOnHolders asks the standby holders of each VM that has no reservation. A holder that is the target has the
 // pages without any link. The survivors of a wave lack room for some VMs, so those that lose most elsewhere go first:
@@ -60,16 +64,42 @@ func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmreco
 }
 
 func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, records []vmrecord.Record) {
+	e := r.evacuator
 	for _, record := range records {
-		// On another host, all pages of the VM would cross one link.
-		demand := r.evacuator.getEvacuationDemand(record)
-		demand.IsUrgent = demand.TimeToDeadline > 0 && demand.TimeToDeadline < safetyFactor*computeLinkTime(record.Spec.MemoryBytes, float64(r.evacuator.Link.GetRate()))
-		if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, holder, demand); err == nil {
+		demand := e.getEvacuationDemand(record)
+		claim := computeHolderClaim(computeLinkTime(record.Spec.MemoryBytes, float64(e.Link.GetRate())), demand.TimeToDeadline)
+		demand.IsUrgent = claim >= claimReservations
+		switch target, err := e.Placer.ReserveMemoryUnlessBusy(ctx, holder, demand); {
+		case err == nil:
 			r.addReservation(record.ID, reservation{target: target})
-		} else if !errors.Is(err, placement.ErrNoCapacity) {
+		case !errors.Is(err, placement.ErrNoCapacity):
 			return
+		case claim == claimRelocation && e.Placer.RequestRoomOn(ctx, holder, demand):
+			r.addReservation(record.ID, reservation{target: vmrecord.Owner{Host: holder}, roomDeadline: time.Now().Add(demand.TimeToDeadline / 2)})
 		}
 	}
+}
+
+// holderClaim says what a VM may ask of a standby holder that is full.
+type holderClaim int
+
+const (
+	claimNothing holderClaim = iota
+	// claimReservations takes the memory of VMs that have more time and have not started.
+	claimReservations
+	// claimRelocation also lets the holder move a VM of its own, which mostly has a copy on a host with room.
+	claimRelocation
+)
+
+// computeHolderClaim takes the link time of a VM's memory, all of which any other target would have to receive.
+func computeHolderClaim(copyTime, timeToDeadline time.Duration) holderClaim {
+	switch {
+	case timeToDeadline < minRelocationTime || timeToDeadline >= safetyFactor*copyTime:
+		return claimNothing
+	case computeTimeToGoal(timeToDeadline) < copyTime:
+		return claimRelocation
+	}
+	return claimReservations
 }
 
 func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID, acceptsZone zoneFilter) bool {

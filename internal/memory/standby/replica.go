@@ -162,7 +162,7 @@ func (r *replica) getStatus() Status {
 	defer r.mu.Unlock()
 	status := Status{
 		Holder: r.location.Holder, CurrentBytes: int64(r.current.GetCount()) * memory.PageSize,
-		LoadBytesPerSecond: r.loadBytesPerSecond, IsHolderIneligible: r.isHolderIneligible, IsResident: r.isResident,
+		LoadBytesPerSecond: r.loadBytesPerSecond, LocalBytesPerSecond: r.fileBytesPerSecond, IsHolderIneligible: r.isHolderIneligible, IsResident: r.isResident,
 	}
 	if savedFraction := r.patches.getSavedFraction(); savedFraction > 0 {
 		status.BaseBytes = int64(r.stale.GetCount()) * memory.PageSize

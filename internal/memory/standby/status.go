@@ -38,6 +38,8 @@ type Status struct {
 	BaseBytes, SavedBytes int64
 	// LoadBytesPerSecond is how fast the holder can supply pages, or zero if no limit is known.
 	LoadBytesPerSecond int64
+	// LocalBytesPerSecond replaces it if an ineligible holder becomes the target after all.
+	LocalBytesPerSecond int64
 	// RefreshLoad is the guest's part of Manager.GetRefreshLoad.
 	RefreshLoad float64
 	// IsHolderIneligible is set if the holder could not be the target at the last renewal.

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/membership"
+)
+
+// The links need 80 s for a host's memory. The spared host is empty, in the home zone of every VM, and would be the first choice.
+func TestVMsAvoidTheHostsThatAWaveHasSparedSoFar(t *testing.T) {
+	options := Options{GroupSize: 5, HostCount: 12, GatewayCount: 3, HasGatewayZones: true, MemoryBytes: 80e6, LinkBytesPerSecond: 1e6, ConfigureNode: disableStandby}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		for zone, prefix := range zonePrefixes {
+			c.RequireNoError(createPools(c, zone, prefix))
+		}
+		zoneHosts := listHostsInZone(c, "zone-1")
+		spared, crashed, revoked := zoneHosts[0], zoneHosts[1], zoneHosts[2:]
+		var names []string
+		for index := range 6 {
+			names = append(names, fmt.Sprint("vm-", index))
+			c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: names[index], Zone: "zone-1"}))
+			c.WaitUntilConverged()
+			moveVM(c, names[index], zoneHosts[1+index%3])
+		}
+		c.WaitUntilConverged()
+		for _, host := range revoked {
+			c.RequireNoError(host.Revoke(5 * time.Minute))
+		}
+		// A long notice keeps the VMs in their home zone only if that is safe.
+		waitUntilEmpty(c, time.Minute, revoked...)
+		crashed.Crash()
+		for _, name := range names {
+			waitUntilOnlyGuestIsOn(c, name, 2*restartLimit, c.ListRunningHosts()...)
+		}
+		if count := len(spared.GetNode().Supervisor.ListInstances()); count > 1 {
+			t.Errorf("%s has received %d of %d VMs, expected at most the one that left before the second notice", spared.Name, count, len(names))
+		}
+	})
+}
+
+// Any other target would need 13 s for the large VM's pages.
+func TestFullStandbyHolderMakesRoomForAVMThatNoOtherTargetReceivesInTime(t *testing.T) {
+	const largeBytes, notice = 16 * DefaultMemoryBytes, 10 * time.Second
+	options := Options{GroupSize: 3, HostCount: 6, MemoryBytes: 2 * largeBytes, DiskBytes: 256 << 20, LinkBytesPerSecond: 1e6, Workload: Workload{Interval: time.Second, DirtyPageCount: 1}}
+	options.ConfigureMember = func(member *membership.Member) { member.ExpectedNotice = 10 * time.Minute }
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		source := c.ListHosts()[0]
+		setCordoned(c, true, listOtherHosts(c, source)...)
+		c.RequireNoError(source.CreateVM(&evacv1.VMSpec{Name: "large", MemoryBytes: largeBytes}))
+		setCordoned(c, false, c.ListHosts()...)
+		holder := waitUntilStandbyFilled(c, "large")
+		setCordoned(c, true, listOtherHosts(c, holder)...)
+		residents := []string{"resident-0", "resident-1", "resident-2"}
+		for _, name := range residents {
+			c.RequireNoError(holder.CreateVM(&evacv1.VMSpec{Name: name, MemoryBytes: largeBytes / 2}))
+		}
+		setCordoned(c, false, listOtherHosts(c, source)...)
+		time.Sleep(time.Minute)
+		c.RequireNoError(source.Revoke(notice))
+		waitUntilOnlyGuestIsOn(c, "large", notice-time.Second, holder)
+		for _, name := range slices.Concat(residents, []string{"large"}) {
+			requireBootCount(c, name, 1)
+		}
+	})
+}
