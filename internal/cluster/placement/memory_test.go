@@ -30,7 +30,7 @@ func TestConcessionsAreMadeInTheDocumentedOrder(t *testing.T) {
 }
 
 func TestFullerHostBeatsOneWithBusyWriters(t *testing.T) {
-	search := memorySearch{demand: Demand{MemoryBytes: 10}}
+	search := memorySearch{placer: &Placer{}, demand: Demand{MemoryBytes: 10}}
 	computeScore := func(usedBytes int64, refreshLoad float64) float64 {
 		return search.computeScore(Candidate{Load: Load{Memory: MemoryLoad{BytesByPriority: map[int32]int64{0: usedBytes}}, RefreshLoad: refreshLoad}})
 	}

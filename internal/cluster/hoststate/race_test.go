@@ -1,0 +1,5 @@
+//go:build race
+
+package hoststate
+
+import _ "evac/internal/testing/racetest"
