@@ -46,6 +46,8 @@ type DiskRequest struct {
 	MinLifetime time.Duration
 	// announced holds the answers to announcements, which only one host of each set knows.
 	announced map[hostTriple][]SharedDisk
+	// usesFirstSamples asks the hosts of Placer.OpenConnections first.
+	usesFirstSamples bool
 }
 
 // hostTriple holds the hosts of a disk in ascending order.
@@ -246,7 +248,11 @@ func (p *Placer) listDiskClasses(request DiskRequest) (ordered [][]membership.Me
 	hosts := slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool {
 		return !request.acceptsHost(hoststate.FromGossip(member)) || slices.Contains(request.Keep, member.ID) || slices.Contains(request.Excluded, member.ID)
 	})
-	ShuffleHosts(hosts, p.Members.ListMembers(), request.Disk)
+	if request.usesFirstSamples {
+		sortDiskHosts(hosts, p.Members.ListMembers(), request.Disk)
+	} else {
+		ShuffleHosts(hosts, p.Members.ListMembers(), request.Disk)
+	}
 	type classKey [5]int
 	classes := map[classKey][]membership.Member{}
 	for _, member := range hosts {
@@ -331,7 +337,7 @@ func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes i
 	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true, announced: map[hostTriple][]SharedDisk{}}, int64(0)
 	// While the three hosts hold too much alone, the one that was chosen first is chosen again.
 	for step := 0; step < replicaCount || excessBytes > 0 && step < replicaCount+maxReselectionCount; step++ {
-		if step >= replicaCount {
+		if request.usesFirstSamples = step < replicaCount; step >= replicaCount {
 			request.Keep = request.Keep[1:]
 		}
 		ranked := p.rankDiskCandidates(ctx, request)

@@ -65,6 +65,8 @@ type Demand struct {
 	LastHost   string   `cbor:"-"`
 	// Address selects the home zone, which applies if the fields above prefer none. Only the searching host uses it.
 	Address netip.Addr `cbor:"-"`
+	// IsNew makes the search ask the hosts of Placer.OpenConnections first. Only the searching host uses it.
+	IsNew bool `cbor:"-"`
 }
 
 // minDeadlineGap is the time in which a VM that loses its reservation finds another host and receives its pages there.

@@ -97,7 +97,11 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 	search := memorySearch{placer: p, demand: demand, startTime: time.Now(), noticeZones: p.getNoticeZones(), zones: p.ListPreferredZones(demand)}
 	for pass := 1; pass <= maxReservationPasses; pass++ {
 		search.asked, search.contended = nil, false
-		hosts := search.orderByZone(p.listShuffledHosts(demand.VM, excluded))
+		hosts := p.listShuffledHosts(demand.VM, excluded)
+		if demand.IsNew && pass == 1 {
+			sortMemoryHosts(hosts, p.Members.ListMembers(), demand.VM)
+		}
+		hosts = search.orderByZone(hosts)
 		var unavoidable concessions
 		if !slices.ContainsFunc(hosts, func(host membership.Member) bool { return hoststate.FromGossip(host).IsPreferred() }) {
 			unavoidable = allowed & concedeLastResort

@@ -19,6 +19,11 @@ const neighborhoodSize = 48
 // result of membership.Directory.ListMembers.
 func ShuffleHosts(hosts, members []membership.Member, vm ids.VMID) {
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	moveNeighborsFirst(hosts, members, vm)
+}
+
+// moveNeighborsFirst keeps the order of the hosts in the neighborhood of vm.
+func moveNeighborsFirst(hosts, members []membership.Member, vm ids.VMID) {
 	neighbors, neighborCount := findNeighborhood(members, vm), 0
 	for index, host := range hosts {
 		if neighbors[host.ID] {

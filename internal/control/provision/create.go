@@ -71,7 +71,7 @@ func (c *creation) getDemand() placement.Demand {
 	cpu.MustFit = cpu.Count > 0
 	demand := placement.Demand{
 		VM: c.vm, MemoryBytes: c.Spec.MemoryBytes, Priority: c.Spec.Priority, AntiAffinityGroup: c.Spec.AntiAffinityGroup,
-		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver, Zones: c.zones, CPU: cpu,
+		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver, Zones: c.zones, CPU: cpu, IsNew: true,
 	}
 	demand.Address, _ = netip.ParseAddr(c.getRequestedAddress()) // A spec may request none.
 	if c.Spec.Zone != "" {
@@ -88,13 +88,15 @@ func (p *Provisioner) CreateVM(ctx context.Context, request Request) (entry cata
 	// A creation takes its name before any capacity. So a refusal is final only if the name is still
 	// free after it; otherwise an identical request may hold the capacity.
 	var refusal error
-	for {
+	vm := ids.New[ids.VMID]()
+	p.Placer.OpenConnections(vm)
+	for ; ; vm = ids.New[ids.VMID]() {
 		entry, err = p.Catalog.GetEntry(ctx, name)
 		switch {
 		case errors.Is(err, catalog.ErrNotFound) && refusal != nil:
 			return entry, false, refusal
 		case errors.Is(err, catalog.ErrNotFound):
-			entry, err = p.attemptCreation(ctx, &creation{Request: request, vm: ids.New[ids.VMID](), entryName: name})
+			entry, err = p.attemptCreation(ctx, &creation{Request: request, vm: vm, entryName: name})
 			if errors.Is(err, placement.ErrNoCapacity) {
 				refusal = err
 				continue

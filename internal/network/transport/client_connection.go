@@ -70,6 +70,16 @@ func (t *Transport) acquireConnection(key connectionKey) *clientConnection {
 	return c
 }
 
+// OpenConnection starts the handshakes that a later call to peer in class would wait for. It never blocks.
+func (t *Transport) OpenConnection(peer ids.HostID, class linksched.Class) {
+	if peer == t.config.Host {
+		return
+	}
+	if c := t.acquireConnection(connectionKey{peer, class}); c != nil {
+		c.userCount.Add(-1)
+	}
+}
+
 // startCall never blocks, and takes over a unit of userCount.
 func (c *clientConnection) startCall(ctx context.Context, request frame, onResult resultHandler) {
 	drained, err := c.enqueueCall(ctx, request, onResult)
