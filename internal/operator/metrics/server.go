@@ -5,7 +5,8 @@
 // name of a VM. The endpoint has no authentication.
 //
 // The counts of problems come from the coordinator of package problems, which collects them at most every 1 to 3 s, depending
-// on the number of hosts. A scrape takes up to 4.1 s while hosts fail. The leader of each group counts its VM, disk or shard,
+// on the number of hosts. A scrape waits 0.25 s for them if the previous counts are at most three such intervals old, and
+// otherwise takes up to 4.1 s while hosts fail. The leader of each group counts its VM, disk or shard,
 // and the coordinator counts those without a leader. Only the leading controller exports the metrics of host pools.
 //
 // If the default port is in use, the node logs a warning and runs without the endpoint.

@@ -30,6 +30,10 @@ const (
 	refreshTimeout = 3 * time.Second
 	summaryTimeout = refreshTimeout + 500*time.Millisecond
 	maxSummaryAge  = time.Minute
+	// briefRefreshTimeout applies instead while the previous summary is younger than recentLifetimeCount lifetimes. A large fleet
+	// is scraped so often that this always holds, so its scrapes do not wait for its slowest host.
+	briefRefreshTimeout = 250 * time.Millisecond
+	recentLifetimeCount = 3
 )
 
 var (
@@ -46,7 +50,21 @@ type Summary struct {
 type evaluation struct {
 	snapshot *clusterstate.Snapshot
 	counts   map[Kind]int
-	expiry   time.Time
+	endTime  time.Time
+}
+
+// getRefreshTimeout returns how long a request at now waits for the successor of e, or zero if it needs none. e may be nil.
+func (e *evaluation) getRefreshTimeout(now time.Time) time.Duration {
+	if e == nil {
+		return refreshTimeout
+	}
+	switch age, lifetime := now.Sub(e.endTime), max(minSummaryTime, clusterstate.GetCacheTime(len(e.snapshot.Hosts))); {
+	case age <= lifetime:
+		return 0
+	case age <= recentLifetimeCount*lifetime:
+		return briefRefreshTimeout
+	}
+	return refreshTimeout
 }
 
 // Summarizer is safe for concurrent use.
@@ -83,10 +101,10 @@ func (s *Summarizer) GetSummary(ctx context.Context) (Summary, *clusterstate.Sna
 }
 
 func (s *Summarizer) getLocalSummary(ctx context.Context) (Summary, *clusterstate.Snapshot, error) {
-	if latest := s.latest.Load(); latest == nil || time.Now().After(latest.expiry) {
+	if timeout := s.latest.Load().getRefreshTimeout(time.Now()); timeout > 0 {
 		select {
 		case <-s.refreshes.DoChan("", s.refreshEvaluation):
-		case <-time.After(refreshTimeout):
+		case <-time.After(timeout):
 		case <-ctx.Done():
 		}
 	}
@@ -106,7 +124,7 @@ func (s *Summarizer) refreshEvaluation() (any, error) {
 	for _, problem := range ListProblems(snapshot) {
 		counts[problem.Kind]++
 	}
-	s.latest.Store(&evaluation{snapshot, counts, time.Now().Add(max(minSummaryTime, clusterstate.GetCacheTime(len(snapshot.Hosts))))})
+	s.latest.Store(&evaluation{snapshot, counts, time.Now()})
 	return nil, nil
 }
 
