@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/gzip"
 	"golang.org/x/time/rate"
 
 	evacv1 "evac/api/evac/v1"
@@ -112,14 +113,19 @@ func (s *Server) NewHandler() (string, http.Handler) {
 		newCodecOption(), connect.WithInterceptors(interceptor{s.interceptCall, s}))
 }
 
-// selectCompression leaves disk exports uncompressed, because gzip is slower than a host's link.
+// selectCompression leaves disk exports uncompressed, because gzip is slower than a host's link. It replaces the gzip of the
+// standard library, which would take much of the time of a large listing.
 func selectCompression(spec connect.Spec) []connect.HandlerOption {
 	minBytes := 4096
 	if spec.StreamType != connect.StreamTypeUnary {
 		minBytes = math.MaxInt
 	}
-	return []connect.HandlerOption{connect.WithCompressMinBytes(minBytes)}
+	return []connect.HandlerOption{connect.WithCompressMinBytes(minBytes), connect.WithCompression("gzip", newDecompressor, newCompressor)}
 }
+
+func newDecompressor() connect.Decompressor { return &gzip.Reader{} }
+
+func newCompressor() connect.Compressor { return gzip.NewWriter(nil) }
 
 var errHostNotFound = errors.New("no such host")
 

@@ -100,7 +100,7 @@ func addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.Snapshot, vm
 	if snapshot.AreGroupsDegraded(vm) {
 		status.DegradedGroups = append(status.DegradedGroups, name)
 	}
-	if !slices.ContainsFunc(snapshot.SelectStaying(completeHosts), func(member membership.Member) bool { return member.OnDemand }) {
+	if !slices.ContainsFunc(snapshot.SelectStaying(completeHosts), func(member *membership.Member) bool { return member.OnDemand }) {
 		status.SpotOnlyDiskCount++
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/provision"
 	"evac/internal/memory/migration"
+	"evac/internal/operator/clusterstate"
 )
 
 const (
@@ -205,12 +206,18 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 
 // ListVMs implements the API call of the same name.
 func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var listing *clusterstate.LeaderListing
+	if request.Name == "" && request.Host == "" && len(request.Labels) == 0 {
+		listing = s.Cluster.StartLeaderListing(ctx)
+	}
 	entries, unavailableShards, err := s.listEntries(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	entries = slices.DeleteFunc(entries, func(entry catalog.Entry) bool { return !matchesFilter(entry.Summary, request) })
-	outages, err := s.Cluster.FindOutages(ctx, slices.DeleteFunc(slices.Clone(entries), catalog.Entry.IsPendingReplacement)...)
+	outages, err := s.Cluster.FindListedOutages(ctx, listing, entries)
 	if err != nil {
 		return nil, err
 	}

@@ -70,20 +70,23 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 	s.Tokens, s.AddressPools = c.Transport.GetAuthority().ListTokens(), c.Catalog.GetAddressPools()
 	s.HasObjectStore, s.IsDiskRiskAccepted = c.HasObjectStore(), c.IsDiskRiskAccepted()
 	s.MissingVMs = c.Catalog.GetCachedMissingVMs().ListUndismissed()
+	listedHosts := make(chan []Host, 1)
 	var reads sync.WaitGroup
 	reads.Go(func() {
+		listing := c.StartLeaderListing(ctx)
 		shardSurvey := c.surveyShards(ctx)
 		s.Shards = c.readShards(ctx, shardSurvey)
-		var entries []catalog.Entry
+		var shardEntries [][]catalog.Entry
 		for _, shard := range s.Shards {
-			entries = append(entries, shard.Entries...)
+			shardEntries = append(shardEntries, shard.Entries)
 		}
-		// The voters in the entries of an unavailable shard may all have been replaced.
-		outages, vmSurvey := c.findOutages(ctx, entries, membership.ListAgents(c.Members))
+		// The listing covers every agent, because the voters in the entries of an unavailable shard may all have been replaced.
+		outages, vmSurvey := c.findOutages(ctx, listing, slices.Concat(shardEntries...), func([]membership.Member) []Host { return <-listedHosts })
 		s.Outages, s.HasSilentAgent = outages, shardSurvey.hasSilentAgent() || vmSurvey.hasSilentAgent()
 	})
 	reads.Go(func() { s.HostPools = c.readHostPools(ctx) })
 	hosts, err := c.ListHosts(ctx)
+	listedHosts <- hosts
 	if reads.Wait(); err != nil {
 		return nil, err
 	}

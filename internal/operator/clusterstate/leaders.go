@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -67,6 +68,8 @@ type Leadership struct {
 type leaderSurvey struct {
 	// hasAnswered has a key for each host that gossip lists and whose call has ended.
 	hasAnswered map[ids.HostID]bool
+	// hasMissedListing holds the hosts whose LeaderListing has not arrived within leaderListTimeout.
+	hasMissedListing map[ids.HostID]bool
 	// leaders holds the reports of leaders about themselves, and indirect those of other replicas.
 	leaders  map[ids.GroupID]ids.HostID
 	indirect map[ids.GroupID][]replicaReport
@@ -97,21 +100,32 @@ func (s *leaderSurvey) hasSilentAgent() bool {
 	return slices.Contains(slices.Collect(maps.Values(s.hasAnswered)), false)
 }
 
-// surveyLeaders asks the candidates of each group about it. Hosts in otherHosts may lead one of the groups
-// too. It consumes candidates.
-func (c *Collector) surveyLeaders(ctx context.Context, candidates map[ids.GroupID][]ids.HostID, otherHosts []ids.HostID) *leaderSurvey {
-	s := &leaderSurvey{hasAnswered: map[ids.HostID]bool{}, leaders: map[ids.GroupID]ids.HostID{}, indirect: map[ids.GroupID][]replicaReport{}, unsettled: candidates}
-	if len(candidates) > maxDirectGroupCount || len(otherHosts) > 0 {
-		requests := map[ids.HostID][]ids.GroupID{}
-		for _, hosts := range candidates {
-			for _, host := range hosts {
-				requests[host] = nil
-			}
-		}
-		for _, host := range otherHosts {
-			requests[host] = nil
-		}
-		c.askHosts(ctx, s, requests, leaderListTimeout)
+// LeaderListing holds the calls that ask hosts for the groups that they lead.
+type LeaderListing struct{ calls leaderCalls }
+
+// StartLeaderListing asks every agent while the caller reads the catalog. The calls end with ctx or with FindListedOutages.
+func (c *Collector) StartLeaderListing(ctx context.Context) *LeaderListing {
+	return c.startListing(ctx, membership.ListAgents(c.Members))
+}
+
+func (c *Collector) startListing(ctx context.Context, hosts []ids.HostID) *LeaderListing {
+	requests := make(map[ids.HostID][]ids.GroupID, len(hosts))
+	for _, host := range hosts {
+		requests[host] = nil
+	}
+	return &LeaderListing{c.startCalls(ctx, requests)}
+}
+
+// surveyLeaders asks the candidates of each group about it, and consumes candidates. listing may be nil.
+func (c *Collector) surveyLeaders(ctx context.Context, candidates map[ids.GroupID][]ids.HostID, listing *LeaderListing) *leaderSurvey {
+	s := &leaderSurvey{
+		hasAnswered: map[ids.HostID]bool{}, leaders: make(map[ids.GroupID]ids.HostID, len(candidates)), indirect: map[ids.GroupID][]replicaReport{}, unsettled: candidates,
+	}
+	if listing == nil && len(candidates) > maxDirectGroupCount {
+		listing = c.startListing(ctx, slices.Concat(slices.Collect(maps.Values(candidates))...))
+	}
+	if listing != nil {
+		s.collectListing(listing.calls)
 	}
 	requests := map[ids.HostID][]ids.GroupID{}
 	for group, hosts := range s.unsettled {
@@ -119,56 +133,83 @@ func (c *Collector) surveyLeaders(ctx context.Context, candidates map[ids.GroupI
 			requests[host] = append(requests[host], group)
 		}
 	}
-	clear(s.hasAnswered) // A host that is not asked again may have been elected since.
-	c.askHosts(ctx, s, requests, replicaTimeout)
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	s.collectReports(c.startCalls(ctx, requests))
 	return s
 }
 
 // hasLeaderOfEveryGroup is true if the outstanding answers can only confirm a leader, or show that it has just stepped down.
-func (s *leaderSurvey) hasLeaderOfEveryGroup() bool {
+// Unless isLate is set, each of those leaders must have missed the listing.
+func (s *leaderSurvey) hasLeaderOfEveryGroup(isLate bool) bool {
 	for group := range s.unsettled {
-		if !s.getLeadership(group).HasLeader {
+		if leadership := s.getLeadership(group); !leadership.HasLeader || !isLate && !s.hasMissedListing[leadership.Leader] {
 			return false
 		}
 	}
 	return true
 }
 
-// askHosts returns as soon as every group is settled or, after stragglerTimeout, has a leader. It skips the hosts that gossip has given up on.
-func (c *Collector) askHosts(ctx context.Context, s *leaderSurvey, requests map[ids.HostID][]ids.GroupID, timeout time.Duration) {
-	if len(s.unsettled) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	type answer struct {
-		host    ids.HostID
-		reports []replicaReport
-		err     error
-	}
-	answers, pendingCount := make(chan answer, len(requests)), 0
+type leaderAnswer struct {
+	host    ids.HostID
+	reports []replicaReport
+	err     error
+}
+
+// leaderCalls are concurrent calls of leadersMethod. answers has capacity for all of them.
+type leaderCalls struct {
+	startTime time.Time
+	isPending map[ids.HostID]bool
+	answers   chan leaderAnswer
+	cancel    context.CancelFunc
+}
+
+// startCalls skips the hosts that gossip has given up on.
+func (c *Collector) startCalls(ctx context.Context, requests map[ids.HostID][]ids.GroupID) leaderCalls {
+	ctx, cancel := context.WithCancel(ctx)
+	calls := leaderCalls{time.Now(), map[ids.HostID]bool{}, make(chan leaderAnswer, len(requests)), cancel}
 	for host, groups := range requests {
 		if member, _ := c.Members.GetMember(host); member.Alive || host == c.Transport.GetHost() {
-			pendingCount++
+			calls.isPending[host] = true
 			go func() {
 				reports, err := leadersMethod.Call(ctx, c.Transport, host, groups)
-				answers <- answer{host, reports, err}
+				calls.answers <- leaderAnswer{host, reports, err}
 			}()
 		}
 	}
+	return calls
+}
+
+// collectListing returns as soon as every group is settled, and otherwise leaderListTimeout after the start of calls.
+func (s *leaderSurvey) collectListing(calls leaderCalls) {
+	defer calls.cancel()
+	timeout := time.NewTimer(leaderListTimeout - time.Since(calls.startTime))
+	defer timeout.Stop()
+	for isLate := false; len(calls.isPending) > 0 && len(s.unsettled) > 0 && (!isLate || len(calls.answers) > 0); {
+		select {
+		case <-timeout.C:
+			isLate = true
+		case received := <-calls.answers:
+			delete(calls.isPending, received.host)
+			s.addReports(received.host, received.reports)
+		}
+	}
+	s.hasMissedListing = calls.isPending
+}
+
+// collectReports returns as soon as every group is settled or hasLeaderOfEveryGroup, which is late after stragglerTimeout.
+func (s *leaderSurvey) collectReports(calls leaderCalls) {
+	defer calls.cancel()
 	straggler := time.NewTimer(stragglerTimeout)
 	defer straggler.Stop()
-	for isLate := false; pendingCount > 0 && len(s.unsettled) > 0; {
+	for isLate := false; len(calls.isPending) > 0 && !s.hasLeaderOfEveryGroup(isLate); {
 		select {
 		case <-straggler.C:
 			isLate = true
-		case received := <-answers:
-			pendingCount--
+		case received := <-calls.answers:
+			delete(calls.isPending, received.host)
 			s.hasAnswered[received.host] = received.err == nil
 			s.addReports(received.host, received.reports)
-		}
-		if isLate && s.hasLeaderOfEveryGroup() {
-			return
 		}
 	}
 }

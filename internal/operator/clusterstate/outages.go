@@ -31,17 +31,27 @@ type Outage struct {
 
 // FindOutages returns the outages among entries. It calls only the hosts that they name.
 func (c *Collector) FindOutages(ctx context.Context, entries ...catalog.Entry) (map[ids.VMID]Outage, error) {
-	outages, _ := c.findOutages(ctx, entries, nil)
+	return c.FindListedOutages(ctx, nil, entries)
+}
+
+// FindListedOutages is FindOutages with a listing that the caller has started, or nil.
+func (c *Collector) FindListedOutages(ctx context.Context, listing *LeaderListing, entries []catalog.Entry) (map[ids.VMID]Outage, error) {
+	outages, _ := c.findOutages(ctx, listing, entries, func(owners []membership.Member) []Host {
+		return c.FetchHosts(ctx, owners, hostcontrol.StatusRequest{})
+	})
 	return outages, ctx.Err()
 }
 
-func (c *Collector) findOutages(ctx context.Context, entries []catalog.Entry, otherHosts []ids.HostID) (outages map[ids.VMID]Outage, _ *leaderSurvey) {
+// hostFetcher returns the reports of at least the given hosts.
+type hostFetcher func([]membership.Member) []Host
+
+func (c *Collector) findOutages(ctx context.Context, listing *LeaderListing, entries []catalog.Entry, fetchHosts hostFetcher) (outages map[ids.VMID]Outage, _ *leaderSurvey) {
 	var calls sync.WaitGroup
-	calls.Go(func() { outages = c.findBlockedStarts(ctx, entries) })
-	candidates := map[ids.GroupID][]ids.HostID{}
+	calls.Go(func() { outages = c.findBlockedStarts(entries, fetchHosts) })
+	candidates := make(map[ids.GroupID][]ids.HostID, len(vmGroupKinds)*len(entries))
 	var surveyed []*catalog.Entry
 	for index := range entries {
-		if entry := &entries[index]; entry.Record.Intent != vmrecord.IntentDeleted {
+		if entry := &entries[index]; entry.Record.Intent != vmrecord.IntentDeleted && !entry.IsPendingReplacement() {
 			surveyed = append(surveyed, entry)
 			hosts := slices.Concat(entry.Voters, entry.ListCompleteHosts(), c.Groups.GetHints(entry.Record.ID.GetGroup(ids.KindVM)))
 			for _, kind := range vmGroupKinds {
@@ -49,7 +59,7 @@ func (c *Collector) findOutages(ctx context.Context, entries []catalog.Entry, ot
 			}
 		}
 	}
-	survey := c.surveyLeaders(ctx, candidates, otherHosts)
+	survey := c.surveyLeaders(ctx, candidates, listing)
 	witnesses := c.surveyWitnesses(ctx, survey)
 	calls.Wait()
 	for _, entry := range surveyed {
@@ -101,7 +111,7 @@ func FormatHostNames(members membership.Directory, hosts []ids.HostID) string {
 }
 
 // findBlockedStarts asks the owners of the VMs that have not booted whether they wait for their disks.
-func (c *Collector) findBlockedStarts(ctx context.Context, entries []catalog.Entry) map[ids.VMID]Outage {
+func (c *Collector) findBlockedStarts(entries []catalog.Entry, fetchHosts hostFetcher) map[ids.VMID]Outage {
 	ownerIDs, owners := map[ids.VMID]ids.HostID{}, map[ids.HostID]membership.Member{}
 	for index := range entries {
 		if record := &entries[index].Record; record.Intent == vmrecord.IntentRunning && record.HasOwner() && !record.Booted {
@@ -111,7 +121,7 @@ func (c *Collector) findBlockedStarts(ctx context.Context, entries []catalog.Ent
 		}
 	}
 	outages := map[ids.VMID]Outage{}
-	for _, owner := range c.FetchHosts(ctx, slices.Collect(maps.Values(owners)), hostcontrol.StatusRequest{}) {
+	for _, owner := range fetchHosts(slices.Collect(maps.Values(owners))) {
 		for _, stall := range owner.Status.StalledDisks {
 			if ownerIDs[stall.Disk] == owner.Member.ID {
 				outages[stall.Disk] = Outage{Reason: "its start waits for a verified disk copy (copies: " + FormatHostNames(c.Members, stall.Hosts) + ")"}

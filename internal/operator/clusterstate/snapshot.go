@@ -69,10 +69,11 @@ func (s *Snapshot) ListVMs() iter.Seq[*catalog.Summary] {
 }
 
 // SelectStaying returns those of hosts that answer and are not leaving.
-func (s *Snapshot) SelectStaying(hosts []ids.HostID) (members []membership.Member) {
+func (s *Snapshot) SelectStaying(hosts []ids.HostID) []*membership.Member {
+	members := make([]*membership.Member, 0, len(hosts))
 	for _, id := range hosts {
 		if host := s.hostsByID[id]; host != nil && host.IsStaying() {
-			members = append(members, host.Member)
+			members = append(members, &host.Member)
 		}
 	}
 	return members

@@ -104,7 +104,7 @@ func (f *finder) checkCopies(vm *catalog.Summary, zoneCount int) {
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage+"; %d are still fetching from the object store", len(holders), placement.DiskReplicaCount, len(vm.BackedHosts))
 	case f.IsDiskDegraded(vm):
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage, len(holders), placement.DiskReplicaCount)
-	case zoneCount > 1 && !slices.ContainsFunc(holders, func(holder membership.Member) bool { return holder.Zone != holders[0].Zone }):
+	case zoneCount > 1 && !slices.ContainsFunc(holders, func(holder *membership.Member) bool { return holder.Zone != holders[0].Zone }):
 		f.addProblem(KindDiskInOneZone, SubjectVM, name, "all copies of its disk are in zone %s", holders[0].Zone)
 	}
 }
