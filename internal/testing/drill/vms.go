@@ -26,7 +26,7 @@ const createTimeout = 20 * time.Second
 var errLoadStartStalled = errors.New("the start of the load made no progress")
 
 // getCallLimit bounds the concurrent API calls of one pass over the VMs.
-func (r *runner) getCallLimit() int { return max(32, len(r.plan.Hosts)/4) }
+func (r *runner) getCallLimit() int { return max(32, len(r.plan.Hosts)/2) }
 
 // vmState is the client load of one VM. It exists from the VM's create call or first set_load.
 type vmState struct {
