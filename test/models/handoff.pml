@@ -14,7 +14,7 @@
 
 mtype = {
 	absent, booting, bootCommitted,
-	running, beginning, precopying, /* the guest executes in these three states */
+	running, beginning, precopying, runningUncommitted, /* the guest executes in these four states */
 	parked, abortCommitted, receiving, committing, migrationCommitted
 };
 
@@ -30,6 +30,8 @@ byte assignedEpochs = BIT(1), bootedEpochs;
 byte unfencedEpochs;
 /* The migration epochs for which a prepare request, or the final pages, have been sent. */
 byte preparedEpochs, finalizedEpochs;
+/* The migration epochs whose target has reported the load, and those whose source has confirmed that. */
+byte loadedEpochs, confirmedEpochs;
 /* The transport delivers a request at most once. */
 byte pendingPrepares;
 
@@ -43,7 +45,8 @@ byte currentEpochs, minEpoch;
 
 hidden byte i, j;
 
-#define IS_EXECUTING(e) (state[e] == running || state[e] == beginning || state[e] == precopying)
+#define IS_EXECUTING(e) (state[e] == running || state[e] == beginning || state[e] == precopying || state[e] == runningUncommitted)
+#define HAS_CONFIRMED(e) (state[e] == parked && HAS(confirmedEpochs, outgoing[e]))
 
 inline startEpoch(newEpoch, newHasOwner) {
 	epoch = newEpoch;
@@ -58,7 +61,7 @@ inline removeOwner() {
 }
 
 /* runGuest checks the three invariants. Execution makes every other copy of the memory stale. */
-inline runGuest(e) {
+inline runGuest(e, newState) {
 	assert(HAS(currentEpochs, e));
 	for (i : 1 .. MAX_EPOCH) {
 		if
@@ -70,7 +73,7 @@ inline runGuest(e) {
 		:: else
 		fi
 	}
-	state[e] = running;
+	state[e] = newState;
 	outgoing[e] = 0
 }
 
@@ -113,7 +116,7 @@ inline endInstance(e) {
 #define IS_ABORT_ACCEPTED(e) (epoch == e)
 #endif
 
-/* Group applies the commands that no instance waits for. The reconciler may evict at any time. */
+/* Group applies the commands that no instance waits for. The reconciler, or an owner without an instance, may evict at any time. */
 proctype Group() {
 	do
 	:: d_step { !hasOwner && lastEpoch < MAX_EPOCH ->
@@ -185,7 +188,11 @@ proctype Instance(byte e) {
 		currentEpochs = currentEpochs | (HAS(currentEpochs, e) << outgoing[e]);
 		finalizedEpochs = finalizedEpochs | BIT(outgoing[e]) }
 
-	/* abortMigration. Before the pause it does not wait for the result. */
+	/* confirmHandoff. The commit that the source may then propose is in proposedCommits already. */
+	:: d_step { state[e] == parked && HAS(loadedEpochs, outgoing[e]) ->
+		confirmedEpochs = confirmedEpochs | BIT(outgoing[e]) }
+
+	/* abortMigration. Before the pause it does not wait for the result. After the confirmation no code proposes it, but safety does not rest on that. */
 	:: d_step { state[e] == beginning || state[e] == precopying ->
 		proposedAborts[e] = proposedAborts[e] | BIT(outgoing[e]);
 		state[e] = running;
@@ -195,6 +202,9 @@ proctype Instance(byte e) {
 #ifndef NO_ABORT_WAIT
 		IS_ABORT_ACCEPTED(e) && migration != outgoing[e] &&
 #endif
+#ifndef NO_CONFIRMATION_CHECK
+		!HAS_CONFIRMED(e) &&
+#endif
 		true -> state[e] = abortCommitted }
 
 	/* receiveGuest */
@@ -203,25 +213,34 @@ proctype Instance(byte e) {
 		pendingPrepares = pendingPrepares & ~BIT(e) }
 	:: d_step { state[e] == receiving && HAS(finalizedEpochs, e) ->
 		state[e] = committing;
+		loadedEpochs = loadedEpochs | BIT(e);
 		proposedCommits = proposedCommits | BIT(e) }
 	:: d_step { state[e] == committing &&
 #ifndef NO_COMMIT_WAIT
 		epoch == e && isBooted &&
 #endif
 		true -> state[e] = migrationCommitted }
+	:: d_step { state[e] == committing &&
+#ifndef NO_CONFIRMATION_WAIT
+		HAS(confirmedEpochs, e) &&
+#endif
+		true -> runGuest(e, runningUncommitted) }
+	:: d_step { state[e] == runningUncommitted && epoch == e && isBooted -> state[e] = running }
 
-	:: d_step { state[e] == bootCommitted || state[e] == abortCommitted || state[e] == migrationCommitted -> runGuest(e) }
+	:: d_step { state[e] == bootCommitted || state[e] == abortCommitted || state[e] == migrationCommitted -> runGuest(e, running) }
 
 	/* A crash, a rejection, a departure or a later epoch ends the instance without a release. */
 	:: d_step { state[e] != absent -> endInstance(e) }
 	/* A stopReason ends it with a release. */
-	:: d_step { state[e] != absent ->
+	:: d_step { state[e] != absent &&
+#ifndef NO_RELEASE_SUPPRESSION
+		!HAS_CONFIRMED(e) &&
+#endif
+		true ->
 #ifndef NO_KILL_BEFORE_RELEASE
 		endInstance(e);
 #endif
 		proposedReleases = proposedReleases | BIT(e) }
-	/* repairDrift, on a record of any age. */
-	:: d_step { state[e] == absent && HAS(bootedEpochs, e) -> proposedReleases = proposedReleases | BIT(e) }
 	od
 }
 

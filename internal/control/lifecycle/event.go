@@ -14,8 +14,8 @@ const (
 	Booted EventKind = "booted"
 	// Superseded reports a later epoch.
 	Superseded EventKind = "superseded"
-	// StopRequested ends the instance with Err, unless it has migrated: it then still has pages to serve,
-	// which depend on neither its guest nor its disk.
+	// StopRequested ends the instance with Err, unless it has migrated or confirmed the handoff: it then still
+	// has pages to serve, which depend on neither its guest nor its disk.
 	StopRequested EventKind = "stop-requested"
 	// Ended ends the instance with Err in every state.
 	Ended           EventKind = "ended"
@@ -26,13 +26,16 @@ const (
 	LinkLimitEnded   EventKind = "link-limit-ended"
 )
 
-// Events of an incoming migration. All but the first two are results of effects, and have Err after a failure.
+// Events of an incoming migration. All but the first three are results of effects, and have Err after a failure.
 const (
 	ArrivalRequested EventKind = "arrival-requested"
 	SourceLost       EventKind = "source-lost"
+	// HandoffConfirmed comes from a source that has revoked its permits and will never resume the guest.
+	HandoffConfirmed EventKind = "handoff-confirmed"
 	ReceiverOpened   EventKind = "receiver-opened"
 	HandoffReceived  EventKind = "handoff-received"
 	StateLoaded      EventKind = "state-loaded"
+	PermitsEnded     EventKind = "permits-ended"
 	CommitDecided    EventKind = "commit-decided"
 	TargetResumed    EventKind = "target-resumed"
 	PagesReceived    EventKind = "pages-received"
@@ -45,7 +48,8 @@ const (
 	Dequeued           EventKind = "dequeued"
 	// Canceled has the reason in Err. It has no effect after the commit.
 	Canceled EventKind = "canceled"
-	// CommitReported comes from the target.
+	// LoadReported and CommitReported come from the target.
+	LoadReported   EventKind = "load-reported"
 	CommitReported EventKind = "commit-reported"
 	// Tick is due every TickInterval.
 	Tick EventKind = "tick"
@@ -61,6 +65,7 @@ const (
 	GuestPaused      EventKind = "guest-paused"
 	HandoffSent      EventKind = "handoff-sent"
 	AbortDecided     EventKind = "abort-decided"
+	CommitForced     EventKind = "commit-forced"
 	SourceResumed    EventKind = "source-resumed"
 	PagesServed      EventKind = "pages-served"
 	PacketsForwarded EventKind = "packets-forwarded"
@@ -106,10 +111,12 @@ const (
 	OpenReceiver   EffectKind = "open-receiver"   // ReceiverOpened
 	ReceiveHandoff EffectKind = "receive-handoff" // HandoffReceived
 	LoadState      EffectKind = "load-state"      // StateLoaded
-	ProposeCommit  EffectKind = "propose-commit"  // CommitDecided
-	ResumeTarget   EffectKind = "resume-target"   // TargetResumed
-	ReceivePages   EffectKind = "receive-pages"   // PagesReceived
-	FinishArrival  EffectKind = "finish-arrival"  // ArrivalFinished
+	// ReportLoad then waits for the source's confirmation, or until the source's permits have expired.
+	ReportLoad    EffectKind = "report-load"    // PermitsEnded
+	ProposeCommit EffectKind = "propose-commit" // CommitDecided
+	ResumeTarget  EffectKind = "resume-target"  // TargetResumed
+	ReceivePages  EffectKind = "receive-pages"  // PagesReceived
+	FinishArrival EffectKind = "finish-arrival" // ArrivalFinished
 
 	PrepareTarget EffectKind = "prepare-target" // TargetPrepared
 	RunPrecopy    EffectKind = "run-precopy"    // PrecopyEnded
@@ -119,6 +126,8 @@ const (
 	PauseGuest   EffectKind = "pause-guest"   // GuestPaused
 	SendHandoff  EffectKind = "send-handoff"  // HandoffSent
 	ProposeAbort EffectKind = "propose-abort" // AbortDecided
+	// ForceCommit proposes the commit in place of a target that has not reported it.
+	ForceCommit  EffectKind = "force-commit"  // CommitForced
 	ResumeSource EffectKind = "resume-source" // SourceResumed
 	ServePages   EffectKind = "serve-pages"   // PagesServed
 	// FinishForwarding waits until the gateways have the new route.
@@ -136,8 +145,14 @@ const (
 	ProbePath EffectKind = "probe-path"
 	// ChangePath moves a post-copy to another path.
 	ChangePath EffectKind = "change-path"
-	// StartForwarding sends the held packets to the target, and gives up the disk.
+	// ConfirmHandoff lets the target run the guest before the commit.
+	ConfirmHandoff EffectKind = "confirm-handoff"
+	// RunGuest is the part of ResumeTarget that needs no commit: the guest executes and exchanges packets, and its disk I/O waits.
+	RunGuest EffectKind = "run-guest"
+	// StartForwarding sends the held packets to the target.
 	StartForwarding EffectKind = "start-forwarding"
+	// CloseDisk follows the commit on a source.
+	CloseDisk EffectKind = "close-disk"
 	// AbandonTarget tells the target that no more pages will come, because of Err.
 	AbandonTarget EffectKind = "abandon-target"
 	// ReportOutcome answers the request for the outgoing migration with Err. It is that migration's last effect.

@@ -18,6 +18,9 @@ type history struct {
 	isLoaded, isOwner, lacksPages    bool
 	isRequested, isPaused            bool
 	isAbortCommitted, isCommitKnown  bool
+	// The first line describes the target, and the second the source.
+	havePermitsEnded, hasConfirmation, isRunningEarly          bool
+	isLoadKnown, arePermitsRevoked, hasConfirmed, isForwarding bool
 }
 
 func findResult[Step comparable](operations map[Step]operation, effect EffectKind) EventKind {
@@ -31,6 +34,8 @@ func findResult[Step comparable](operations map[Step]operation, effect EffectKin
 
 func (h *history) recordEvent(event Event) {
 	h.isCommitKnown = h.isCommitKnown || h.isPaused && event.Kind == CommitReported
+	h.isLoadKnown = h.isLoadKnown || h.isPaused && event.Kind == LoadReported
+	h.hasConfirmation = h.hasConfirmation || h.isLoaded && event.Kind == HandoffConfirmed
 	switch event.Kind {
 	case h.pendingIncoming:
 		h.pendingIncoming = ""
@@ -46,6 +51,12 @@ func (h *history) recordEvent(event Event) {
 		h.lacksPages = !isSuccess
 	case StateLoaded:
 		h.isLoaded = isSuccess
+	case PermitsEnded:
+		h.havePermitsEnded = isSuccess
+	case HandoffSent:
+		h.arePermitsRevoked = isSuccess
+	case CommitForced:
+		h.isCommitKnown = isSuccess
 	case CommitDecided:
 		h.isOwner = isSuccess
 	case AbortDecided:
@@ -64,14 +75,21 @@ func (h *history) recordEffect(event Event, effect Effect) bool {
 			*pending = result
 		}
 	}
-	if event.Kind == Tick && h.isPaused && !slices.Contains([]EffectKind{CancelOutgoing, ProposeAbort, ProbePath, ChangePath}, effect.Kind) {
+	if event.Kind == Tick && h.isPaused && !slices.Contains([]EffectKind{CancelOutgoing, ProposeAbort, ForceCommit, ProbePath, ChangePath}, effect.Kind) {
 		return false
 	}
 	switch effect.Kind {
-	case ProposeCommit:
+	case ReportLoad:
 		return h.isLoaded
+	case ProposeCommit:
+		return h.isLoaded && h.havePermitsEnded
+	case RunGuest:
+		defer func() { h.isRunningEarly = true }()
+		return h.hasConfirmation && !h.isRunningEarly
 	case ResumeTarget:
-		defer func() { h.isLoaded, h.isOwner = false, false }()
+		defer func() {
+			h.isLoaded, h.isOwner, h.havePermitsEnded, h.hasConfirmation, h.isRunningEarly = false, false, false, false, false
+		}()
 		return h.isOwner
 	case PrepareTarget:
 		defer func() { h.isRequested = true }()
@@ -80,13 +98,26 @@ func (h *history) recordEffect(event Event, effect Effect) bool {
 		h.isPaused = true
 		return !h.lacksPages
 	case ResumeSource:
-		return h.isAbortCommitted
+		return h.isAbortCommitted && !h.hasConfirmed
+	case ConfirmHandoff:
+		defer func() { h.hasConfirmed = true }()
+		return h.isLoadKnown && h.arePermitsRevoked && h.pendingOutgoing == "" && !h.isAbortCommitted && !h.hasConfirmed
+	case ProposeAbort:
+		return !h.hasConfirmed
+	case ForceCommit:
+		return h.hasConfirmed
 	case StartForwarding:
-		return h.isCommitKnown && !h.isAbortCommitted
+		defer func() { h.isForwarding = true }()
+		return (h.isCommitKnown || h.hasConfirmed) && !h.isAbortCommitted && !h.isForwarding
+	case CloseDisk, FinishForwarding:
+		return h.isCommitKnown && h.isForwarding
 	case Withdraw:
 		return !h.isPaused
 	case ReportOutcome:
-		defer func() { h.isRequested, h.isPaused, h.isAbortCommitted, h.isCommitKnown = false, false, false, false }()
+		defer func() {
+			h.isRequested, h.isPaused, h.isAbortCommitted, h.isCommitKnown = false, false, false, false
+			h.isLoadKnown, h.arePermitsRevoked = false, false
+		}()
 		return h.isRequested && (effect.Err != nil || h.isCommitKnown)
 	case EndInstance:
 		return !h.isRequested && event.Kind != SourceLost && event.Kind != Canceled
@@ -100,7 +131,10 @@ func listEvents() []Event {
 		{Kind: HandoffReceived, IsPostcopy: true}, {Kind: HandoffSent, IsPostcopy: true}, {Kind: HandoffSent, IsPostcopy: true, Err: errInjected},
 		{Kind: Tick, Observation: Observation{HasProgressed: true}},
 	}
-	for _, kind := range []EventKind{Booted, Superseded, ThrottleStarted, ThrottleEnded, ArrivalRequested, MigrationRequested, Dequeued, CommitReported, Tick, PathAnswered} {
+	for _, kind := range []EventKind{
+		Booted, Superseded, ThrottleStarted, ThrottleEnded, ArrivalRequested, MigrationRequested, Dequeued,
+		LoadReported, HandoffConfirmed, CommitReported, Tick, PathAnswered,
+	} {
 		events = append(events, Event{Kind: kind})
 	}
 	for _, kind := range []EventKind{StopRequested, Ended, SourceLost, Canceled} {
@@ -143,7 +177,7 @@ func TestSafetyRulesHoldInEveryReachableState(t *testing.T) {
 			}
 		}
 	}
-	const unansweredEffectCount = 10
+	const unansweredEffectCount = 13
 	if expected := len(incomingOperations) + len(outgoingOperations) + unansweredEffectCount; len(seenEffects) != expected {
 		t.Errorf("%d kinds of effects occurred, expected %d", len(seenEffects), expected)
 	}

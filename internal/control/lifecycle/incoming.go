@@ -15,6 +15,7 @@ var incomingOperations = map[IncomingStep]operation{
 	IncomingStarting:   {OpenReceiver, ReceiverOpened},
 	IncomingReceiving:  {ReceiveHandoff, HandoffReceived},
 	IncomingLoading:    {LoadState, StateLoaded},
+	IncomingReporting:  {ReportLoad, PermitsEnded},
 	IncomingCommitting: {ProposeCommit, CommitDecided},
 	IncomingResuming:   {ResumeTarget, TargetResumed},
 	IncomingPostcopy:   {ReceivePages, PagesReceived},
@@ -35,6 +36,9 @@ func (t *transition) applyIncomingEvent() {
 	case kind == SourceLost && incoming.SourceErr == nil:
 		incoming.SourceErr = t.event.Err
 		t.addEffect(CancelIncoming, incoming.SourceErr)
+	case kind == HandoffConfirmed && !incoming.IsConfirmed && (incoming.Step == IncomingReporting || incoming.Step == IncomingCommitting):
+		incoming.IsConfirmed = true
+		t.addEffect(RunGuest, nil)
 	case kind == incomingOperations[incoming.Step].result && t.event.Err != nil:
 		t.failIncoming(t.event.Err)
 	case kind == incomingOperations[incoming.Step].result:
@@ -62,13 +66,9 @@ func (t *transition) advanceIncoming() {
 		incoming.IsPostcopy = t.event.IsPostcopy
 		t.enterIncomingStep(IncomingLoading)
 	case IncomingLoading:
-		// With every page the target needs no source. Without, a commit would lose a VM that a parked
-		// source may still resume.
-		if incoming.IsPostcopy && incoming.SourceErr != nil {
-			t.failIncoming(incoming.SourceErr)
-		} else {
-			t.enterIncomingStep(IncomingCommitting)
-		}
+		t.advanceUnlessPagesAreLost(IncomingReporting)
+	case IncomingReporting:
+		t.advanceUnlessPagesAreLost(IncomingCommitting)
 	case IncomingCommitting:
 		t.enterIncomingStep(IncomingResuming)
 	case IncomingResuming:
@@ -83,5 +83,15 @@ func (t *transition) advanceIncoming() {
 		if *incoming = (Incoming{}); t.Outgoing.Step == OutgoingAwaitingArrival {
 			t.startFindingLeader()
 		}
+	}
+}
+
+// advanceUnlessPagesAreLost precedes the commit. With every page the target needs no source. Without, a commit
+// would lose a VM that a parked source may still resume.
+func (t *transition) advanceUnlessPagesAreLost(step IncomingStep) {
+	if incoming := t.Incoming; incoming.IsPostcopy && incoming.SourceErr != nil && !incoming.IsConfirmed {
+		t.failIncoming(incoming.SourceErr)
+	} else {
+		t.enterIncomingStep(step)
 	}
 }

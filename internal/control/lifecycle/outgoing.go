@@ -16,6 +16,9 @@ const (
 	maxCongestedPrecopyCount = 12
 	// preemptionRenewalAge keeps a preemption, which expires, in effect during those attempts.
 	preemptionRenewalAge = 200 * time.Millisecond
+	// A confirmation cannot be withdrawn, so it requires that the target has recently reached the VM's group. Later
+	// than maxConfirmationDelay after that, the target commits before it resumes, and the source can still abort.
+	maxConfirmationDelay = 200 * time.Millisecond
 )
 
 // outgoingOperations omits the steps that only wait.
@@ -26,6 +29,7 @@ var outgoingOperations = map[OutgoingStep]operation{
 	OutgoingWithdrawing:   {Withdraw, Withdrawn},
 	OutgoingPausing:       {PauseGuest, GuestPaused},
 	OutgoingHandingOver:   {SendHandoff, HandoffSent},
+	OutgoingForcingCommit: {ForceCommit, CommitForced},
 	OutgoingAborting:      {ProposeAbort, AbortDecided},
 	OutgoingResuming:      {ResumeSource, SourceResumed},
 	OutgoingPostcopy:      {ServePages, PagesServed},
@@ -57,6 +61,11 @@ func (t *transition) applyOutgoingEvent() {
 		}
 	case Canceled:
 		t.cancelOutgoing(event.Err)
+	case LoadReported:
+		if outgoing.Step == OutgoingHandingOver || outgoing.Step == OutgoingAwaitingCommit {
+			outgoing.isLoadReported = true
+			t.confirmIfReady()
+		}
 	case CommitReported:
 		t.acceptCommitReport()
 	case Tick:
@@ -68,9 +77,20 @@ func (t *transition) applyOutgoingEvent() {
 	}
 }
 
-// isAbortable reports whether a failure in the current step leads to an abort.
+// isAbortable reports whether a failure in the current step leads to startAbort.
 func (o *Outgoing) isAbortable() bool {
-	return !o.IsCommitted && o.Step != OutgoingWithdrawing && o.Step != OutgoingAborting && o.Step != OutgoingResuming
+	return !o.IsCommitted && o.Step != OutgoingWithdrawing && o.Step != OutgoingForcingCommit && o.Step != OutgoingAborting && o.Step != OutgoingResuming
+}
+
+// confirmIfReady waits for HandoffSent, which shows that the permits are revoked, and for LoadReported.
+func (t *transition) confirmIfReady() {
+	outgoing := &t.Outgoing
+	if outgoing.Step == OutgoingAwaitingCommit && outgoing.isLoadReported && !outgoing.IsConfirmed && !t.IsSuperseded &&
+		t.event.Time.Sub(outgoing.timers.leaderEndTime) < maxConfirmationDelay {
+		outgoing.IsConfirmed = true
+		t.addEffect(ConfirmHandoff, nil)
+		t.addEffect(StartForwarding, nil)
+	}
 }
 
 // recordFailure keeps the first failure.
@@ -92,15 +112,19 @@ func (t *transition) cancelOutgoing(reason error) {
 	}
 }
 
+// startAbort proposes the commit instead if the target may have run the guest.
 func (t *transition) startAbort() {
-	if t.Guest == GuestParked {
+	switch {
+	case t.Outgoing.IsConfirmed:
+		t.enterOutgoingStep(OutgoingForcingCommit)
+	case t.Guest == GuestParked:
 		t.enterOutgoingStep(OutgoingAborting)
-	} else {
+	default:
 		t.enterOutgoingStep(OutgoingWithdrawing)
 	}
 }
 
-// acceptCommitReport ignores a report during OutgoingAborting, whose proposal finds the commit too.
+// acceptCommitReport ignores a report during OutgoingAborting or OutgoingForcingCommit, whose proposal finds the commit too.
 func (t *transition) acceptCommitReport() {
 	switch outgoing := &t.Outgoing; {
 	case outgoing.Step == OutgoingAwaitingCommit:
@@ -127,7 +151,7 @@ func (t *transition) finishOutgoingStep() {
 	switch step := outgoing.Step; {
 	case step == OutgoingWithdrawing:
 		t.finishAbort()
-	case step == OutgoingHandingOver, step == OutgoingAborting && event.IsCommitted:
+	case step == OutgoingHandingOver, step == OutgoingAborting && event.IsCommitted, step == OutgoingForcingCommit && event.Err == nil:
 		t.startDeparture()
 	case event.Err != nil:
 		t.endInstance(event.Err)
@@ -168,6 +192,7 @@ func (t *transition) advanceTowardCommit() {
 		t.enterOutgoingStep(OutgoingHandingOver)
 	case OutgoingHandingOver:
 		t.enterOutgoingStep(OutgoingAwaitingCommit)
+		t.confirmIfReady()
 	}
 }
 
@@ -183,6 +208,7 @@ func (t *transition) pauseOrContinuePrecopy() {
 		attemptLimit = maxCongestedPrecopyCount
 	}
 	if now.Sub(outgoing.precopyEndTime) < maxPrecopyAge || outgoing.precopyCount >= attemptLimit {
+		outgoing.timers.leaderEndTime = now
 		t.enterOutgoingStep(OutgoingPausing)
 		return
 	}
@@ -195,8 +221,10 @@ func (t *transition) pauseOrContinuePrecopy() {
 }
 
 func (t *transition) startDeparture() {
-	t.Outgoing.IsCommitted = true
-	t.addEffect(StartForwarding, nil)
+	if t.Outgoing.IsCommitted = true; !t.Outgoing.IsConfirmed {
+		t.addEffect(StartForwarding, nil)
+	}
+	t.addEffect(CloseDisk, nil)
 	if t.Outgoing.IsPostcopy {
 		t.enterOutgoingStep(OutgoingPostcopy)
 	} else {

@@ -12,7 +12,7 @@ type GuestState string
 
 // The guest states.
 const (
-	// GuestStarting lasts until the guest has booted or has been resumed on a target.
+	// GuestStarting lasts until the guest has booted, or until a target has committed and has resumed it.
 	GuestStarting GuestState = "starting"
 	GuestRunning  GuestState = "running"
 	// GuestParked lasts from the pause of a source until the migration commits or the guest resumes.
@@ -31,6 +31,7 @@ const (
 	IncomingStarting   IncomingStep = "starting"
 	IncomingReceiving  IncomingStep = "receiving"
 	IncomingLoading    IncomingStep = "loading"
+	IncomingReporting  IncomingStep = "reporting"
 	IncomingCommitting IncomingStep = "committing"
 	IncomingResuming   IncomingStep = "resuming"
 	IncomingPostcopy   IncomingStep = "postcopy"
@@ -49,12 +50,13 @@ const (
 	// OutgoingAwaitingArrival waits for the end of the incoming migration: the record names one page
 	// source, and a VM never depends on more than two hosts.
 	OutgoingAwaitingArrival OutgoingStep = "awaiting-arrival"
-	// OutgoingFindingLeader makes the target, which commits inside the pause, wait out an election first.
+	// OutgoingFindingLeader makes the target, which must commit, wait out an election first.
 	OutgoingFindingLeader  OutgoingStep = "finding-leader"
 	OutgoingWithdrawing    OutgoingStep = "withdrawing"
 	OutgoingPausing        OutgoingStep = "pausing"
 	OutgoingHandingOver    OutgoingStep = "handing-over"
 	OutgoingAwaitingCommit OutgoingStep = "awaiting-commit"
+	OutgoingForcingCommit  OutgoingStep = "forcing-commit"
 	OutgoingAborting       OutgoingStep = "aborting"
 	OutgoingResuming       OutgoingStep = "resuming"
 	OutgoingPostcopy       OutgoingStep = "postcopy"
@@ -64,7 +66,7 @@ const (
 // getGuestState returns the state that the guest has during the step.
 func (s OutgoingStep) getGuestState() GuestState {
 	switch s {
-	case OutgoingPausing, OutgoingHandingOver, OutgoingAwaitingCommit, OutgoingAborting, OutgoingResuming:
+	case OutgoingPausing, OutgoingHandingOver, OutgoingAwaitingCommit, OutgoingForcingCommit, OutgoingAborting, OutgoingResuming:
 		return GuestParked
 	case OutgoingPostcopy, OutgoingForwarding:
 		return GuestMigrated
@@ -89,6 +91,8 @@ type Incoming struct {
 	Step IncomingStep
 	// IsPostcopy is known from IncomingLoading on.
 	IsPostcopy bool
+	// IsConfirmed is set if the guest runs ahead of the commit.
+	IsConfirmed bool
 	// SourceErr says why no more pages will come.
 	SourceErr error
 }
@@ -101,11 +105,14 @@ type Outgoing struct {
 	IsQueued bool
 	// IsPostcopy is known after OutgoingHandingOver.
 	IsPostcopy bool
+	// IsConfirmed is set with ConfirmHandoff. The target may run the guest from then on.
+	IsConfirmed bool
 	// IsCommitted is set when the target or the VM group has reported the commit. It overrides Failure.
 	IsCommitted bool
 	// Failure is the first reason to abort.
 	Failure error
 
+	isLoadReported bool
 	// preemptionTime is that of the latest PreemptLinks, or zero.
 	preemptionTime time.Time
 	// precopyCount counts the results of RunPrecopy, of which the latest came at precopyEndTime.
@@ -157,8 +164,8 @@ func (s State) checkInvariants() error {
 		return errors.New("the guest state does not match the incoming step")
 	case s.Guest == GuestMigrated && !outgoing.IsCommitted:
 		return errors.New("the guest has migrated without a commit")
-	case outgoing.IsCommitted && (s.Guest == GuestRunning || outgoing.Step == OutgoingResuming):
-		return errors.New("the guest runs on its source after the commit")
+	case (outgoing.IsCommitted || outgoing.IsConfirmed) && (s.Guest == GuestRunning || outgoing.Step == OutgoingResuming):
+		return errors.New("the guest runs on its source after the commit or the confirmation")
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func (t *transition) applyInstanceEvent() {
 		if t.IsSuperseded = true; t.Guest == GuestStarting || t.Guest == GuestRunning {
 			t.addEffect(StopSuperseded, nil)
 		}
-	case kind == Ended, kind == StopRequested && t.Guest != GuestMigrated:
+	case kind == Ended, kind == StopRequested && t.Guest != GuestMigrated && !t.Outgoing.IsConfirmed:
 		t.endInstance(t.event.Err)
 	case kind == ThrottleStarted, kind == ThrottleEnded:
 		t.IsThrottled = kind == ThrottleStarted

@@ -46,6 +46,8 @@ type timers struct {
 	answerCount     int
 	isPathVerified  bool
 	deviceStateTime time.Duration
+	// leaderEndTime is that of the LeaderFound that began the pause.
+	leaderEndTime time.Time
 }
 
 func newTimers(failureCount int) timers {

@@ -18,9 +18,8 @@ import (
 )
 
 // An agent that finds guests of an earlier one continues as the same vmrecord.Owner, so an adoption needs no new epoch.
-// Nothing records which step a guest was in. Its instance instead aborts the migration that the VM's record shows, which
-// may fail because that has committed, and the resulting record decides; see classifyOrphan. Until then the guest can
-// neither send nor access its disk.
+// Its instance aborts the migration that the VM's record shows, or commits it if the target may have run the guest. Either may
+// fail, and the resulting record decides; see classifyOrphan. Until then the guest can neither send nor access its disk.
 
 const (
 	descriptionVersion = 1
@@ -58,7 +57,11 @@ const (
 	wordStartedProbeHash
 	// The flows of the translator start at wordOutboundFlows.
 	wordOutboundFlows
-	trailingWordCount = wordOutboundFlows + nat.WordCount
+	// The next three words hold a pendingCommit.
+	wordCommitEpoch      = wordOutboundFlows + nat.WordCount
+	wordCommitIsPostcopy = wordCommitEpoch + 1
+	wordCommitDelay      = wordCommitEpoch + 2
+	trailingWordCount    = wordCommitEpoch + 3
 )
 
 func getTrailingOffset(record vmrecord.Record) int {
@@ -84,6 +87,8 @@ func (i *instance) restoreTrailingWords() {
 	if word := i.getTrailingWordLocked(wordStartedProbeHash); word != nil {
 		i.startedProbeHash.Store(*word)
 	}
+	i.adoption.commit = i.loadPendingCommitLocked()
+	i.hasMigrated = i.adoption.commit.epoch > i.key.Epoch
 }
 
 func decodeDescription(orphan Orphan) (guestDescription, error) {
@@ -151,6 +156,7 @@ func (i *instance) discardKeptGuest() {
 type adoption struct {
 	orphan        Orphan
 	outgoingEpoch ids.Epoch
+	commit        pendingCommit
 	// isPending is true until the instance has acted on the VM's record. The instance's mutex guards it.
 	isPending bool
 }
@@ -185,6 +191,8 @@ func (s *Supervisor) registerOrphan(orphan Orphan, description guestDescription)
 	}
 	i := newInstance(s, description.Key, record, arrival)
 	i.adoption = adoption{orphan: orphan, outgoingEpoch: ids.Epoch(orphan.GetWords()[wordOutgoingEpoch]), isPending: true}
+	i.kept = orphan
+	i.restoreTrailingWords()
 	s.Groups.AddHints(record.ID.GetGroup(ids.KindVM), description.Voters)
 	s.instances[i.key] = i
 	s.group.Go(func() {
@@ -229,10 +237,8 @@ func classifyOrphan(record vmrecord.Record, local vmrecord.Owner, epoch, outgoin
 
 // adoptGuest is the counterpart of bootGuest.
 func (i *instance) adoptGuest() error {
-	i.kept = i.adoption.orphan
 	adoptionCount := &i.kept.GetWords()[wordAdoptionCount]
 	*adoptionCount++
-	i.restoreTrailingWords()
 	if err := i.openOrphan(); err != nil {
 		return err
 	}
@@ -242,6 +248,8 @@ func (i *instance) adoptGuest() error {
 	}
 	role := classifyOrphan(record, i.Local, i.key.Epoch, i.adoption.outgoingEpoch)
 	switch {
+	case i.adoption.commit.epoch > i.key.Epoch && role != rolePostcopySource:
+		return lifecycle.ErrNotOwner
 	case role == roleNone && record.Epoch == i.key.Epoch && record.Owner == i.Local:
 		return errors.New("the guest had not booted")
 	case role == roleNone:
@@ -289,8 +297,14 @@ func (i *instance) settleMigration() (vmrecord.Record, error) {
 		if err != nil || record.Migration == nil || record.Epoch != i.key.Epoch && !record.IsMigratingTo(i.key.Epoch) {
 			return record, err
 		}
-		abort := vmrecord.AbortMigration(record.Epoch, record.Migration.Epoch, fmt.Sprintf("the agent of host %s has restarted", i.Local.Name))
-		if record, err = i.proposeUntilDecided(i.ctx, i.key.VM, abort); err == nil && record.Migration == nil || i.ctx.Err() != nil {
+		command := vmrecord.AbortMigration(record.Epoch, record.Migration.Epoch, fmt.Sprintf("the agent of host %s has restarted", i.Local.Name))
+		if commit := i.adoption.commit; commit.epoch == record.Migration.Epoch {
+			if err := workqueue.Sleep(i.ctx, commit.delay); err != nil {
+				return record, err
+			}
+			command = vmrecord.CommitMigration(commit.epoch, record.Migration.Target, commit.isPostcopy)
+		}
+		if record, err = i.proposeUntilDecided(i.ctx, i.key.VM, command); err == nil && record.Migration == nil || i.ctx.Err() != nil {
 			return record, context.Cause(i.ctx)
 		}
 	}

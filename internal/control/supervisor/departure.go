@@ -17,24 +17,24 @@ import (
 // pollInterval is how often either end of a migration checks that the other is still there.
 const pollInterval = 500 * time.Millisecond
 
-// startForwardingLocked follows the commit.
+// startForwardingLocked follows the confirmation or the commit.
 func (o *outgoingMigration) startForwardingLocked() {
 	o.result.Pause, o.hasMigrated = time.Since(o.pauseTime), true
-	o.cancelHandoff(lifecycle.ErrMigrated)
-	if o.isSuspension() {
-		o.operations.Go(func() {
-			o.disk.close()
-			o.forwarded <- nil
-		})
-		return
+	if !o.isSuspension() {
+		o.operations.Go(func() { o.forwarded <- o.port.Forward(o.migrationCtx, o.request.Target.Host, o.targetKey.Epoch) })
 	}
+}
+
+// closeDisk follows the commit, and does not block.
+func (o *outgoingMigration) closeDisk() {
+	o.cancelHandoff(lifecycle.ErrMigrated)
 	o.operations.Go(func() {
-		o.disk.close()
-		if err := o.waitUntilVMLost(); o.migrationCtx.Err() == nil {
+		if o.disk.close(); o.isSuspension() {
+			o.forwarded <- nil
+		} else if err := o.waitUntilVMLost(); o.migrationCtx.Err() == nil {
 			o.stop(err)
 		}
 	})
-	o.operations.Go(func() { o.forwarded <- o.port.Forward(o.migrationCtx, o.request.Target.Host, o.targetKey.Epoch) })
 }
 
 func (o *outgoingMigration) finishForwarding(*lifecycle.Event) error {

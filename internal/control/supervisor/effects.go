@@ -75,6 +75,11 @@ func (i *instance) executeIncomingEffectLocked(effect lifecycle.Effect) {
 		start(lifecycle.HandoffReceived, i.receiveHandoff)
 	case lifecycle.LoadState:
 		start(lifecycle.StateLoaded, i.loadDeviceState)
+	case lifecycle.ReportLoad:
+		start(lifecycle.PermitsEnded, i.reportLoad)
+	case lifecycle.RunGuest:
+		close(i.incoming.confirmed)
+		i.operations.Go(func() { _ = i.incoming.runGuest() }) // resumeTarget gets the same error.
 	case lifecycle.ProposeCommit:
 		start(lifecycle.CommitDecided, i.proposeCommit)
 	case lifecycle.ResumeTarget:
@@ -110,6 +115,8 @@ func (i *instance) executeOutgoingEffectLocked(effect lifecycle.Effect) {
 		start(lifecycle.HandoffSent, o.sendHandoff)
 	case lifecycle.ProposeAbort:
 		start(lifecycle.AbortDecided, o.decideAbort)
+	case lifecycle.ForceCommit:
+		start(lifecycle.CommitForced, o.forceCommit)
 	case lifecycle.ResumeSource:
 		start(lifecycle.SourceResumed, o.resumeSource)
 	case lifecycle.ServePages:
@@ -124,8 +131,12 @@ func (i *instance) executeOutgoingEffectLocked(effect lifecycle.Effect) {
 		i.operations.Go(o.probePath)
 	case lifecycle.ChangePath:
 		i.operations.Go(o.changePath)
+	case lifecycle.ConfirmHandoff:
+		o.confirmHandoffLocked()
 	case lifecycle.StartForwarding:
 		o.startForwardingLocked()
+	case lifecycle.CloseDisk:
+		o.closeDisk()
 	case lifecycle.AbandonTarget:
 		o.abandonTarget(effect.Err)
 	case lifecycle.ReportOutcome:

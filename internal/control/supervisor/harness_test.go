@@ -233,6 +233,7 @@ func (fakePort) SendPackets([][]byte)                                 {}
 func (fakePort) Deliver(func([][]byte))                               {}
 func (fakePort) ShortenPermits(context.Context) error                 { return nil }
 func (fakePort) SendPublicPackets([][]byte)                           {}
+func (fakePort) StartRevocation() time.Time                           { return time.Now() }
 func (fakePort) RevokePermits()                                       {}
 func (fakePort) Hold()                                                {}
 func (fakePort) Forward(context.Context, ids.HostID, ids.Epoch) error { return nil }

@@ -97,7 +97,7 @@ type instance struct {
 	confirmTime time.Time
 	// interferenceTime is when state last had an interference.
 	interferenceTime time.Time
-	// hasMigrated stays set after state has ended.
+	// hasMigrated is set once the target may run the guest. It stays set after state has ended.
 	hasMigrated bool
 	pid         int
 	// powerButton is nil if the guest has none. It was last pressed with shutdownDeadline.
@@ -132,7 +132,7 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 	i.disk = newLazyDisk(&i.requests, &i.activity)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
 	if arrival != nil {
-		i.incoming = newIncomingMigration(i.ctx, record.Owner)
+		i.incoming = i.newIncomingMigration(record.Owner)
 		i.incoming.canAdopt = arrival.CanAdopt
 		i.startedProbeHash.Store(arrival.StartedProbeHash)
 		i.activity.inheritCounters(arrival.Counters)

@@ -191,4 +191,9 @@ func (s *Supervisor) SetStrategy(key migration.Key, strategy migration.Strategy)
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.Strategy = strategy })
 }
 
-func (i *instance) isSendingTo(epoch ids.Epoch) bool { return i.getState().Outgoing.Epoch == epoch }
+// mustNotAbort reports whether the instance is sending the migration with epoch, or has given its guest to a target.
+func (i *instance) mustNotAbort(epoch ids.Epoch) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.state.Outgoing.Epoch == epoch || i.hasMigrated
+}

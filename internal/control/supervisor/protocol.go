@@ -63,14 +63,19 @@ func (s *Supervisor) handlePrepare(ctx context.Context, _ ids.HostID, request pr
 }
 
 func (s *Supervisor) handleAwaitCommit(ctx context.Context, _ ids.HostID, key migration.Key) (struct{}, error) {
-	i, err := s.getInstance(key)
+	i, err := s.getTargetInstance(key)
 	if err != nil {
 		return struct{}{}, err
 	}
-	if i.incoming == nil {
-		return struct{}{}, fmt.Errorf("epoch %d does not belong to a migration: %w", key.Epoch, ErrNoInstance)
-	}
 	return struct{}{}, i.waitForSignal(ctx, i.incoming.committed)
+}
+
+func (s *Supervisor) getTargetInstance(key migration.Key) (*instance, error) {
+	i, err := s.getInstance(key)
+	if err == nil && i.incoming == nil {
+		return nil, fmt.Errorf("epoch %d does not belong to a migration: %w", key.Epoch, ErrNoInstance)
+	}
+	return i, err
 }
 
 // handleFindLeader returns when the guest that awaits the VM has answered, and this host has reached a leader of the

@@ -50,13 +50,17 @@ type outgoingMigration struct {
 	firstLeaderTime time.Time
 	pauseTime       time.Time
 	deviceState     []byte
-	closeSender     func()
-	endPreemption   context.CancelFunc
+	// permitExpiry is when the gateways' permits have expired, even if none acknowledges the revocation.
+	permitExpiry  time.Time
+	closeSender   func()
+	endPreemption context.CancelFunc
 
 	// The instance's mutex guards the rest. Later steps may read sender without it.
 	sender  memorySender
 	options migration.SenderOptions
 	isHeld  bool
+	// report is set with lifecycle.LoadReported.
+	report loadReport
 	// progressTime is the sender's LastProgress as of the previous tick.
 	progressTime time.Time
 }
@@ -123,7 +127,8 @@ func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	}
 	loadOptions := standby.DelegationOptions{IsAdopted: reply.IsAdopted, OmitsRemoteBases: o.request.OmitsRemoteBases}
 	o.setSender(o.openSender(o.targetKey, target.Host, loadOptions))
-	// The request for the outcome is sent ahead, so that the pause pays only for its reply.
+	// The requests are sent ahead, so that the pause pays only for their replies.
+	o.operations.Go(o.awaitLoad)
 	o.operations.Go(o.awaitCommit)
 	return nil
 }
@@ -191,10 +196,10 @@ func (o *outgoingMigration) pauseGuest(result *lifecycle.Event) (err error) {
 	o.deviceState, err = o.guest.Pause(ctx)
 	if o.isSuspension() {
 		result.TransferTime = suspensionCutoverTime
+		o.port.RevokePermits()
 	} else {
-		o.waitForOutboundFlows = o.sendNetworkState()
+		o.waitForOutboundFlows, o.permitExpiry = o.sendNetworkState(), o.port.StartRevocation()
 	}
-	o.port.RevokePermits()
 	if linkRate := o.Transport.GetScheduler().GetRate(); linkRate > 0 {
 		result.TransferTime += time.Duration(len(o.deviceState)) * time.Second / time.Duration(linkRate)
 	}
@@ -212,8 +217,11 @@ func (o *outgoingMigration) sendHandoff(result *lifecycle.Event) error {
 	if err := o.waitForOutboundFlows(); err != nil {
 		return fmt.Errorf("send the outbound flows: %w", err)
 	}
-	err := o.sender.Finalize(o.handoffCtx, appendDiskHandoff(o.deviceState, o.disk.device.Suspend()))
-	result.IsPostcopy = o.sender.GetProgress().Postcopy
+	trailer := handoffTrailer{Disk: o.disk.device.Suspend(), PermitLifetime: max(0, time.Until(o.permitExpiry))}
+	err := o.sender.Finalize(o.handoffCtx, appendTrailer(o.deviceState, trailer))
+	if result.IsPostcopy = o.sender.GetProgress().Postcopy; err == nil {
+		o.port.RevokePermits()
+	}
 	return err
 }
 
@@ -237,10 +245,15 @@ func (o *outgoingMigration) withdrawMigration(*lifecycle.Event) error {
 // decideAbort returns when the VM group has decided, however long that takes.
 func (o *outgoingMigration) decideAbort(result *lifecycle.Event) error {
 	record, err := o.proposeAbort(o.ctx)
-	if result.IsCommitted = errors.Is(err, vmrecord.ErrConflict) && (record.Booted || record.IsSuspended()) && record.BootID == o.bootID; result.IsCommitted {
+	if result.IsCommitted = o.hasCommittedBefore(record, err); result.IsCommitted {
 		return nil
 	}
 	return err
+}
+
+// hasCommittedBefore reports whether a proposal was rejected because the boot has moved to a later epoch.
+func (o *outgoingMigration) hasCommittedBefore(record vmrecord.Record, err error) bool {
+	return errors.Is(err, vmrecord.ErrConflict) && record.Epoch > o.key.Epoch && (record.Booted || record.IsSuspended()) && record.BootID == o.bootID
 }
 
 // resumeSource also follows a failed Pause, after which the guest has ended or still runs.

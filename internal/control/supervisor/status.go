@@ -41,7 +41,7 @@ func (o *outgoingMigration) getPhaseLocked() Phase {
 		return PhasePreparing
 	case state.Guest == lifecycle.GuestRunning:
 		return PhasePrecopy
-	case state.Guest == lifecycle.GuestParked:
+	case state.Guest == lifecycle.GuestParked && (!state.Outgoing.IsConfirmed || state.Outgoing.IsPostcopy):
 		return PhaseCutover
 	case state.Outgoing.Step == lifecycle.OutgoingPostcopy:
 		return PhasePostcopy

@@ -105,6 +105,7 @@ type Port interface {
 	Deliver(deliver func(packets [][]byte))
 	Hold()
 	ShortenPermits(ctx context.Context) error
+	StartRevocation() (lastExpiry time.Time)
 	RevokePermits()
 	Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) error
 	Stale() <-chan struct{}
@@ -180,6 +181,8 @@ func Start(config Config) *Supervisor {
 	syncMethod.Handle(s.Transport, s.handleSync)
 	ActivityMethod.Handle(s.Transport, s.handleActivity)
 	prepareMethod.Handle(s.Transport, s.handlePrepare)
+	awaitLoadMethod.Handle(s.Transport, s.handleAwaitLoad)
+	confirmMethod.Handle(s.Transport, s.handleConfirm)
 	awaitCommitMethod.Handle(s.Transport, s.handleAwaitCommit)
 	findLeaderMethod.Handle(s.Transport, s.handleFindLeader)
 	preemptMethod.Handle(s.Transport, s.handlePreempt)

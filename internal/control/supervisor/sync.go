@@ -64,7 +64,7 @@ func (s *Supervisor) repairDrift(ctx context.Context, record vmrecord.Record) er
 	current, err := s.getInstance(key)
 	switch {
 	case err == nil:
-		if record.Migration == nil || current.isSendingTo(record.Migration.Epoch) {
+		if record.Migration == nil || current.mustNotAbort(record.Migration.Epoch) {
 			return nil
 		}
 		command = vmrecord.AbortMigration(record.Epoch, record.Migration.Epoch, "the source has ended it")

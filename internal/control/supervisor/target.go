@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
-	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
@@ -22,9 +22,13 @@ type incomingMigration struct {
 	source   vmrecord.Owner
 	canAdopt bool
 	// ctx ends when no more pages will come from the source.
-	ctx                 context.Context
-	cancel              context.CancelCauseFunc
-	prepared, committed chan struct{}
+	ctx                                    context.Context
+	cancel                                 context.CancelCauseFunc
+	prepared, loaded, confirmed, committed chan struct{}
+	// report is valid once loaded is closed.
+	report loadReport
+	// runGuest resumes the guest at its first call.
+	runGuest func() error
 	incomingTransfer
 }
 
@@ -35,13 +39,16 @@ type incomingTransfer struct {
 	load            *standby.Load
 	closeReceiver   func()
 	handoff         migration.Handoff
-	diskHandoff     diskrecord.Handoff
+	trailer         handoffTrailer
 	committedRecord vmrecord.Record
 }
 
-func newIncomingMigration(ctx context.Context, source vmrecord.Owner) *incomingMigration {
-	incoming := &incomingMigration{source: source, prepared: make(chan struct{}), committed: make(chan struct{})}
-	incoming.ctx, incoming.cancel = context.WithCancelCause(ctx)
+func (i *instance) newIncomingMigration(source vmrecord.Owner) *incomingMigration {
+	incoming := &incomingMigration{
+		source: source, runGuest: sync.OnceValue(i.runArrivedGuest),
+		prepared: make(chan struct{}), loaded: make(chan struct{}), confirmed: make(chan struct{}), committed: make(chan struct{}),
+	}
+	incoming.ctx, incoming.cancel = context.WithCancelCause(i.ctx)
 	return incoming
 }
 
@@ -72,7 +79,7 @@ func (i *instance) receiveHandoff(result *lifecycle.Event) (err error) {
 		i.shareMissingSet()
 	}
 	if err == nil {
-		i.incoming.handoff.DeviceState, i.incoming.diskHandoff, err = cutDiskHandoff(i.incoming.handoff.DeviceState)
+		i.incoming.handoff.DeviceState, i.incoming.trailer, err = cutTrailer(i.incoming.handoff.DeviceState)
 	}
 	return err
 }
@@ -95,13 +102,20 @@ func (i *instance) proposeCommit(*lifecycle.Event) (err error) {
 	return err
 }
 
-func (i *instance) resumeTarget(*lifecycle.Event) error {
+func (i *instance) runArrivedGuest() error {
 	i.region.Activate()
 	if err := i.guest.Resume(i.ctx, i.incoming.handoff.DeviceState); err != nil {
 		return i.getExitReason(err)
 	}
 	i.port.Deliver(i.deliverPackets)
-	i.attachDisk(i.incoming.diskHandoff)
+	return nil
+}
+
+func (i *instance) resumeTarget(*lifecycle.Event) error {
+	if err := i.incoming.runGuest(); err != nil {
+		return err
+	}
+	i.attachDisk(i.incoming.trailer.Disk)
 	i.watchers.Go(func() { _ = i.claimAddress(i.ctx) }) // It fails only if a later epoch has the address.
 	i.updateRecord(i.incoming.committedRecord)
 	i.Standby.KeepMemory(i.guestMemory)

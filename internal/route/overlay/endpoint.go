@@ -5,7 +5,7 @@
 // loses no packet:
 //
 //	target: OpenPort (holding)                                              Deliver: flush, announce
-//	source: ShortenPermits, Hold ... pause, RevokePermits ... commit ... Forward: flush to the target, redirect gateways
+//	source: ShortenPermits, Hold ... pause, RevokePermits ... handoff ... Forward: flush to the target, redirect gateways
 //
 // A gateway passes a port's output only while it has a permit of that port, which expires at a time on the
 // gateway's clock. RevokePermits waits until each permit is acknowledged as void or has expired, so no gateway passes

@@ -78,6 +78,21 @@ func (p *Port) ShortenPermits(ctx context.Context) error { return p.changePermit
 // earlier output first passes each gateway that answers within the lifetime of its permit.
 func (p *Port) RevokePermits() { _ = p.changePermits(context.Background(), permitsRevoked) }
 
+// StartRevocation is the part of RevokePermits that does not wait. Whatever the gateways answer, none can pass
+// output of the port from the returned time on, which may be in the past.
+func (p *Port) StartRevocation() (lastExpiry time.Time) {
+	p.setPermitMode(permitsRevoked)
+	gateways, _ := p.listUnacknowledgedGateways()
+	p.sendPermits(tunnel.KindPermitChange, gateways...)
+	p.permits.mu.Lock()
+	defer p.permits.mu.Unlock()
+	lastExpiry = p.endpoint.inheritedPermitExpiry
+	for _, issued := range p.permits.issued {
+		lastExpiry = getLaterTime(lastExpiry, issued.formerExpiry)
+	}
+	return lastExpiry
+}
+
 // changePermits returns nil when every permit of an earlier mode is void or has expired.
 func (p *Port) changePermits(ctx context.Context, mode permitMode) error {
 	p.setPermitMode(mode)

@@ -120,7 +120,7 @@ func (p *Port) isOutputUrgent() bool {
 }
 
 // Deliver passes the held packets and all later ones to deliver, in order, and announces the port to
-// every gateway. The port's epoch must be committed. The function must not block or retain the
+// every gateway. The port's epoch must be committed, or confirmed by its source. The function must not block or retain the
 // packets, and may call no method of the port but SendPackets. Deliver does nothing after Forward.
 func (p *Port) Deliver(deliver func(packets [][]byte)) {
 	p.mu.Lock()
@@ -148,8 +148,8 @@ func (p *Port) Hold() {
 	p.deliver = nil
 }
 
-// Forward sends the held packets, and later ones until Close, to target, which must have been
-// committed as the owner at epoch. It returns nil when every gateway has acknowledged the new route,
+// Forward sends the held packets, and later ones until Close, to target, which must be
+// the owner at epoch, or confirmed as that. It returns nil when every gateway has acknowledged the new route,
 // or after maxForwardWait. The port then redirects the other gateways and forwards their packets for
 // up to redirectTimeout, also after Close. After an error the port still forwards.
 func (p *Port) Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) error {

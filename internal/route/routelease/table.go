@@ -115,7 +115,7 @@ func (t *Table) GetRoute(address netip.Addr) (Route, bool) {
 
 // ObserveOwner judges authenticated evidence that owner runs vm under epoch. Unless the epoch is
 // stale, the route switches to owner at once: a host uses an epoch only after the VM group has
-// committed it. The verdict holds for the moment of the call, so the caller must act on it
+// allocated it, and committed it or left it to a source that never resumes. The verdict holds for the moment of the call, so the caller must act on it
 // immediately.
 func (t *Table) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Route, Verdict) {
 	t.mu.Lock()

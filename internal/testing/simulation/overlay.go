@@ -137,8 +137,9 @@ func (p *port) sendToGateways(handleVerdict func(routelease.Verdict)) {
 
 func (p *port) Hold() { p.isDelivering.Store(false) }
 
-// ShortenPermits and RevokePermits have nothing to wait for, since no simulated packet is delayed.
+// ShortenPermits, StartRevocation and RevokePermits have nothing to wait for, since no simulated packet is delayed.
 func (p *port) ShortenPermits(context.Context) error { return nil }
+func (p *port) StartRevocation() time.Time           { return time.Now() }
 func (p *port) RevokePermits()                       {}
 
 func (p *port) Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) error {

@@ -13,6 +13,6 @@ duration: 10s
 events:
   - {at: 0s, action: revoke, hosts: {zone: a, count: 1, role: vm_owner}, notice: 120s}
   - {at: 500ms, action: create_vms, name: launch, count: 20}
-# max_pause_p99: the creates load the CPUs and the disk on which the cutovers commit.
+# max_pause_p99: the creates and other tests load the CPUs on which the cutovers run.
 # Up to six clusters share the machine and its disk, so BenchmarkPause checks the promise.
 expect: {min_live_fraction: 1.0, max_pause_p99: 30s, min_refused_placements: 8, max_refused_placements: 20}

@@ -12,6 +12,6 @@ duration: 3s
 events:
   - {at: 0s, action: revoke, hosts: {zone: a, count: 1, role: vm_owner}, notice: 120s}
   - {at: 1s, action: revoke, hosts: {zone: b, count: 1, role: vm_owner}, notice: 120s}
-# max_pause_p99: a cutover waits for a commit, and so for the disk writes of other tests.
+# max_pause_p99: each step of a cutover waits for the CPUs of other tests, and a late cutover also for their disk writes.
 # Up to six clusters share the machine and its disk, so BenchmarkPause checks the promise.
 expect: {min_live_fraction: 1.0, max_pause_p99: 30s, max_refused_placements: 0}

@@ -189,8 +189,8 @@ func BeginMigration(epoch, migrationEpoch ids.Epoch, target Owner) Command {
 	return Command{Operation: operationBeginMigration, Time: time.Now(), Epoch: epoch, MigrationEpoch: migrationEpoch, Owner: target}
 }
 
-// CommitMigration makes the target the owner. Only the target may propose it, after the source
-// has parked the guest.
+// CommitMigration makes the target the owner. Either end may propose it, after the target has loaded the parked
+// guest and the permits of the source have ended.
 func CommitMigration(migrationEpoch ids.Epoch, target Owner, postcopy bool) Command {
 	return Command{Operation: operationCommitMigration, Time: time.Now(), MigrationEpoch: migrationEpoch, Owner: target, Postcopy: postcopy}
 }
