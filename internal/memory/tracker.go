@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -53,6 +54,27 @@ func (t *Tracker) Collect(dirty *Bitmap) {
 	defer t.region.mu.Unlock()
 	dirty.AddAll(t.dirty)
 	t.dirty.Clear()
+}
+
+// CopyWrittenPages scans the region, and copies the pages that Collect then reports to target, a region of the same size.
+func (t *Tracker) CopyWrittenPages(ctx context.Context, target *Region) error {
+	if err := t.region.Scan(); err != nil {
+		return err
+	}
+	written, data := NewBitmap(t.region.GetPageCount()), make([]byte, PageSize)
+	t.Collect(written)
+	for page := range t.region.GetPageCount() {
+		if !written.Contains(page) {
+			continue
+		}
+		if err := t.region.ReadPages(ctx, []uint32{page}, data, 0); err != nil {
+			return err
+		}
+		if err := target.InstallPages([]uint32{page}, data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close stops the accumulation of dirty bits.

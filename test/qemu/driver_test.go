@@ -158,15 +158,7 @@ func (m *machine) pauseAndResume(isMigration bool, whilePaused func()) {
 		if allocatedBytes := m.region.GetAllocatedBytes(); allocatedBytes != 0 {
 			m.t.Fatalf("the target has accessed %d bytes of its memory before Load, expected 0", allocatedBytes)
 		}
-		requireNoError(m.t, source.Scan())
-		written, data := memory.NewBitmap(source.GetPageCount()), make([]byte, memory.PageSize)
-		source.NewTracker().Collect(written)
-		for page := range source.GetPageCount() {
-			if written.Contains(page) {
-				requireNoError(m.t, source.ReadPages(ctx, []uint32{page}, data, 0))
-				requireNoError(m.t, m.region.InstallPages([]uint32{page}, data))
-			}
-		}
+		requireNoError(m.t, source.NewTracker().CopyWrittenPages(ctx, m.region))
 		_, _ = sourceGuest.Close(), source.Close()
 		requireNoError(m.t, m.guest.Load(ctx, deviceState))
 	}

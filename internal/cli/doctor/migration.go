@@ -105,27 +105,6 @@ func (m *testMachine) waitForCheck(ctx context.Context) error {
 	return nil
 }
 
-// copyWrittenPages copies only what dirty tracking has reported since the previous call with tracker.
-func copyWrittenPages(ctx context.Context, source, target *memory.Region, tracker *memory.Tracker) error {
-	if err := source.Scan(); err != nil {
-		return err
-	}
-	written, data := memory.NewBitmap(source.GetPageCount()), make([]byte, memory.PageSize)
-	tracker.Collect(written)
-	for page := range source.GetPageCount() {
-		if !written.Contains(page) {
-			continue
-		}
-		if err := source.ReadPages(ctx, []uint32{page}, data, 0); err != nil {
-			return err
-		}
-		if err := target.InstallPages([]uint32{page}, data); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // migrateTestGuest boots the test guest, and moves it to a second QEMU process by one round of pre-copy and a cutover.
 func migrateTestGuest(ctx context.Context, settings qemu.Settings) error {
 	source, err := startTestMachine(ctx, settings, false)
@@ -146,10 +125,10 @@ func migrateTestGuest(ctx context.Context, settings qemu.Settings) error {
 	}{
 		{"boot", func() error { return source.guest.Boot(ctx, 1) }},
 		{"check after the boot", func() error { return source.waitForCheck(ctx) }},
-		{"pre-copy", func() error { return copyWrittenPages(ctx, source.region, target.region, tracker) }},
+		{"pre-copy", func() error { return tracker.CopyWrittenPages(ctx, target.region) }},
 		{"check after the pre-copy", func() error { return source.waitForCheck(ctx) }},
 		{"pause", func() (err error) { deviceState, err = source.guest.Pause(ctx); return err }},
-		{"copy of the last pages", func() error { return copyWrittenPages(ctx, source.region, target.region, tracker) }},
+		{"copy of the last pages", func() error { return tracker.CopyWrittenPages(ctx, target.region) }},
 		{"load of the device state", func() error { return target.guest.Load(ctx, deviceState) }},
 		{"resume", func() error { return target.guest.Resume(ctx, deviceState) }},
 		{"check after the migration", func() error { return target.waitForCheck(ctx) }},
