@@ -323,6 +323,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A nearly complete move that was given up for a hopeless one](migration/abort-for-a-move-that-cannot-fit.md)
 - [A last resort that the scheduler refused](migration/advisory-drain-as-target.md)
 - [One predictor of completion](migration/completion-predictor.md)
+- [The commit leaves the pause](migration/confirmed-handoff.md)
 - [Refresh that follows the deadline](migration/deadline-refresh.md)
 - [One deadline scheduler](migration/deadline-scheduler.md)
 - [A drain that missed a VM in post-copy](migration/drain-during-a-postcopy.md)

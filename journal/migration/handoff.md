@@ -11,7 +11,7 @@ all three, fit in a pause of tens of milliseconds, and stay safe when any party 
 |---|---|---|
 | Record the successor epoch in the disk and address groups before the pause, then commit in the VM group | 3 before, 1 inside | The starting design. Not built. |
 | The source proposes the commit after the target's confirmation | 1 before, 1 inside | One more one-way trip in the pause. A source that dies after its last page loses a VM whose complete copy exists. |
-| **The target proposes the commit; the disk and address groups follow afterwards** | 1 before, 1 inside | Chosen. |
+| **The target proposes the commit; the disk and address groups follow afterwards** | 1 before, 1 inside | Chosen. The commit has since [left the pause](confirmed-handoff.md). |
 
 The successor records turned out to protect nothing. A node claims an epoch only after the VM group
 has committed it, so a gateway may accept any authenticated epoch that is at least the one it has a
