@@ -68,6 +68,27 @@ Their files and their record stay as they are. Only a [forced recovery](../recov
 | A replica on a full or read-only volume | Its report counts, but it supplies no block until it can write. |
 | Files that no manifest names, and replicas whose group is unknown | They stay quarantined. |
 
+## A revoked host with an unconverted replica
+
+A fill reads only converted copies, so an undecided disk ended with the notice of its last holder.
+
+| Option | Verdict |
+|---|---|
+| Let the notice decide the end, as an operator's recovery would | Rejected. A lone replica may be a rollback, and the disk would serve old data without anybody's consent. |
+| Convert the replica by its own proofs, and fill from it | Rejected. Up to four batches that may be acknowledged are unproven, and cannot become pending entries (see above). |
+| Copy its files | Rejected. The latest batches are only in the host's shared journal until a table commit, which a full volume cannot make. |
+| Duplicate it block by block, with its stamps and its state | Built, in `move.go`. The duplicate gives the same report, so `Decide`, its model and the recovery need no new rule. |
+
+- The duplicate **replaces** the original in the record, because two reports of one replica would confirm each other. The original stays as an unlisted copy.
+- A high-water mark does not move. A replica that its mark exposes is duplicated too, but the duplicate stays unlisted.
+- An unfinished duplicate has `State.IsArriving`, gives no report, and is deleted. My first sketch gave it an empty state. A decision could then have listed it
+  as a harmless empty copy, and it would have become a listed copy of a fork when its last record arrived.
+- The undo log does not move. If the decision later excludes the duplicate's last batches, their blocks are holes, as with data of version 2. They are lost only if
+  no other copy has their earlier values.
+- Like every last copy, the move needs a majority of the disk's group. Without a current record, the target might be an erased holder, and vote beside the original.
+
+`TestRandomStatesConvertAfterAMoveOfEveryReplica` revokes each holder of a recorded state in turn, and then converts the duplicates under power losses.
+
 ## Values that the conversion does not use
 
 - The former image, and the written values in the undo log. They can repair a block that is corrupt on every replica.

@@ -71,6 +71,10 @@ type testHost struct {
 	stop func()
 }
 
+func newTestHost(name string) *testHost {
+	return &testHost{name: name, hostFiles: hostFiles{vfs.NewCrashableMem(), vfs.NewCrashableMem()}}
+}
+
 // runCluster passes a cluster that has no disk, and whose hosts have not started.
 func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 	t.Parallel()
@@ -78,7 +82,7 @@ func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 		c := &testCluster{T: t, network: simnet.New(seed), members: membership.NewStatic(), random: rand.New(rand.NewPCG(seed, 1))}
 		defer c.network.Close()
 		for index := range storageHostCount + controlHostCount {
-			c.hosts = append(c.hosts, &testHost{name: fmt.Sprint("host", index), hostFiles: hostFiles{vfs.NewCrashableMem(), vfs.NewCrashableMem()}})
+			c.hosts = append(c.hosts, newTestHost(fmt.Sprint("host", index)))
 		}
 		c.hosts, c.controlHosts = c.hosts[:storageHostCount], c.hosts[storageHostCount:]
 		defer func() { c.crashHosts(c.listAllHosts()...) }()

@@ -15,6 +15,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
@@ -37,8 +38,11 @@ const (
 // reportMethod describes the unconverted replica of a disk.
 var reportMethod = transport.Method[ids.VMID, Report]{Name: "disk.v4.conversion_report", Class: linksched.ClassControl}
 
-// errNotConvertible reports that PlanReplica keeps the files as they are.
-var errNotConvertible = errors.New("replica may have acknowledged writes that are not in the history of its disk")
+var (
+	// errNotConvertible reports that PlanReplica keeps the files as they are.
+	errNotConvertible = errors.New("replica may have acknowledged writes that are not in the history of its disk")
+	errUndecided      = errors.New("the history of the disk has not been decided")
+)
 
 // Config configures a Converter.
 type Config struct {
@@ -49,6 +53,8 @@ type Config struct {
 	HighWaterMarks map[ids.VMID]replicastore.Witness
 	// TrackReplica is called for each unconverted replica at the start, and again after its conversion.
 	TrackReplica func(ids.VMID)
+	// RankHosts returns usable hosts, best first, for one more replica of a disk.
+	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
 }
 
 // Converter converts the replicas of one host, and the records of the groups that it leads.
@@ -60,23 +66,27 @@ type Converter struct {
 	slots       *semaphore.Weighted
 	goroutines  sync.WaitGroup
 
-	// mu guards ledDisks, and orders the start of goroutines before the wait in Close.
+	// mu guards the maps, and orders the start of goroutines before the wait in Close.
 	mu sync.Mutex
 	// ledDisks has the disks for which runRecordConversion runs.
 	ledDisks map[ids.VMID]bool
+	// heldDisks has the disks for which the goroutine of startReplicaConversion runs.
+	heldDisks map[ids.VMID]bool
 }
 
 // Start converts in the background until Close.
 func Start(config Config) *Converter {
-	c := &Converter{config: config, slots: semaphore.NewWeighted(maxConcurrentCount), ledDisks: make(map[ids.VMID]bool)}
+	c := &Converter{config: config, slots: semaphore.NewWeighted(maxConcurrentCount), ledDisks: map[ids.VMID]bool{}, heldDisks: map[ids.VMID]bool{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	reportMethod.Handle(config.Node.Transport, c.handleReport)
 	for _, replica := range config.Engine.ListReplicas() {
 		if disk := replica.GetDisk(); replica.NeedsConversion() {
 			config.TrackReplica(disk)
-			c.goroutines.Go(func() { c.runReplicaConversion(disk) })
+			c.startReplicaConversion(disk, func() {})
 		}
 	}
+	partMethod.Handle(config.Node.Transport, c.handlePart)
+	moveMethod.Handle(config.Node.Transport, c.handleMove)
 	c.unsubscribe = config.Node.Groups.OnChange(ids.KindDisk, c.handleGroupChange)
 	for _, info := range config.Node.Groups.ListLocalGroups() {
 		if info.Group.Kind == ids.KindDisk {
@@ -161,7 +171,27 @@ func (c *Converter) collectReports(disk ids.VMID, record diskrecord.Record) map[
 	return reports
 }
 
+// startReplicaConversion runs prepare and then the conversion in the background. It returns false if disk already has one.
+func (c *Converter) startReplicaConversion(disk ids.VMID, prepare func()) (isStarted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.heldDisks[disk] || c.ctx.Err() != nil {
+		return false
+	}
+	c.heldDisks[disk] = true
+	c.goroutines.Go(func() {
+		prepare()
+		c.runReplicaConversion(disk)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.heldDisks, disk)
+	})
+	return true
+}
+
 func (c *Converter) runReplicaConversion(disk ids.VMID) {
+	var move replicaMove
+	defer move.watches.SetHosts(c.config.Node.Hosts.Liveness, nil)
 	for delay := time.Duration(0); workqueue.SleepWhileActive(c.ctx, delay); {
 		switch err := c.convertReplica(disk); {
 		case err == nil, errors.Is(err, replicastore.ErrNotFound):
@@ -169,6 +199,9 @@ func (c *Converter) runReplicaConversion(disk ids.VMID) {
 			return
 		case !errors.Is(err, errNotConvertible):
 			c.config.Node.Logger.Debug("the conversion of a disk replica is delayed", "disk", disk, "error", err)
+			if errors.Is(err, errUndecided) && delay == maxRetryDelay { // Most disks have been decided by then.
+				c.saveReplica(disk, &move)
+			}
 			delay = computeNextDelay(delay)
 		case delay != forkAuditInterval:
 			c.config.Node.Logger.Warn("a disk replica stays unconverted and quarantined", "disk", disk, "error", err)
@@ -185,6 +218,12 @@ func (c *Converter) convertReplica(disk ids.VMID) error {
 		return err
 	}
 	host := c.config.Node.Transport.GetHost()
+	if _, err := replica.GetUnconvertedState(); errors.Is(err, replicastore.ErrIncomplete) {
+		return replica.Delete(c.ctx, func(status replicastore.Status) (removal.Permit, error) {
+			// The last record of the move may have outlasted its timeout.
+			return c.config.Removals.Authorize(removal.NewDiskSubject(disk, host), removal.NeverWritten{Disk: disk, HasProgress: !status.IsArriving})
+		})
+	}
 	record, err := c.config.Node.ReadRecord(c.ctx, disk)
 	switch {
 	case errors.Is(err, diskprotocol.ErrDiskLost):
@@ -194,7 +233,7 @@ func (c *Converter) convertReplica(disk ids.VMID) error {
 	case err != nil:
 		return err
 	case !record.Log.IsEnabled, record.Log.History.IsUndecided:
-		return fmt.Errorf("the record of version %s has not been converted", record.GetVersion())
+		return fmt.Errorf("record of version %s: %w", record.GetVersion(), errUndecided)
 	}
 	state, err := replica.GetUnconvertedState()
 	if err != nil {

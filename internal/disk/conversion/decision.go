@@ -113,8 +113,8 @@ func (m member) isVoter() bool {
 	return !m.State.Progress.IsZero() && (m.State.IsFollowingChain || !m.State.Rebuilding) && !m.isBehindHighWaterMark()
 }
 
-func (m member) isBehindHighWaterMark() bool {
-	return m.State.Progress.IsBefore(m.HighWaterMark.Progress)
+func (r Report) isBehindHighWaterMark() bool {
+	return r.State.Progress.IsBefore(r.HighWaterMark.Progress)
 }
 
 func (m member) mayLackRecords() bool {

@@ -7,7 +7,8 @@
 //     replicastore.Replica.ConvertToCopy removes the values of all others. What a copy then lacks is a hole.
 //
 // No file changes before step 1 is committed, and both steps can be repeated after a crash. A disk for which Decide finds
-// no end keeps its files, and is reported as lost until more hosts answer.
+// no end keeps its files, and is reported as lost until more hosts answer. Meanwhile a revoked host moves its replica
+// to another one, unconverted; see move.go.
 //
 // # The end of the history
 //

@@ -53,6 +53,7 @@ func Open(config Config) (*Service, error) {
 	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts, HasObjectStore: s.HasObjectStore})
 	s.converter = conversion.Start(conversion.Config{
 		Node: node, Engine: server.GetEngine(), Removals: config.Removals, HighWaterMarks: server.GetInitialHighWaterMarks(), TrackReplica: server.TrackReplica,
+		RankHosts: config.RankHosts,
 	})
 	return s, nil
 }

@@ -46,11 +46,15 @@ func (r *Replica) NeedsConversion() bool {
 }
 
 // GetUnconvertedState returns the State that the replica had before its conversion, or ErrInvalidArgument once that has ended.
+// It returns ErrIncomplete for the target of an unfinished move.
 func (r *Replica) GetUnconvertedState() (State, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if !r.NeedsConversion() {
 		return State{}, fmt.Errorf("disk %s has been converted: %w", r.GetDisk(), ErrInvalidArgument)
+	}
+	if r.state.IsArriving {
+		return State{}, fmt.Errorf("the move of disk %s has not ended: %w", r.GetDisk(), ErrIncomplete)
 	}
 	return r.state, r.getError()
 }

@@ -126,13 +126,19 @@ func countExtents(blockCount int64) int64 {
 // addBlocksOrRanges merges the consecutive blocks without data that have equal entries.
 func (c *record) addBlocksOrRanges(blocks []Block) {
 	for _, block := range blocks {
-		switch last := len(c.Ranges) - 1; {
-		case len(block.Data) > 0:
+		if len(block.Data) > 0 {
 			c.addBlock(block, diskrecord.Stamp{})
-		case last >= 0 && c.Ranges[last].First+c.Ranges[last].Count == block.Index && c.Ranges[last].Entry == newEntry(block):
-			c.Ranges[last].Count++
-		default:
-			c.Ranges = append(c.Ranges, rangeChange{First: block.Index, Count: 1, Entry: newEntry(block)})
+		} else {
+			c.Ranges = appendRangeChange(c.Ranges, rangeChange{First: block.Index, Count: 1, Entry: newEntry(block)})
 		}
 	}
+}
+
+// appendRangeChange extends the last of changes if added continues it.
+func appendRangeChange(changes []rangeChange, added rangeChange) []rangeChange {
+	if last := len(changes) - 1; last >= 0 && changes[last].First+changes[last].Count == added.First && changes[last].Entry == added.Entry {
+		changes[last].Count += added.Count
+		return changes
+	}
+	return append(changes, added)
 }

@@ -122,6 +122,7 @@ var operationVersions = map[Operation]version.Number{
 	operationOrderReplicas:    version.V4,
 	operationForgetReplica:    version.V4,
 	operationConvertRecord:    version.V4,
+	operationMoveUnconverted:  version.V4,
 }
 
 // GetVersion implements wire.Enum.

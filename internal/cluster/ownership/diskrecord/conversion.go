@@ -7,8 +7,11 @@ import (
 	"evac/internal/base/ids"
 )
 
-// operationConvertRecord is part of the disk and wire formats.
-const operationConvertRecord Operation = 160
+// The values are part of the disk and wire formats.
+const (
+	operationConvertRecord Operation = 160 + iota
+	operationMoveUnconverted
+)
 
 // Conversion is what is known of the history that a disk had in format versions 1 to 3. It never changes, so a host
 // converts its files by it however late it starts. Package conversion has the rules.
@@ -46,4 +49,18 @@ func (r *Record) convertRecord(command Command) error {
 	r.Log = Log{IsEnabled: true, Writer: r.GetWriter(), Start: conversion.End, IsImporting: command.Log.IsImporting, Conversion: conversion}
 	r.Log.History.BranchID = conversion.BranchID
 	return r.addReplicas(command.Hosts)
+}
+
+// MoveUnconverted gives the position of source in a record without a log to target, which has a duplicate of its replica.
+func MoveUnconverted(expected Version, source, target ids.HostID) Command {
+	return Command{Operation: operationMoveUnconverted, Expected: expected, Hosts: []ids.HostID{source, target}}
+}
+
+func (r *Record) moveUnconverted(hosts []ids.HostID) error {
+	if len(hosts) != 2 || !r.HasReplica(hosts[0]) || r.HasReplica(hosts[1]) {
+		return fmt.Errorf("hosts %v are not a recorded replica and an unrecorded one: %w", hosts, ErrInvalidCommand)
+	}
+	r.Replicas = slices.Clone(r.Replicas)
+	r.Replicas[slices.Index(r.ListHosts(), hosts[0])].Host = hosts[1]
+	return nil
 }

@@ -158,6 +158,8 @@ func (r *Record) applyLegacyCommand(command Command) error {
 		return r.adoptReplicas(command.Hosts)
 	case operationConvertRecord:
 		return r.convertRecord(command)
+	case operationMoveUnconverted:
+		return r.moveUnconverted(command.Hosts)
 	case operationSetForked:
 		return r.setForked(command.Hosts, command.IsForked)
 	case operationDetach:
