@@ -39,6 +39,24 @@ writes. The writer now waits while fewer than two members outlast the next 30 s 
 - An operator's recovery trusts such a member unless a high-water mark, a commit limit or another copy contradicts it. If the rollback is by less than the 2 s that the marks lag, or
   includes them, and the log had three members, then no surviving byte differs from a history in which those writes never happened.
 
+### Why a lone restarted member stays a limit
+
+Take a log with the members A, B and C, whose writer dies. A is erased, C is lost, and B restarts. Compare two histories:
+
+1. The last acknowledged write is `n`, and B's files are current.
+2. Write `n + 1` is acknowledged too, and B is then restored from an image of the moment after `n`.
+
+A commit changes only the files of the members and the memory of the writer, so every surviving byte is equal in both: B's directory, the Raft group and the bucket. A's
+high-water mark, if it survives, lags and is equal too. Any rule therefore decides both alike, and continuing in the first loses an acknowledged write in the second.
+The second has one rollback, in which the protocol promises to serve no old data. Only a durable change on a fourth host before each acknowledgement tells them apart.
+
+| Such a change | Verdict |
+|---|---|
+| For every write: a permanent commit limit | Rejected [before](last-member-after-a-restart.md#the-commit-limit). It adds a Raft commit to each round. |
+| For the first write after a pause: the idle writer records its last entry | Sound, and rejected by argument. It helps only idle disks. Each burst of each disk would cost two Raft commits and wake its group. That write would also wait for an election, or for a group without a majority, where today three healthy replicas suffice. |
+
+So the behaviour is a documented limit, with the scenarios `LoneRestartedMemberWaitsForAnOperator` for the first history and `ErasedMemberConfirmsNoRolledBackOne` for the second.
+
 ## Results
 
 The model has the rule and four mutations. Its short searches pass, two of them with recorded answers (0.6 and 1.3 million states). The scenarios are in `last_writes.txt`.

@@ -67,3 +67,14 @@ except two later ones: fills beside an object that keeps failing, and reads of a
 
 The check now counts an erased member as lost, as [a takeover does](members-that-prove-nothing.md). It still reports the last state, in which no copy can know that the
 missing writes were all overwritten. Unavailable disks rose from 24 to 42; apart from those four, I did not find out whether that is chance.
+
+## Why lost writes that were overwritten stay a limit
+
+In seed 305,381 the writes of an interval were on no host. Each of their blocks had been written again, so the surviving copies had every current value, and the disk stayed lost.
+
+A stamp says when a block was written, and nothing says which blocks a missing entry has written. So take the same history with one change: a lost write goes to a block that is
+never written again. Only the destroyed hosts and the dead writer have seen that write, so every surviving byte is equal, and a rule that serves the first disk serves an old
+value of the second. `LostWriteNeedsAnOperatorEvenIfItWasOverwritten` has both variants. In the first, `evac vm recover --source` returns the exact disk.
+
+A writer could send the block numbers of the bypassed entries to a replica that joins. That is state without a bound in the writer, for a case that needs two destroyed hosts and
+an overwrite of every lost write, so it is not built. The check of the seeds still reports the state, because it would otherwise have to believe the holes that it is to check.

@@ -110,3 +110,14 @@ All scenarios take about 150 s of CPU time. `make disk-scenario-test` runs them.
 | `BackedReplicaUsesItsCheckpointAfterSecondRecovery` | No variant has manifests of version 2. | A copy in a later branch cannot have written them. The planner's table test has the converted case. |
 | `NoticeToAllHoldersMovesDiskWithoutStall` | The files are read after every sixteenth write, and the record after each. | Time. The original read only the record. |
 | `PinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction` | The variant that waits for the collection does not delete the disk. | The other variant does. |
+
+These rows were closed later, as far as the protocol allows:
+
+| Scenario | Now |
+|---|---|
+| `FullCopySuppliesLostObjects…`, `CopyOfIndependentRecovery…` | `FullCopySuppliesObjectsThatAreLostAfterTheRecovery` and `OnlyTheRightBranchSuppliesObjectsThatAreLostAfterTheRecovery` have the originals' claim: after a successful recovery, a returning copy of the right branch supplies the blocks without an operator. They lose the objects after the recovery, because the planner refuses a source without them. |
+| `OperatorMergesSnapshots…` | Unchanged, and stricter than the original: the high-water marks prove a loss, so the operator must name the source. |
+| `WitnessDoesNotConfirmReplicaBehindDamagedOne` | **Still weaker in one variant,** which has damage and a rollback. The original read the write from the undo log, which no longer exists. A wrong value still fails the scenario. |
+| `BackedReplicaUses…` | Nothing is missing. The original's variant of version 2 was an expected failure. |
+| `NoticeToAllHolders…` | The files are read after every write. |
+| `PinnedCheckpoint…` | The variant that deletes the disk runs the collection of a deleted VM, and requires that exactly the pin's objects remain. |

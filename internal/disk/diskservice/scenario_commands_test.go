@@ -317,11 +317,9 @@ func (r *scenarioRun) checkCondition(name string, arguments []string) error {
 	case "pinned": // ID
 		return r.checkCheckpoint(r.pins[arguments[0]])
 	case "collected": // the store has only the latest checkpoint
-		reader, err := r.openCheckpoint(r.readRecord().Checkpoints.Latest)
-		if objects := r.bucket.ListObjects(); err == nil && len(objects) != 2+len(reader.Manifest.Objects) {
-			err = fmt.Errorf("the store has %v, expected two manifests and %d other objects", objects, len(reader.Manifest.Objects))
-		}
-		return err
+		return r.checkOnlyCheckpoint(r.readRecord().Checkpoints.Latest)
+	case "only-pin": // ID; the store has nothing else
+		return r.checkOnlyCheckpoint(r.pins[arguments[0]].checkpoint)
 	case "staying-members": // COUNT; so many members of the log have no notice
 		members := slices.DeleteFunc(slices.Clone(r.readRecord().Log.Members), func(member diskrecord.Member) bool {
 			listed, _ := r.getObserver().config.Members.GetMember(member.Host)

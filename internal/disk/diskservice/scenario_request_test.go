@@ -33,9 +33,7 @@ func (r *scenarioRun) runRequestCommand(name string, arguments []string) bool {
 	case "write-to-staying-hosts": // BLOCKS TIMEOUT; one write each, which two hosts without a notice must have stored at its end
 		for index, end := r.parseBlocks(arguments[0]); index < end; index++ {
 			r.runScript(fmt.Sprintf("write %d %s; require staying-members 2", index, arguments[1]))
-			if index%16 == 0 { // Opening the files of every host is slow.
-				r.requireStayingCopies(index)
-			}
+			r.requireStayingCopies(index)
 			time.Sleep(10 * time.Millisecond)
 		}
 	case "reattach": // HOST; under the epoch of the last attachment

@@ -29,6 +29,12 @@ func (r *scenarioRun) runSnapshotCommand(name string, arguments []string) bool {
 		r.pins[arguments[0]] = pinnedState{r.pinCheckpoint(arguments[0]), r.disk.copyValues()}
 	case "unpin": // ID
 		r.requireSuccess(r.getObserver().service.UnpinCheckpoint(r.newContext(requestTimeout), r.disk.id, arguments[0]))
+	case "collect-deleted": // ID; as package backup does for a deleted VM that retains this pin
+		store, record := r.bucket.OpenStore(nil), diskrecord.Record{Deleted: true}
+		record.Checkpoints.Pins = []diskrecord.Pin{{ID: arguments[0], Checkpoint: r.pins[arguments[0]].checkpoint}}
+		names, err := checkpoint.ListNames(r.Context(), store, checkpoint.GetDiskPrefix(r.disk.id))
+		r.requireSuccess(err)
+		r.requireSuccess((&checkpoint.Collector{Disk: r.disk.id}).CollectGarbage(r.Context(), store, record, names))
 	case "corrupt-pin":
 		_, err := r.getObserver().service.PinCheckpoint(r.newContext(requestTimeout), r.disk.id, "corrupt")
 		r.requireError(err, diskrecord.ErrCorruptCheckpoint)
@@ -124,6 +130,15 @@ func (r *scenarioRun) checkCheckpoint(state pinnedState) error {
 		return err
 	}
 	return state.disk.checkImage(data)
+}
+
+// checkOnlyCheckpoint requires that the store has nothing but stored.
+func (r *scenarioRun) checkOnlyCheckpoint(stored diskrecord.Checkpoint) error {
+	reader, err := r.openCheckpoint(stored)
+	if objects := r.bucket.ListObjects(); err == nil && len(objects) != 2+len(reader.Manifest.Objects) {
+		err = fmt.Errorf("the store has %v, expected two manifests and %d other objects", objects, len(reader.Manifest.Objects))
+	}
+	return err
 }
 
 // checkImage takes the blocks beyond data for zeros.

@@ -22,11 +22,21 @@ var testStamp = diskrecord.Stamp{Epoch: 1, Sequence: 1}
 // createCopy returns a copy at testStamp. It has one block in each of extents, or a hole if there are none.
 func createCopy(t *testing.T, sizeBytes int64, extents ...int64) *replicastore.Copy {
 	t.Helper()
-	engine, err := replicastore.Open(replicastore.Config{FS: vfs.NewMem(), Directory: "/disks", CapacityBytes: sizeBytes})
+	return createCopyInEngine(t, openEngine(t, sizeBytes), sizeBytes, extents...)
+}
+
+func openEngine(t *testing.T, capacityBytes int64) *replicastore.Engine {
+	t.Helper()
+	engine, err := replicastore.Open(replicastore.Config{FS: vfs.NewMem(), Directory: "/disks", CapacityBytes: capacityBytes})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(engine.Close)
+	return engine
+}
+
+func createCopyInEngine(t *testing.T, engine *replicastore.Engine, sizeBytes int64, extents ...int64) *replicastore.Copy {
+	t.Helper()
 	c, err := engine.CreateCopy(t.Context(), 1, sizeBytes)
 	entry := replicastore.LogEntry{Stamp: testStamp}
 	for _, extent := range extents {
