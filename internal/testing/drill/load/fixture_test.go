@@ -222,7 +222,9 @@ func (f *fixture) finishRun() (*history.History, *checker.Result) {
 	requireNoError(f.t, f.writer.Close())
 	h, err := history.ReadFile(f.historyPath)
 	requireNoError(f.t, err)
-	return h, checker.Check(h)
+	result := checker.Check(h)
+	f.t.Logf("the guest's error is %v, and the violations are %q", f.instance.Err(), result.Violations)
+	return h, result
 }
 
 // requireViolations requires one matching violation per pattern "promise: text", and no violation
