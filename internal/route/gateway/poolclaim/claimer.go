@@ -36,6 +36,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -81,6 +82,7 @@ type Status struct {
 type Claimer struct {
 	config      Config
 	incarnation uint64
+	monitor     *liveness.Monitor
 	roundEnded  workqueue.Signal
 	// tasks holds the hooks and the polls.
 	tasks sync.WaitGroup
@@ -149,6 +151,8 @@ func (c *Claimer) HandOver(ctx context.Context) {
 // Run returns when ctx and all hooks have ended.
 func (c *Claimer) Run(ctx context.Context) {
 	defer c.tasks.Wait()
+	c.monitor = liveness.New(c.config.Transport, ids.Incarnation(c.incarnation))
+	defer c.monitor.Close()
 	for ctx.Err() == nil {
 		roundCtx, cancel := context.WithTimeout(ctx, roundInterval)
 		var fetch sync.WaitGroup
