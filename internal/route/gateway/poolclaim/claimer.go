@@ -36,7 +36,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
-	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -82,7 +81,6 @@ type Status struct {
 type Claimer struct {
 	config      Config
 	incarnation uint64
-	monitor     *liveness.Monitor
 	roundEnded  workqueue.Signal
 	// tasks holds the hooks and the polls.
 	tasks sync.WaitGroup
@@ -151,8 +149,6 @@ func (c *Claimer) HandOver(ctx context.Context) {
 // Run returns when ctx and all hooks have ended.
 func (c *Claimer) Run(ctx context.Context) {
 	defer c.tasks.Wait()
-	c.monitor = liveness.New(c.config.Transport, ids.Incarnation(c.incarnation))
-	defer c.monitor.Close()
 	for ctx.Err() == nil {
 		roundCtx, cancel := context.WithTimeout(ctx, roundInterval)
 		var fetch sync.WaitGroup

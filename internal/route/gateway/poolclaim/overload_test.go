@@ -83,7 +83,7 @@ func TestFlappingGatewayLosesItsPoolsOnce(t *testing.T) {
 		if _, moveCount := r.takeCounts(); moveCount != 4 {
 			t.Errorf("%d hooks have changed a route, expected 4: two pools leave and return", moveCount)
 		}
-		time.Sleep(30 * time.Second)
+		time.Sleep(lateRetention)
 		r.isolateGateway("a1")
 		r.requireRoutesAfter(2100*time.Millisecond, "a2", "a2", "a2", "a2", "b1", "b1", "b1", "b1")
 	})

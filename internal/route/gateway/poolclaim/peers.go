@@ -8,14 +8,19 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 )
 
+// A peer becomes silent after a number of rounds without an answer, its missed round limit. Unlike a duration, a count
+// does not grow while this gateway is frozen.
 const (
-	pollTimeout = 10 * time.Second
-	// minMissedRoundCount rounds without an answer, to this gateway or to another, make a suspect peer silent.
-	minMissedRoundCount = 3
+	minMissedRoundLimit = 3
+	maxMissedRoundLimit = 20
+	// stalledMissedRoundLimit is the least limit while most peers miss rounds, for which the local link is the likely cause.
+	stalledMissedRoundLimit = 9
+	// lateRetention is how long a late answer raises the limit of its peer.
+	lateRetention = 30 * time.Second
+	pollTimeout   = maxMissedRoundLimit * roundInterval
 )
 
 // peer is the local gateway's view of another gateway.
@@ -24,23 +29,44 @@ type peer struct {
 	latest *report
 	// isSilent stays set until the peer answers.
 	isSilent bool
-	// missedRoundCount is the number of rounds since the peer's latest answer, less what the contact of other gateways has excused.
+	// missedRoundCount is gapRoundCount, less what the contact of other gateways has excused.
 	missedRoundCount int
 	// answer receives the result of the pending poll, nil for an error. It is nil if no poll is pending.
-	answer  chan *report
-	unwatch func()
+	answer chan *report
+	// gapRoundCount is the number of rounds since the peer's own latest answer.
+	gapRoundCount int
+	// lateRoundCount is the longest recent gap between two answers, which ended at lateTime.
+	lateRoundCount int
+	lateTime       time.Time
+}
+
+// getMissedRoundLimit is three times the longest recent interval between two answers, within the bounds.
+func (p *peer) getMissedRoundLimit() int {
+	if time.Since(p.lateTime) >= lateRetention {
+		return minMissedRoundLimit
+	}
+	return min(minMissedRoundLimit*(p.lateRoundCount+1), maxMissedRoundLimit)
 }
 
 // waitForAnswer counts a missed round unless the pending poll succeeds before roundCtx ends.
 func (p *peer) waitForAnswer(roundCtx context.Context) {
-	p.missedRoundCount++
+	var latest *report
 	select {
 	case <-roundCtx.Done():
-	case latest := <-p.answer:
-		if p.answer = nil; latest != nil {
-			p.latest, p.missedRoundCount, p.isSilent = latest, 0, false
-		}
+	case latest = <-p.answer:
+		p.answer = nil
 	}
+	if latest == nil {
+		p.missedRoundCount++
+		p.gapRoundCount++
+		return
+	}
+	// A restart, or a gap that no limit would have covered, was a real failure and does not delay the next failover.
+	isLate := p.latest != nil && latest.Incarnation == p.latest.Incarnation && p.gapRoundCount < maxMissedRoundLimit
+	if isLate && (p.gapRoundCount >= p.lateRoundCount || time.Since(p.lateTime) >= lateRetention) {
+		p.lateRoundCount, p.lateTime = p.gapRoundCount, time.Now()
+	}
+	p.latest, p.missedRoundCount, p.gapRoundCount, p.isSilent = latest, 0, 0, false
 }
 
 // pollPeers also asks those that gossip has given up on, while they answer. A poll can outlast roundCtx, and each peer
@@ -50,7 +76,7 @@ func (c *Claimer) pollPeers(ctx, roundCtx context.Context) {
 	maps.DeleteFunc(c.peers, func(id ids.HostID, listed *peer) bool { return listed.isSilent && !slices.Contains(gateways, id) })
 	for _, id := range gateways {
 		if id != c.config.Transport.GetHost() && c.peers[id] == nil {
-			c.peers[id] = &peer{unwatch: c.monitor.Watch(id)}
+			c.peers[id] = &peer{}
 		}
 	}
 	var waits sync.WaitGroup
@@ -93,11 +119,13 @@ func (c *Claimer) markSilentPeers() {
 	for id, listed := range c.peers {
 		if isVouchedFor[id] && listed.latest != nil {
 			// The other gateway's contact can be two rounds old. A reset to 0 would delay every failover.
-			listed.missedRoundCount = min(listed.missedRoundCount, minMissedRoundCount-1)
+			listed.missedRoundCount = min(listed.missedRoundCount, minMissedRoundLimit-1)
 		}
-		status := c.monitor.GetStatus(id)
-		isDown := status.Failed || status.EffectiveSilence >= liveness.SuspectTimeout && missCount <= max(answerCount, 1)
-		listed.isSilent = listed.isSilent || isDown && listed.missedRoundCount >= minMissedRoundCount
+		limit := listed.getMissedRoundLimit()
+		if missCount > max(answerCount, 1) {
+			limit = max(limit, stalledMissedRoundLimit)
+		}
+		listed.isSilent = listed.isSilent || listed.missedRoundCount >= limit
 	}
 }
 
@@ -106,7 +134,11 @@ func (c *Claimer) recordAnswers() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.readyPeers = nil
+	var limits []int
 	for id, listed := range c.peers {
+		if !listed.isSilent {
+			limits = append(limits, listed.getMissedRoundLimit())
+		}
 		if listed.missedRoundCount > 0 {
 			continue
 		}
@@ -120,5 +152,8 @@ func (c *Claimer) recordAnswers() {
 		}
 	}
 	// If most peers answer late, the agents' answers are late as well.
-	c.extraContactAge = c.config.Transport.ScaleTimeout(time.Second) - time.Second
+	if c.extraContactAge = 0; len(limits) > 0 {
+		slices.Sort(limits)
+		c.extraContactAge = time.Duration(limits[(len(limits)-1)/2]-minMissedRoundLimit) * roundInterval
+	}
 }
