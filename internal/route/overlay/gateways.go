@@ -20,7 +20,7 @@ const (
 	// so one late heartbeat suffices.
 	gatewayTimeout = routelease.HeartbeatInterval * 8 / 5
 	// gatewayRetention is how long a silent gateway is remembered.
-	gatewayRetention = 10 * routelease.LeaseDuration
+	gatewayRetention = routelease.ContactRetention
 	// announcementInterval is the minimum time between periodic announcements to one gateway.
 	announcementInterval = routelease.HeartbeatInterval * 3 / 2
 	// probeInterval is the minimum time between two tunnel.KindProbe records to one gateway.

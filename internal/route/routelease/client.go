@@ -158,7 +158,7 @@ func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
 			return
 		case <-trigger:
 		case <-timer.C:
-			isSkipped = !hasFailed && time.Since(lastReply) < idleInterval && !isIdleHeartbeatDue(dueTime, agent) && c.table.isAgentIdle(agent)
+			isSkipped = !hasFailed && c.table.canSkipHeartbeat(agent, dueTime, lastReply)
 		}
 		dueTime = getNextHeartbeatTime(time.Now(), agent, c.agentCount.Load())
 		if timer.Reset(time.Until(dueTime)); isSkipped {

@@ -64,7 +64,7 @@ func (f *largeFleet) requireHeartbeatRates(t *testing.T, usedCount int) {
 	for index := range f.heartbeatCounts {
 		f.heartbeatCounts[index].Store(0)
 	}
-	const tickCount = 5 * idleTickCount
+	const tickCount = 5 * minIdleTickCount
 	for range 10 * tickCount {
 		time.Sleep(HeartbeatInterval / 10)
 		if count := f.client.table.CountValidRoutes(); count != len(f.hosts)/6 {
@@ -74,7 +74,7 @@ func (f *largeFleet) requireHeartbeatRates(t *testing.T, usedCount int) {
 	for index := range f.heartbeatCounts {
 		expected := int64(tickCount)
 		if index/6 >= usedCount {
-			expected /= idleTickCount
+			expected /= minIdleTickCount
 		}
 		if count := f.heartbeatCounts[index].Load(); count < expected-1 || count > expected+1 {
 			t.Errorf("agent %d got %d heartbeats, expected %d", index, count, expected)
@@ -104,4 +104,42 @@ func TestOnlyHostsOfRoutesInUseGetEveryHeartbeat(t *testing.T) {
 
 func TestNoAgentOfSmallFleetIsIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { startLargeFleet(t, 3).requireHeartbeatRates(t, 3) })
+}
+
+func TestIdleHeartbeatsDoNotGrowWithTheFleetAndAPacketRenewsALapsedLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const agentsPerIdleTick, routeCount, duration = 6, 20, 20 * time.Second
+		f := startLargeFleet(t, routeCount)
+		table := f.client.table
+		table.mu.Lock()
+		table.agentsPerIdleTick = agentsPerIdleTick
+		table.mu.Unlock()
+		countHeartbeats := func() (count int64) {
+			for index := range f.heartbeatCounts {
+				count += f.heartbeatCounts[index].Swap(0)
+			}
+			return count
+		}
+		time.Sleep(duration)
+		countHeartbeats()
+		time.Sleep(duration)
+		if count, expected := countHeartbeats(), int64(agentsPerIdleTick*duration/HeartbeatInterval); count < expected*9/10 || count > expected*11/10 {
+			t.Errorf("%d idle agents got %d heartbeats, expected %d", len(f.hosts), count, expected)
+		}
+		if count := table.CountValidRoutes(); count > routeCount/2 {
+			t.Fatalf("%d of %d unused routes have leases, expected most to have lapsed", count, routeCount)
+		}
+
+		const servedCount = 4
+		f.client.SetPools(addresspool.Ranges{{First: getFleetAddress(0), Last: getFleetAddress(servedCount - 1)}})
+		if time.Sleep(20 * time.Millisecond); table.CountValidRoutes() < servedCount || !table.AreMostLeasesRenewed(HeartbeatInterval) {
+			t.Errorf("%d routes have leases, expected new ones for the %d routes of the new pool", table.CountValidRoutes(), servedCount)
+		}
+		for index := range routeCount {
+			table.GetRoute(getFleetAddress(index))
+		}
+		if time.Sleep(20 * time.Millisecond); table.CountValidRoutes() != routeCount {
+			t.Errorf("%d routes have leases a round trip after their first packets, expected %d", table.CountValidRoutes(), routeCount)
+		}
+	})
 }

@@ -24,7 +24,7 @@ type gatewayContacts map[ids.HostID]*gatewayContact
 func (c gatewayContacts) recordHeartbeat(gateway ids.HostID, pools addresspool.Ranges) {
 	c[gateway] = &gatewayContact{heartbeatTime: time.Now(), pools: pools}
 	maps.DeleteFunc(c, func(_ ids.HostID, contact *gatewayContact) bool {
-		return time.Since(contact.heartbeatTime) > LeaseDuration
+		return time.Since(contact.heartbeatTime) > ContactRetention
 	})
 }
 
@@ -33,10 +33,10 @@ func (c gatewayContacts) recordHeartbeat(gateway ids.HostID, pools addresspool.R
 func (c gatewayContacts) requestNudges(address netip.Addr, isEstablished bool) {
 	isServed := false
 	for _, contact := range c {
-		isServed = isServed || contact.pools.Contains(address)
+		isServed = isServed || contact.pools.Contains(address) && time.Since(contact.heartbeatTime) <= LeaseDuration
 	}
 	for _, contact := range c {
-		contact.needsNudge = contact.needsNudge || !isEstablished || !isServed || contact.pools.Contains(address)
+		contact.needsNudge = contact.needsNudge || !isEstablished || !isServed || contact.pools.Contains(address) && time.Since(contact.heartbeatTime) <= LeaseDuration
 	}
 }
 

@@ -1,6 +1,6 @@
 // Package routelease gives gateways time-limited routes from the address groups.
 //
-// Each gateway's Client sends a heartbeat to each agent's Voucher every 500 ms, or every 2 s if it uses
+// Each gateway's Client sends a heartbeat to each agent's Voucher every 500 ms, or every 2 to 20 s if it uses
 // no route of that agent (demand.go). The reply is a
 // versioned delta of that agent's vouches. A vouch states the applied record and configuration of
 // an address group, and exists only while the local replica is a Settled voter. The gateway's Table

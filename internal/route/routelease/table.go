@@ -89,7 +89,8 @@ type Table struct {
 	// minLeaseStart is the end of the last freeze.
 	minLeaseStart time.Time
 	// pools holds the addresses that the network routes to the gateway.
-	pools addresspool.Ranges
+	pools             addresspool.Ranges
+	agentsPerIdleTick int
 }
 
 func newTable() *Table {
@@ -99,6 +100,8 @@ func newTable() *Table {
 		routes:          make(map[ids.VMID]*routeState),
 		routesByAddress: make(map[netip.Addr]*routeState),
 		lastTick:        time.Now(),
+
+		agentsPerIdleTick: defaultAgentsPerIdleTick,
 	}
 }
 
@@ -149,17 +152,21 @@ func (t *Table) CountValidRoutes() int {
 	return count
 }
 
-// AreMostLeasesRenewed reports whether over half of the routes have leases that began within maxAge.
+// AreMostLeasesRenewed reports whether over half of the routes have leases that began within maxAge. It ignores
+// the unused routes of a fleet in which those are seldom renewed.
 func (t *Table) AreMostLeasesRenewed(maxAge time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	renewedCount, minStart := 0, time.Now().Add(-maxAge)
+	routeCount, renewedCount, minStart := 0, 0, time.Now().Add(-maxAge)
 	for _, route := range t.routesByAddress {
-		if route.leaseStart.After(minStart) {
+		if t.getIdleTickCountLocked() > minIdleTickCount && !t.isInUseLocked(route) {
+			continue
+		}
+		if routeCount++; route.leaseStart.After(minStart) {
 			renewedCount++
 		}
 	}
-	return 2*renewedCount > len(t.routesByAddress)
+	return 2*renewedCount > routeCount
 }
 
 // CountSupersededRoutes returns the number of VMs for which only the majority of a superseded generation vouches.
