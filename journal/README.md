@@ -438,6 +438,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A client stayed on a partitioned agent behind its gateway](packets/failover-behind-gateway.md)
 - [Gateways that stop or cannot forward, and the overlay's MTU](packets/gateway-availability.md)
 - [400 hosts with version 2](packets/gateway-congestion.md)
+- [What a gateway sends and receives in a wave](packets/gateway-datagrams.md)
 - [Address pools and home zones](packets/home-zones.md)
 - [A VM received its peer's old packet after a new one](packets/old-packets-between-vms.md)
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)

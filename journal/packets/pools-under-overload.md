@@ -23,6 +23,7 @@ That is inferred from the claims. The logs had no ready sets, which they have no
 | A fixed timeout of 10 s | Every crash would stall its pools for that long. |
 | No claims at all while most peers are silent | The last of three gateways must take over. |
 | Another gateway's contact resets the count of missed rounds | That contact is up to two rounds old, so every failover would be later. |
+| The agents' `liveness.Monitor` in place of the three rules for timeouts (commit "poolclaim: judge peers by a liveness monitor") | It passed every test but one, ten times each. It measures round trips and forgets an outage, so the flapping gateway caused 22 to 26 route changes instead of 4. A peer with heartbeats but no answers would never be silent. Both need the rules again, beside a second protocol, whose estimate would also delay the route heartbeats. |
 | The duration of a successful poll as the measure (tried) | A connection fails after 2 s without an acknowledgment, so the longest gaps were never measured. The flapping test kept its 20 route changes. |
 
 **Measured.** Route changes in 60 s on `simnet`, with eight gateways and eight pools. The old rules ran once, and the new ones 90 times. No rule was measured alone, and the 400 hosts were not run with them.

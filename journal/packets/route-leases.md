@@ -56,6 +56,10 @@ share their neighborhood, a gateway with a quarter of a zone's pools uses, by ar
 By the same arithmetic a gateway sends 420 instead of 800 heartbeats a second at 400 agents, and 700 instead of 2,000 at 1,000. **That is still linear in the fleet,** with a quarter of the slope.
 A test with 120 agents checks the two rates and the leases. The gateway's CPU time was not measured.
 
+**A later change bounds that rate.** From 500 agents on, the idle interval has a tick for every 100 of them, up to 20 s. A gateway then sends 200 to 250 idle heartbeats a second up to 4,000 agents, beside about 300 for
+its own routes. The price is the option rejected above, in a milder form: most unused leases lapse, and a route's first packet waits for a round trip to voters that were current at most 20 s ago. Agents keep nudging a gateway for 30 s,
+so a new route still appears at once. A test with 120 agents and a smaller divisor checks the rate and that round trip. No fleet of that size has run with it.
+
 The idle ticks depend on the agent's ID. In step, all leases would be older than 1.2 s for 40% of the time, and the gateway would stop claiming pools while the catalog is down.
 
 ## Tests
