@@ -46,23 +46,28 @@ func ListNeighbors(directory membership.Directory, host ids.HostID) []ids.HostID
 // on an arc that vm selects. Every agent is thus equally likely, every zone has its share, and a
 // change of the fleet moves the arc by few hosts.
 func findNeighborhood(members []membership.Member, vm ids.VMID) map[ids.HostID]bool {
-	zoneSizes, agentCount := map[string]int{}, 0
-	for _, member := range members {
-		if member.Role == membership.RoleAgent {
-			zoneSizes[member.Zone]++
+	type zoneRing struct{ size, rank int }
+	zones, memberZones, agentCount := map[string]*zoneRing{}, make([]*zoneRing, len(members)), 0
+	for index := range members {
+		if member := &members[index]; member.Role == membership.RoleAgent {
+			if memberZones[index] = zones[member.Zone]; memberZones[index] == nil {
+				memberZones[index] = &zoneRing{}
+				zones[member.Zone] = memberZones[index]
+			}
+			memberZones[index].size++
 			agentCount++
 		}
 	}
 	arcStart, arcLength := getRingPosition(vm), neighborhoodSize/float64(agentCount)
-	neighbors, zoneRanks := make(map[ids.HostID]bool, neighborhoodSize), map[string]int{}
-	for _, member := range members {
-		if member.Role != membership.RoleAgent {
+	neighbors := make(map[ids.HostID]bool, neighborhoodSize)
+	for index, zone := range memberZones {
+		if zone == nil {
 			continue
 		}
-		position := float64(zoneRanks[member.Zone]) / float64(zoneSizes[member.Zone])
-		zoneRanks[member.Zone]++
+		position := float64(zone.rank) / float64(zone.size)
+		zone.rank++
 		if _, offset := math.Modf(1 + position - arcStart); offset < arcLength {
-			neighbors[member.ID] = true
+			neighbors[members[index].ID] = true
 		}
 	}
 	return neighbors

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -111,58 +112,86 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 	if len(voters) == request.Count {
 		return voters
 	}
-	known := slices.Concat(required, request.Current)
-	getRequiredRank := func(member membership.Member) int {
-		if index := slices.Index(required, member.ID); index >= 0 {
-			return index
+	candidates := p.listVoterCandidates(request, required, voters)
+	for len(voters) < request.Count && len(candidates) > 0 {
+		best := slices.MinFunc(candidates, func(a, b voterCandidate) int {
+			return cmp.Or(
+				cmp.Compare(a.concessions, b.concessions),
+				preferTrue(staysMinority(a.zone), staysMinority(b.zone)),
+				cmp.Compare(a.requiredRank, b.requiredRank),
+				cmp.Compare(zoneCounts[a.zone], zoneCounts[b.zone]),
+				a.comparePreferences(b))
+		})
+		if best.concessions != 0 && len(voters) >= MinVoterCount {
+			break
 		}
-		return len(required)
+		voters = append(voters, best.host)
+		zoneCounts[best.zone]++
+		candidates = slices.DeleteFunc(candidates, func(candidate voterCandidate) bool { return candidate.host == best.host })
 	}
-	isCurrent := func(member membership.Member) bool { return slices.Contains(known, member.ID) }
-	isEligible := func(member membership.Member) bool {
-		return !slices.Contains(voters, member.ID) && !slices.Contains(request.Excluded, member.ID)
-	}
-	members := p.Members.ListMembers()
-	candidates := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
-		state := hoststate.FromGossip(member)
-		isAvailable := state.IsStayingAgent() || state.IsRunningAgent() && request.IsNew
-		return !isAvailable || !isEligible(member) || isCurrent(member)
-	})
-	for _, host := range known {
-		member, _ := p.Members.GetMember(host)
-		if member.ID = host; isEligible(member) {
-			candidates = append(candidates, member)
-		}
-	}
+	return voters
+}
+
+// voterCandidate holds the criteria of a host that do not depend on the other voters.
+type voterCandidate struct {
+	voterFitness
+	host         ids.HostID
+	zone         string
+	requiredRank int
+	hash         uint64
+
+	isSticky, isNeighbor, isOnDemand bool
+}
+
+// comparePreferences applies the criteria that rank below the spread over zones.
+func (a voterCandidate) comparePreferences(b voterCandidate) int {
+	return cmp.Or(preferTrue(a.isSticky, b.isSticky), preferTrue(!a.isAvoided, !b.isAvoided), preferTrue(a.isNeighbor, b.isNeighbor),
+		preferTrue(a.isOnDemand, b.isOnDemand), cmp.Compare(a.hash, b.hash))
+}
+
+// listVoterCandidates returns the required and current hosts, and of the others only the best request.Count of each zone.
+// Every pass of a reconciler calls it, so it visits each member once and copies none.
+func (p *Placer) listVoterCandidates(request VoterRequest, required, chosen []ids.HostID) (candidates []voterCandidate) {
+	members, known := p.Members.ListMembers(), slices.Concat(required, request.Current)
 	var neighbors map[ids.HostID]bool
 	if !request.IsShard {
 		neighbors = findNeighborhood(members, ids.VMID(request.Key))
 	}
-	fitness := make(map[ids.HostID]voterFitness, len(candidates))
-	for _, member := range candidates {
-		fitness[member.ID] = judgeVoter(member, isCurrent(member))
+	isEligible := func(host ids.HostID) bool {
+		return !slices.Contains(chosen, host) && !slices.Contains(request.Excluded, host)
 	}
-	for len(voters) < request.Count && len(candidates) > 0 {
-		best := slices.MinFunc(candidates, func(a, b membership.Member) int {
-			return cmp.Or(
-				cmp.Compare(fitness[a.ID].concessions, fitness[b.ID].concessions),
-				preferTrue(staysMinority(a.Zone), staysMinority(b.Zone)),
-				cmp.Compare(getRequiredRank(a), getRequiredRank(b)),
-				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
-				preferTrue(request.Sticky && isCurrent(a), request.Sticky && isCurrent(b)),
-				preferTrue(!fitness[a.ID].isAvoided, !fitness[b.ID].isAvoided),
-				preferTrue(neighbors[a.ID], neighbors[b.ID]),
-				preferTrue(a.OnDemand, b.OnDemand),
-				cmp.Compare(hashPair(request.Key, a.ID), hashPair(request.Key, b.ID)))
-		})
-		if fitness[best.ID].concessions != 0 && len(voters) >= MinVoterCount {
-			break
+	describeMember := func(member *membership.Member, state hoststate.State, isCurrent bool) voterCandidate {
+		rank := slices.Index(required, member.ID)
+		if rank < 0 {
+			rank = len(required)
 		}
-		voters = append(voters, best.ID)
-		zoneCounts[best.Zone]++
-		candidates = slices.DeleteFunc(candidates, func(member membership.Member) bool { return member.ID == best.ID })
+		return voterCandidate{
+			voterFitness: judgeVoter(member, state, isCurrent), host: member.ID, zone: member.Zone, requiredRank: rank,
+			hash: hashPair(request.Key, member.ID), isSticky: request.Sticky && isCurrent, isNeighbor: neighbors[member.ID], isOnDemand: member.OnDemand,
+		}
 	}
-	return voters
+	bestByZone := map[string][]voterCandidate{}
+	for index := range members {
+		member := &members[index]
+		state := hoststate.FromGossip(*member)
+		if isAvailable := state.IsStayingAgent() || state.IsRunningAgent() && request.IsNew; !isAvailable || !isEligible(member.ID) || slices.Contains(known, member.ID) {
+			continue
+		}
+		best, candidate := bestByZone[member.Zone], describeMember(member, state, false)
+		position, _ := slices.BinarySearchFunc(best, candidate, func(a, b voterCandidate) int {
+			return cmp.Or(cmp.Compare(a.concessions, b.concessions), a.comparePreferences(b))
+		})
+		if position < request.Count {
+			bestByZone[member.Zone] = slices.Insert(best[:min(len(best), request.Count-1)], position, candidate)
+		}
+	}
+	for _, host := range known {
+		member, _ := p.Members.GetMember(host)
+		if member.ID = host; isEligible(host) {
+			candidates = append(candidates, describeMember(&member, hoststate.FromGossip(member), true))
+		}
+	}
+	return append(candidates, slices.Concat(slices.Collect(maps.Values(bestByZone))...)...)
 }
 
 // voterConcessions is the set of objections to a voter that a group accepts only to reach MinVoterCount. A lower value is better.
@@ -183,8 +212,7 @@ type voterFitness struct {
 	isAvoided   bool
 }
 
-func judgeVoter(member membership.Member, isCurrent bool) voterFitness {
-	state := hoststate.FromGossip(member)
+func judgeVoter(member *membership.Member, state hoststate.State, isCurrent bool) voterFitness {
 	fitness := voterFitness{isAvoided: state.IsAvoided()}
 	if state.CanVote() || isCurrent && !state.IsUnfitVoter() {
 		return fitness
