@@ -122,9 +122,10 @@ func (c *Client) FollowSettings() (stop func()) {
 		})
 	}
 	worker.Go(func() {
-		for ctx.Err() == nil {
+		backoff := retry.Backoff{Min: settingsRetryDelay, Max: 2 * settingsRetryDelay}
+		for attemptCount := 1; ctx.Err() == nil; attemptCount++ {
 			if c.refreshSettings(ctx) != nil && c.settings.getValues() == nil {
-				_ = workqueue.Sleep(ctx, settingsRetryDelay)
+				_ = workqueue.Sleep(ctx, backoff.DrawDelay(attemptCount))
 			} else if workqueue.Sleep(ctx, minSettingsRefreshInterval) == nil {
 				refreshRequested.Wait(ctx, settingsRefreshInterval-minSettingsRefreshInterval)
 			}

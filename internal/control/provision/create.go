@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
@@ -23,6 +24,9 @@ import (
 
 // ErrExists means that the name belongs to a VM with another spec.
 var ErrExists = wire.NewError("vm_exists", "a VM with this name and another spec exists")
+
+// creationBackoff follows a failed attempt, and the sight of another creation or a deletion in progress.
+var creationBackoff = retry.Backoff{Min: 50 * time.Millisecond, Max: 200 * time.Millisecond}
 
 // errRetry marks an attempt that failed for a reason that another attempt may not meet.
 var errRetry = errors.New("the creation did not complete")
@@ -90,7 +94,7 @@ func (p *Provisioner) CreateVM(ctx context.Context, request Request) (entry cata
 	var refusal error
 	vm := ids.New[ids.VMID]()
 	p.Placer.OpenConnections(vm)
-	for ; ; vm = ids.New[ids.VMID]() {
+	for failureCount := 0; ; vm = ids.New[ids.VMID]() {
 		entry, err = p.Catalog.GetEntry(ctx, name)
 		switch {
 		case errors.Is(err, catalog.ErrNotFound) && refusal != nil:
@@ -113,7 +117,7 @@ func (p *Provisioner) CreateVM(ctx context.Context, request Request) (entry cata
 		default:
 			return entry, false, fmt.Errorf("VM %s: %w", name, ErrExists)
 		}
-		if workqueue.Sleep(ctx, creationPollInterval) != nil {
+		if failureCount++; workqueue.Sleep(ctx, creationBackoff.DrawDelay(failureCount)) != nil {
 			return catalog.Entry{}, false, err
 		}
 	}

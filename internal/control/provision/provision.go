@@ -38,7 +38,6 @@ const (
 	destroyTimeout = 2 * time.Second
 	// purgeTimeout is how long a removal without consensus waits for each host.
 	purgeTimeout         = 400 * time.Millisecond
-	creationPollInterval = 50 * time.Millisecond
 	deletionPollInterval = 20 * time.Millisecond
 )
 
