@@ -198,9 +198,9 @@ type EvacServiceClient interface {
 	// Reads the VM's groups, so the answer is current. While one has no leader, it returns the
 	// catalog's copy instead, with that in state and state_reason.
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
-	// Reads the catalog, which can lag behind the VM groups by about a second.
 	// Asks the hosts of the running guests, and returns after the interval.
 	ListVMActivity(context.Context, *v1.ListVMActivityRequest) (*v1.ListVMActivityResponse, error)
+	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
 	// Replaces the spec, except for its image and driver. The disk can only grow, and its space is allocated
 	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
@@ -1329,9 +1329,9 @@ type EvacServiceHandler interface {
 	// Reads the VM's groups, so the answer is current. While one has no leader, it returns the
 	// catalog's copy instead, with that in state and state_reason.
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
-	// Reads the catalog, which can lag behind the VM groups by about a second.
 	// Asks the hosts of the running guests, and returns after the interval.
 	ListVMActivity(context.Context, *v1.ListVMActivityRequest) (*v1.ListVMActivityResponse, error)
+	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
 	// Replaces the spec, except for its image and driver. The disk can only grow, and its space is allocated
 	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
