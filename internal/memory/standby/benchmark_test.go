@@ -107,7 +107,7 @@ func measureRefresh(b *testing.B, options Options) {
 		b.StartTimer()
 		cpuTime -= runtimetune.GetProcessorTime()
 		u.setGrant(refreshGrant{maxScore: math.MaxUint8, wireBytes: benchmarkSizeBytes, probePageCount: maxProbePageCount})
-		requireSuccess(b, u.useGrant(c.ctx))
+		requireSuccess(b, u.useGrant(c.ctx, u.takeGrant()))
 		cpuTime += runtimetune.GetProcessorTime()
 		if staleCount := u.stale.GetCount(); staleCount > 0 {
 			b.Fatalf("%d pages are stale after a sweep", staleCount)

@@ -206,6 +206,12 @@ func (r *replica) setGrant(grant refreshGrant) {
 	workqueue.Notify(r.granted)
 }
 
+func (r *replica) peekGrant() refreshGrant {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.grant
+}
+
 func (r *replica) takeGrant() refreshGrant {
 	r.mu.Lock()
 	defer r.mu.Unlock()

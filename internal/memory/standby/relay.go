@@ -34,6 +34,9 @@ const (
 	// packsPerBudget is the number of packs whose requests cost as much as Options.CrossZoneBytesPerDay. Less than
 	// that part of the budget, 264 KiB by default, is cheaper to send directly.
 	packsPerBudget = 676_000
+	// A filled replica defers its uploads for up to maxDeferral, until they are deferredPackFactor times the smallest pack.
+	maxDeferral        = time.Minute
+	deferredPackFactor = 32
 	// After a failure of the store, pages travel directly for relayPause. The store detects its own
 	// stalls: a timeout here would also end the transfers that wait for the link.
 	relayPause = time.Minute
@@ -85,6 +88,31 @@ func newFillLimiter(config Config) *rate.Limiter {
 
 func (u *uploader) canRelay() bool {
 	return !u.isInZone && time.Now().After(u.pack.resumeTime) && u.manager.getObjectStore() != nil
+}
+
+// deferral holds the grants that an uploader has saved for a larger pack, since a store bills each request.
+type deferral struct {
+	savedBytes float64
+	uploadTime time.Time
+}
+
+// adjustGrant saves the bytes of grant if isDeferred, and otherwise adds the saved ones. It defers no probe.
+func (d *deferral) adjustGrant(grant refreshGrant, isDeferred bool) refreshGrant {
+	if isDeferred {
+		d.savedBytes, grant.wireBytes = d.savedBytes+grant.wireBytes, 0
+	} else {
+		grant.wireBytes += d.savedBytes
+		*d = deferral{uploadTime: time.Now()}
+	}
+	return grant
+}
+
+func (u *uploader) shouldDeferUploads() bool {
+	if !u.canRelay() || !u.hasBeenFilled() || time.Since(u.deferral.uploadTime) >= maxDeferral {
+		return false
+	}
+	dueBytes := int64(u.deferral.savedBytes+u.peekGrant().wireBytes) + u.countColdUnsentBytes()
+	return dueBytes < min(deferredPackFactor*u.manager.getMinPackBytes(), maxPackBytes)
 }
 
 // canFill reports whether the next block of a fill is free or within the budget.

@@ -62,3 +62,31 @@ func TestDirectFillsToOtherZonesStayWithinTheirBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayedRefreshSendsFewPacksAndKeepsUp(t *testing.T) {
+	const minuteCount, pagesPerSecond = 5, 2
+	bucket := objectstoretest.NewBucket()
+	shape := clusterShape{hostCount: 3, linkRate: testLinkRate, getObjectStore: func(host *testHost) *objectstore.Store { return bucket.OpenStore(host.link) }}
+	// The smallest pack has 32 KiB, which is less than the guest writes in one maintenanceInterval.
+	runShapedCluster(t, shape, Options{RefreshBudget: DefaultRefreshBudget, CrossZoneBytesPerDay: packsPerBudget * 32 << 10}, func(t *testing.T, c *testCluster) {
+		guest := c.bootGuest(1)
+		guest.pauseGuest()
+		guest.waitUntilFilled()
+		countPuts := func() int64 { return guest.host.getObjectStore().GetStatistics().RequestCounts[objectstore.OperationPut] }
+		initialCount, initialDirectBytes := countPuts(), guest.host.GetCrossZoneBytes()
+		for page := range minuteCount * 60 * pagesPerSecond {
+			requireSuccess(t, guest.writePage(page))
+			time.Sleep(time.Second / pagesPerSecond)
+		}
+		time.Sleep(2 * maxDeferral)
+		if count := countPuts() - initialCount; count < minuteCount-1 || count > 2*(minuteCount+2) {
+			t.Errorf("the refresh has stored %d packs in %d minutes, expected one or two per minute", count, minuteCount)
+		}
+		if directBytes := guest.host.GetCrossZoneBytes() - initialDirectBytes; directBytes > testSizeBytes/5 {
+			t.Errorf("%d bytes have crossed zones directly, expected at most %d", directBytes, testSizeBytes/5)
+		}
+		if status := guest.copy.GetStatus(); status.CurrentBytes < testSizeBytes*9/10 {
+			t.Errorf("the status is %+v, expected a current copy of %d bytes", status, testSizeBytes)
+		}
+	})
+}

@@ -117,15 +117,19 @@ func (r *replica) hasBeenFilled() bool {
 	return r.isFilled
 }
 
+func (r *replica) countColdUnsentBytes() (byteCount int64) {
+	for first := uint32(0); first < r.unsent.GetWordCount(); first += segmentBlocks {
+		r.visitPages(r.unsent, first, maxColdScore, func(uint32, int, uint8) { byteCount += memory.PageSize })
+	}
+	return byteCount
+}
+
 // detectFill reports whether the replica has become filled.
 func (r *replica) detectFill() bool {
 	if r.hasBeenFilled() {
 		return false
 	}
-	var unsentBytes int64
-	for first := uint32(0); first < r.unsent.GetWordCount(); first += segmentBlocks {
-		r.visitPages(r.unsent, first, maxColdScore, func(uint32, int, uint8) { unsentBytes += memory.PageSize })
-	}
+	unsentBytes := r.countColdUnsentBytes()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.isFilled = unsentBytes <= r.guest.Region.GetProfile().NonZeroBytes/unfilledDivisor

@@ -43,6 +43,7 @@ type uploader struct {
 	wireBytes, debtBytes  float64
 	contents, patchBuffer []byte
 	pack                  pack
+	deferral              deferral
 }
 
 // claimedPages have been moved from origin to the current pages.
@@ -65,12 +66,15 @@ func (c *Copy) startUploader(r *replica) {
 func (u *uploader) runUploads(ctx context.Context) {
 	defer u.resetStream()
 	for {
-		err := u.fillPages(ctx)
-		if err == nil {
-			err = u.confirmPages(ctx)
+		var err error
+		isDeferred := u.shouldDeferUploads()
+		if !isDeferred {
+			if err = u.fillPages(ctx); err == nil {
+				err = u.confirmPages(ctx)
+			}
 		}
 		if err == nil {
-			err = u.useGrant(ctx)
+			err = u.useGrant(ctx, u.deferral.adjustGrant(u.takeGrant(), isDeferred))
 		}
 		if err != nil && ctx.Err() == nil {
 			u.manager.config.Logger.Debug("standby upload failed", "vm", u.guest.Name, "holder", u.location.Holder, "error", err)
@@ -139,8 +143,7 @@ func (u *uploader) fillPages(ctx context.Context) error {
 }
 
 // useGrant probes, and then continues the sweep over the stale pages, which wraps around at most once.
-func (u *uploader) useGrant(ctx context.Context) error {
-	grant := u.takeGrant()
+func (u *uploader) useGrant(ctx context.Context, grant refreshGrant) error {
 	if u.isPaused() {
 		return nil
 	}
