@@ -27,4 +27,5 @@ duration: 30m
 events:
   - {at: 8m, action: empty_spot, for: 5m}
   - {at: 20m, action: crash_controller, for: 2m}
-expect: {min_live_fraction: 1.0, max_refused_placements: 0}
+# The VMs and the headroom need five hosts, and each of those is replaced at least three times.
+expect: {min_live_fraction: 1.0, max_refused_placements: 0, min_prompt_launches: 15, min_on_demand_launches: 1, max_final_hosts: 5}

@@ -72,6 +72,8 @@ func hasRole(selector scenario.Selector, status *evacv1.GetHostResponse) bool {
 		return len(status.GetDetail().GetDiskReplicas()) > 0
 	case scenario.RoleStandbyHolder:
 		return len(status.GetDetail().GetStandbyCopies()) > 0
+	case scenario.RoleSpotHost:
+		return status.GetHost().GetLifecycle() == "spot"
 	default:
 		return true
 	}

@@ -46,6 +46,7 @@ func (c *checker) checkExpectations() {
 	c.checkMinimum("min_refused_placements", refusedCount, convertLimit(expect.MinRefusedPlacements, 1))
 	c.checkMaximumCount("max_refused_placements", c.listRefusedVMs(), expect.MaxRefusedPlacements)
 	c.checkPartialFaultExpectations(expect)
+	c.checkHostPoolExpectations(expect)
 }
 
 func convertLimit[Number int | time.Duration](limit *Number, unit Number) *float64 {

@@ -16,8 +16,40 @@ type HostPoolResult struct {
 	MaxRunningCount       int `json:"max_running_count"`
 	FinalCount            int `json:"final_count"`
 	NoticeCount           int `json:"notice_count"`
-	// PromptNoticeCount counts the notices that a launch request has followed within a second. A notice during a surplus needs none.
+	// PromptNoticeCount counts the notices after which an instance was requested within maxLaunchDelay, each instance for one
+	// notice. A notice during a surplus needs none.
 	PromptNoticeCount int `json:"prompt_notice_count"`
+	// MaxPromptDelayMS is the longest of those delays.
+	MaxPromptDelayMS float64 `json:"max_prompt_delay_ms"`
+}
+
+const maxLaunchDelay = time.Second
+
+// matchLaunches gives each notice the earliest requested instance that no earlier notice has.
+func (r *HostPoolResult) matchLaunches(noticeTimes []history.Time, launches []history.PoolLaunch) {
+	var requestTimes []history.Time
+	for _, launch := range launches {
+		requestTimes = append(requestTimes, slices.Repeat([]history.Time{launch.Time}, launch.RequestedCount)...)
+	}
+	slices.Sort(requestTimes)
+	for _, noticeTime := range slices.Sorted(slices.Values(noticeTimes)) {
+		index, _ := slices.BinarySearch(requestTimes, noticeTime)
+		if requestTimes = requestTimes[index:]; len(requestTimes) > 0 && requestTimes[0].Sub(noticeTime) <= maxLaunchDelay {
+			r.PromptNoticeCount++
+			r.MaxPromptDelayMS = max(r.MaxPromptDelayMS, requestTimes[0].Sub(noticeTime).Seconds()*1000)
+			requestTimes = requestTimes[1:]
+		}
+	}
+}
+
+func (c *checker) checkHostPoolExpectations(expect history.Expectations) {
+	var promptCount, onDemandCount, finalCount *float64
+	if pool := c.result.HostPool; pool != nil {
+		promptCount, onDemandCount, finalCount = new(float64(pool.PromptNoticeCount)), new(float64(pool.OnDemandLaunchedCount)), new(float64(pool.FinalCount))
+	}
+	c.checkMinimum("min_prompt_launches", promptCount, convertLimit(expect.MinPromptLaunches, 1))
+	c.checkMinimum("min_on_demand_launches", onDemandCount, convertLimit(expect.MinOnDemandLaunches, 1))
+	c.checkMaximum("max_final_hosts", "", finalCount, convertLimit(expect.MaxFinalHosts, 1))
 }
 
 func (c *checker) checkHostPool() {
@@ -43,13 +75,11 @@ func (c *checker) checkHostPool() {
 			result.OnDemandLaunchedCount += launch.LaunchedCount
 		}
 	}
+	var noticeTimes []history.Time
 	for _, r := range c.revocations {
-		if slices.ContainsFunc(h.PoolLaunches, func(launch history.PoolLaunch) bool {
-			return interval{r.notice, r.notice.Add(time.Second)}.contains(launch.Time)
-		}) {
-			result.PromptNoticeCount++
-		}
+		noticeTimes = append(noticeTimes, r.notice)
 	}
+	result.matchLaunches(noticeTimes, h.PoolLaunches)
 	for _, end := range h.PoolTerminations {
 		if end.Failure != "" {
 			c.addViolation(PromiseEvidence, "host %s could not be inspected before its termination at %s: %s", end.Host, c.formatTime(end.Time), end.Failure)

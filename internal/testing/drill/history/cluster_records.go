@@ -35,6 +35,9 @@ type Expectations struct {
 	MaxDetectionTime      *time.Duration     `json:"max_detection_time,omitempty"`
 	MaxOutageTime         *time.Duration     `json:"max_outage_time,omitempty"`
 	MaxAvoidableRestarts  *int               `json:"max_avoidable_restarts,omitempty"`
+	MinPromptLaunches     *int               `json:"min_prompt_launches,omitempty"`
+	MinOnDemandLaunches   *int               `json:"min_on_demand_launches,omitempty"`
+	MaxFinalHosts         *int               `json:"max_final_hosts,omitempty"`
 }
 
 // Names of phases.

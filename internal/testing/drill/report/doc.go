@@ -19,6 +19,8 @@
 //   - avoidable_restarts (max_avoidable_restarts) counts the restarts for a partial fault other than crash_loop,
 //     freeze_guest and kill_agent.
 //   - refused_placements (min_refused_placements, max_refused_placements) counts refused creates, initial VMs included.
+//   - host_pool counts the notices for which an instance was requested within 1 s (min_prompt_launches), the on-demand
+//     instances (min_on_demand_launches), and the instances at the end (max_final_hosts).
 //   - billed has the bytes between zones by class and the requests to the object store: per host and second while quiet,
 //     and in addition per revocation. It is not multiplied by the scale.
 //   - bytes has the traffic by purpose, checked against interface counters. Its standby_link_fraction and

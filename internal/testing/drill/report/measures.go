@@ -80,12 +80,13 @@ func listPoolMeasures(pool *checker.HostPoolResult) []measure {
 	return []measure{
 		{"Launched hosts", fmt.Sprint(pool.SpotLaunchedCount + pool.OnDemandLaunchedCount), fmt.Sprintf("%d on demand; %d failed launches, %d terminations; at most %d ran, and %d at the end",
 			pool.OnDemandLaunchedCount, pool.FailedLaunchCount, pool.TerminationCount, pool.MaxRunningCount, pool.FinalCount)},
-		{"Launches within 1 s", fmt.Sprint(pool.PromptNoticeCount), fmt.Sprintf("of %d notices; one during a surplus needs none", pool.NoticeCount)},
+		{"Launches within 1 s", fmt.Sprint(pool.PromptNoticeCount), fmt.Sprintf("of %d notices, the slowest after %.0f ms; one during a surplus needs none", pool.NoticeCount, pool.MaxPromptDelayMS)},
 	}
 }
 
 // measureNames holds the measure that each key of a scenario's expect section limits.
 var measureNames = map[string]string{
+	"min_prompt_launches": "Launches within 1 s", "min_on_demand_launches": "Launched hosts", "max_final_hosts": "Launched hosts",
 	"min_live_fraction": "Live fraction", "min_memory_kept_fraction": "Memory kept fraction", "max_evacuation_time": "Evacuation time", "max_evacuation_ratio": "Evacuation ratio",
 	"max_release_time": "Release time", "max_pause_p99": "Pause p99", "max_latency_p99": "Request latency p99", "max_restart_time": "Restart time",
 	"min_refused_placements": "Refused placements", "max_refused_placements": "Refused placements",

@@ -303,7 +303,7 @@ func (p *parser) parseSelector(mapping yamlfile.Value) Selector {
 		"event": func(v yamlfile.Value) { selector.Event = p.ParseText(v) },
 		"role": func(v yamlfile.Value) {
 			selector.Role = yamlfile.ParseChoice(&p.Parser, v, RoleAny, RoleVMOwner, RoleMigrationSource, RoleMigrationTarget,
-				RoleRaftLeader, RoleDiskReplica, RoleStandbyHolder, RoleGateway, RoleObjectStore)
+				RoleRaftLeader, RoleDiskReplica, RoleStandbyHolder, RoleSpotHost, RoleGateway, RoleObjectStore)
 		},
 	})
 	return selector
@@ -334,6 +334,9 @@ func (p *parser) parseExpectations(mapping yamlfile.Value, s *Scenario) {
 		"max_detection_time":     setDuration(&expect.MaxDetectionTime),
 		"max_outage_time":        setDuration(&expect.MaxOutageTime),
 		"max_avoidable_restarts": setCount(&expect.MaxAvoidableRestarts),
+		"min_prompt_launches":    setCount(&expect.MinPromptLaunches),
+		"min_on_demand_launches": setCount(&expect.MinOnDemandLaunches),
+		"max_final_hosts":        setCount(&expect.MaxFinalHosts),
 		"min_live_fraction_of": func(v yamlfile.Value) {
 			expect.MinLiveFractionOf = map[string]float64{}
 			groups := yamlfile.Setters{}

@@ -138,6 +138,7 @@ const (
 	RoleRaftLeader      Role = "raft_leader"
 	RoleDiskReplica     Role = "disk_replica"
 	RoleStandbyHolder   Role = "standby_holder"
+	RoleSpotHost        Role = "spot_host"
 	RoleGateway         Role = "gateway"
 	RoleObjectStore     Role = "object_store"
 )
@@ -225,6 +226,9 @@ type Expectations struct {
 	MaxDetectionTime      *time.Duration
 	MaxOutageTime         *time.Duration
 	MaxAvoidableRestarts  *int
+	MinPromptLaunches     *int
+	MinOnDemandLaunches   *int
+	MaxFinalHosts         *int
 }
 
 func newDefaultScenario(file string) *Scenario {

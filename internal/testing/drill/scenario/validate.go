@@ -96,7 +96,7 @@ func (p *parser) validateSelector(known *inventory, event Event, selector Select
 		}
 	}
 	if selector.VM != "" {
-		if selector.Role == RoleAny || selector.Role.IsStableNode() {
+		if selector.Role == RoleAny || selector.Role == RoleSpotHost || selector.Role.IsStableNode() {
 			p.RecordError(event.Line, "vm %q needs a role that relates hosts to a VM, such as vm_owner; the role is %s", selector.VM, selector.Role)
 		}
 		separator := strings.LastIndexByte(selector.VM, '-')
