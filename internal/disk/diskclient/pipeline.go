@@ -188,6 +188,7 @@ func (p *pipeline) commitOldestRound() {
 	}
 	r.cancel()
 	r.payload.Release()
+	r.compressedPayload.Release()
 	d.setWaiting(len(p.rounds) > 0)
 }
 
@@ -238,7 +239,8 @@ func (p *pipeline) sendRequests(r *round) {
 			continue
 		}
 		state.isInFlight = true
-		diskprotocol.AppendMethod.StartCall(r.ctx, p.device.client.node.Transport, member.Host, r.payload, func(response []byte, err error) {
+		method, request := r.selectRequest(p.device.client.node.IsInOtherZone(member.Host))
+		method.StartCall(r.ctx, p.device.client.node.Transport, member.Host, request, func(response []byte, err error) {
 			if err == nil {
 				err = diskprotocol.ValidateAppendResponse(response, member.Incarnation)
 			}

@@ -6,6 +6,8 @@ import (
 
 	"evac/internal/base/bufferpool"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskprotocol"
+	"evac/internal/network/transport"
 )
 
 // round delivers one entry or probe to all members. Its times are counted in ticks, so that a freeze of the local process
@@ -17,7 +19,10 @@ type round struct {
 	// stamp is zero for a probe.
 	stamp   diskrecord.Stamp
 	payload *bufferpool.Buffer
-	writes  []queuedWrite
+	// compressedPayload is nil until isCompressionTried, and stays so if payload is incompressible.
+	compressedPayload  *bufferpool.Buffer
+	isCompressionTried bool
+	writes             []queuedWrite
 	// weight is the sum of those of writes, and changeCount the number of blocks that they write or discard.
 	weight      int
 	changeCount int64
@@ -29,6 +34,17 @@ type round struct {
 	// waits is that of lagObservation.
 	waits      [diskrecord.MinCopyCount]time.Duration
 	deliveries map[diskrecord.Member]*delivery
+}
+
+// selectRequest compresses the payload at most once, and only for a member in another zone.
+func (r *round) selectRequest(isInOtherZone bool) (transport.RawMethod, *bufferpool.Buffer) {
+	if isInOtherZone && !r.isCompressionTried {
+		r.compressedPayload, r.isCompressionTried = diskprotocol.CompressAppends(r.payload.Bytes), true
+	}
+	if isInOtherZone && r.compressedPayload != nil {
+		return diskprotocol.CompressedAppendMethod, r.compressedPayload
+	}
+	return diskprotocol.AppendMethod, r.payload
 }
 
 // delivery is the state of a round with respect to one member.

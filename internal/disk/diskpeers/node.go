@@ -41,6 +41,13 @@ type Node struct {
 // IsCongested reports whether most round trips are long. Work that no loss or notice requires then waits.
 func (n Node) IsCongested() bool { return n.Transport.GetCongestion().IsDelayed() }
 
+// IsInOtherZone reports whether traffic to host crosses zones.
+func (n Node) IsInOtherZone(host ids.HostID) bool {
+	local, _ := n.Hosts.Members.GetMember(n.Transport.GetHost())
+	peer, _ := n.Hosts.Members.GetMember(host)
+	return peer.Zone != local.Zone
+}
+
 // AddCommonDelay extends the timeout or the interval of a request by the time that it takes in a congested network.
 func (n Node) AddCommonDelay(duration time.Duration) time.Duration {
 	return max(duration+roundTripsPerRequest*n.Hosts.Liveness.GetCommonDelay(), duration) // The sum overflows for an unlimited duration.

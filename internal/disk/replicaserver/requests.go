@@ -35,6 +35,7 @@ type requestHandler struct {
 func (h *requestHandler) registerHandlers() {
 	t := h.replicas.config.Node.Transport
 	diskprotocol.AppendMethod.Handle(t, h.handleAppend)
+	diskprotocol.CompressedAppendMethod.Handle(t, h.handleCompressedAppend)
 	diskprotocol.StatusMethod.Handle(t, h.handleStatus)
 	diskprotocol.InventoryMethod.Handle(t, h.handleInventory)
 	diskprotocol.EntryMethod.Handle(t, h.handleEntry)
@@ -44,6 +45,15 @@ func (h *requestHandler) registerHandlers() {
 	diskprotocol.DeleteMethod.Handle(t, h.replicas.handleDelete)
 	diskprotocol.SurveyMethod.Handle(t, h.replicas.handleSurvey)
 	diskprotocol.DeleteForkMethod.Handle(t, h.replicas.handleDeleteFork)
+}
+
+func (h *requestHandler) handleCompressedAppend(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
+	request, err := diskprotocol.DecompressAppends(payload)
+	if err != nil {
+		return nil, err
+	}
+	defer request.Release()
+	return h.handleAppend(ctx, from, request.Bytes)
 }
 
 func (h *requestHandler) handleAppend(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
