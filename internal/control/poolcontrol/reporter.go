@@ -150,6 +150,9 @@ func (r *Reporter) handleReport(ctx context.Context, _ ids.HostID, known *summar
 		Used:         planner.Resources{MemoryBytes: load.Memory.UsedBytes, DiskBytes: load.DiskUsedBytes},
 		ReserveBytes: load.Memory.ReserveBytes, UnplacedBytes: load.UnplacedBytes, Refused: r.listRefusals(),
 	}
+	if cpu := load.Memory.CPU; cpu.Host != nil {
+		report.Platform, report.GuestCPUCount = cpu.Host.Platform, cpu.UsedCount
+	}
 	if report.Condition == planner.Draining || report.Condition == planner.Overdue {
 		report.IsReleased = hostcontrol.ValidateEmpty(r.host.GetStatus(hostcontrol.StatusRequest{})) == nil
 	}

@@ -12,6 +12,7 @@ func (f *finder) checkHostPools() {
 	for pool, status := range f.HostPools.Statuses {
 		for kind, cause := range map[Kind]string{
 			KindHostPoolProviderFailing: status.ProviderFailure, KindHostPoolJoinsFailing: status.JoinFailure, KindHostPoolShort: status.Shortage,
+			KindHostPoolMixedPlatforms: status.PlatformMismatch,
 		} {
 			if cause != "" {
 				f.addProblem(kind, SubjectHostPool, pool, "%s", cause)

@@ -57,6 +57,7 @@ const (
 	KindHostPoolUncontrolled    Kind = "host_pool_uncontrolled"
 	KindHostPoolProviderFailing Kind = "host_pool_provider_failing"
 	KindHostPoolJoinsFailing    Kind = "host_pool_joins_failing"
+	KindHostPoolMixedPlatforms  Kind = "host_pool_mixed_platforms"
 	KindHostPoolShort           Kind = "host_pool_short"
 	KindHostPoolInstanceSilent  Kind = "host_pool_instance_silent"
 )
@@ -133,6 +134,7 @@ var Definitions = []Definition{
 	{convertKind(health.KindHostSlow), SeverityWarning, "check the host's CPU time, packet loss and storage latency, or replace the host"},
 	{KindHostPoolUncontrolled, SeverityWarning, "start an on-demand agent with --pool-provider; until then no host is replaced"},
 	{KindHostPoolProviderFailing, SeverityWarning, "check the pool's options, and the controller's credentials and access to the provider"},
+	{KindHostPoolMixedPlatforms, SeverityWarning, "list only instance types with one CPU vendor and frequency, and use one image"},
 	{KindHostPoolJoinsFailing, SeverityWarning, "read the agent's log on a new instance, and check its image and its route to the controllers"},
 	{KindHostPoolShort, SeverityWarning, "raise the limit or the quota, or add instance types; evac host-pool show lists the launches"},
 	{KindHostPoolInstanceSilent, SeverityWarning, "restart the agent, or, if no disk is lost, run evac host-pool terminate INSTANCE --force"},

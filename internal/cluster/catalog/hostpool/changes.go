@@ -19,6 +19,8 @@ const (
 	ConsistencyDelay = 5 * time.Minute
 	// terminatedRetention keeps an outdated listing from bringing an instance back.
 	terminatedRetention = 2 * ConsistencyDelay
+	// incompatibleRetention applies instead after a drain for ReasonPlatform. The planner avoids the instance's type for that long.
+	incompatibleRetention = 24 * time.Hour
 	// maxEndedLaunchCount bounds the history of each pool.
 	maxEndedLaunchCount = 128
 )
@@ -311,7 +313,11 @@ func (m *Machine) applyTransition(transition Transition) error {
 // PruneHistory bounds the records. It keeps what the limits count.
 func (m *Machine) PruneHistory() {
 	maps.DeleteFunc(m.Instances, func(_ string, instance Instance) bool {
-		return instance.State == StateTerminated && m.Now.Sub(instance.StateTime) > terminatedRetention
+		retention := terminatedRetention
+		if instance.DrainReason == ReasonPlatform {
+			retention = incompatibleRetention
+		}
+		return instance.State == StateTerminated && m.Now.Sub(instance.StateTime) > retention
 	})
 	for pool := range m.Ledgers {
 		ended := slices.DeleteFunc(m.ListLaunches(pool), Launch.IsPending)

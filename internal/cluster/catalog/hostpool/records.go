@@ -49,6 +49,7 @@ const (
 	ReasonDeficit        Reason = "deficit"
 	ReasonRecommendation Reason = "recommendation"
 	ReasonReturnToSpot   Reason = "return_to_spot"
+	ReasonPlatform       Reason = "platform"
 	ReasonEmptyZone      Reason = "empty_zone"
 	ReasonUnhealthy      Reason = "unhealthy"
 	ReasonSurplus        Reason = "surplus"

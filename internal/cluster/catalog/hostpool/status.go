@@ -17,6 +17,8 @@ type Status struct {
 	SilentInstances []string `cbor:"7,keyasint,omitempty"`
 	// ProviderFailure is the error of a call that has been failing for some time.
 	ProviderFailure string `cbor:"8,keyasint,omitempty"`
+	// PlatformMismatch is set while the pool has hosts to which its running guests cannot move.
+	PlatformMismatch string `cbor:"9,keyasint,omitempty"`
 }
 
 // Overview describes all pools.

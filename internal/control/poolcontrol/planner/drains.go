@@ -50,11 +50,11 @@ func (p *pool) canSpare(instance hostpool.Instance) bool {
 	return hasRoom && (p.spec.IsDeleting || len(p.staying) > p.spec.Limits.MinHosts)
 }
 
-// compareDrainOrder puts recommended hosts first, then on-demand ones, those of the fullest zone, and the emptiest.
+// compareDrainOrder puts recommended and incompatible hosts first, then on-demand ones, those of the fullest zone, and the emptiest.
 func (p *pool) compareDrainOrder(a, b hostpool.Instance) int {
 	getRank := func(instance hostpool.Instance) int {
 		switch {
-		case p.getReplacementReason(instance) == hostpool.ReasonRecommendation:
+		case slices.Contains([]hostpool.Reason{hostpool.ReasonRecommendation, hostpool.ReasonPlatform}, p.getReplacementReason(instance)):
 			return 0
 		case p.getReplacementReason(instance) == hostpool.ReasonReturnToSpot:
 			return 1

@@ -17,6 +17,7 @@
 //   - A host that is silent for 6 s is no supply. A zone without a host gets a spot host if another zone has two.
 //   - On-demand launches begin at once, without fallback_after, if a VM fits nowhere.
 //   - The replacement of a host with a recommendation has another type or zone.
+//   - An instance type to whose hosts the pool's guests cannot move is replaced, and launched only as a last resort (platform.go).
 //   - A surplus drains an on-demand host, or else the emptiest host of the fullest zone.
 //   - The controller ends its own drain if the host is needed again, or after 30 minutes.
 //   - After three instances in a row have not joined, it launches one at a time until one does.
@@ -27,6 +28,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/poolcontrol/provider"
 )
 
@@ -95,6 +97,9 @@ type Host struct {
 	Refused []Resources `cbor:"9,keyasint,omitempty"`
 	// IsReleased is set if the host is released and has no replica of any kind.
 	IsReleased bool `cbor:"10,keyasint,omitempty"`
+	// Platform is zero if the host has no qemu driver, or does not know it yet. GuestCPUCount is that of its QEMU guests.
+	Platform      vmrecord.Platform `cbor:"11,keyasint,omitzero"`
+	GuestCPUCount int               `cbor:"12,keyasint,omitempty"`
 }
 
 // Demand describes the VMs of the catalog.

@@ -21,7 +21,7 @@ const (
 	minReplacementLifetime = 10 * time.Minute
 )
 
-// listOfferings returns the offerings with lifecycle in order of preference. isExcluded may be nil.
+// listOfferings returns the offerings with lifecycle in order of preference.
 func (p *pool) listOfferings(lifecycle hostpool.Lifecycle, isExcluded func(hostpool.Offering) bool) (offerings []hostpool.Offering) {
 	for _, instanceType := range p.spec.InstanceTypes {
 		for _, offered := range p.Offerings[p.spec.Name] {
@@ -29,7 +29,7 @@ func (p *pool) listOfferings(lifecycle hostpool.Lifecycle, isExcluded func(hostp
 			if offered.InstanceType != instanceType || offered.Lifecycle != lifecycle || !isUsable {
 				continue
 			}
-			if isExcluded == nil || !isExcluded(offered.Offering) {
+			if !isExcluded(offered.Offering) {
 				offerings = append(offerings, offered.Offering)
 			}
 		}
@@ -55,7 +55,7 @@ func (p *pool) failedWithin(duration time.Duration) func(hostpool.Offering) bool
 
 // isFallbackDue reports whether a deficit for which every spot offering has failed should be launched on demand.
 func (p *pool) isFallbackDue() bool {
-	if p.hasUnplacedVM || p.lacksRoomForVMs() || len(p.listOfferings(hostpool.Spot, nil)) == 0 {
+	if p.hasUnplacedVM || p.lacksRoomForVMs() || len(p.listOfferings(hostpool.Spot, p.isIncompatible)) == 0 {
 		return true
 	}
 	// The failures count back to the last spot launch that succeeded, or to a break of skip_failed_for.
@@ -146,9 +146,13 @@ func (p *pool) launchDeficit() {
 		return
 	}
 	var limit string
+	acceptsAnyPlatform := false
 	launch := func(lifecycle hostpool.Lifecycle, skipDuration time.Duration) {
 		if p.spec.Allows(lifecycle) && countMissing() > 0 {
-			limit = cmp.Or(p.addLaunches(p.listOfferings(lifecycle, p.failedWithin(skipDuration)), hostpool.ReasonDeficit, countMissing), limit)
+			offerings := p.listOfferings(lifecycle, func(offering hostpool.Offering) bool {
+				return p.failedWithin(skipDuration)(offering) || p.isIncompatible(offering) && !acceptsAnyPlatform
+			})
+			limit = cmp.Or(p.addLaunches(offerings, hostpool.ReasonDeficit, countMissing), limit)
 		}
 	}
 	skipDuration := p.spec.Timing.SkipFailedFor
@@ -158,6 +162,11 @@ func (p *pool) launchDeficit() {
 		launch(hostpool.OnDemand, retryInterval)
 	}
 	launch(hostpool.Spot, retryInterval)
+	// A VM that restarts on another platform loses less than one that has no host.
+	if acceptsAnyPlatform = len(p.incompatibleTypes) > 0 && p.lacksRoomForVMs(); acceptsAnyPlatform {
+		launch(hostpool.Spot, retryInterval)
+		launch(hostpool.OnDemand, retryInterval)
+	}
 	if missingCount := countMissing(); missingCount > 0 {
 		p.status.Shortage = fmt.Sprintf("%d more hosts are needed, and %s", missingCount, cmp.Or(limit, p.describeLastFailure()))
 	}
@@ -178,6 +187,9 @@ func (p *pool) getReplacementReason(instance hostpool.Instance) hostpool.Reason 
 	isRecentReplacement := slices.Contains([]hostpool.Reason{hostpool.ReasonRecommendation, hostpool.ReasonEmptyZone}, instance.LaunchReason) && age < minReplacementLifetime
 	switch {
 	case !p.spec.Allows(hostpool.Spot) || p.hasDrainTimedOut(instance):
+	// A guest that has booted there could not leave in a drain.
+	case p.isIncompatible(instance.Offering) && p.hostsByInstance[instance.ID].GuestCPUCount == 0:
+		return hostpool.ReasonPlatform
 	case p.hostsByInstance[instance.ID].Condition == Recommended && !isRecentReplacement:
 		return hostpool.ReasonRecommendation
 	case instance.Offering.Lifecycle == hostpool.OnDemand && age >= p.spec.Timing.ReturnToSpotAfter:
@@ -190,8 +202,8 @@ func (p *pool) listStayingWithReason(reason hostpool.Reason) []hostpool.Instance
 	return slices.DeleteFunc(slices.Clone(p.staying), func(instance hostpool.Instance) bool { return p.getReplacementReason(instance) != reason })
 }
 
-// launchReplacements replaces all recommended hosts at once, because their notices may follow, and on-demand hosts as
-// fast as they can drain.
+// launchReplacements replaces all recommended hosts at once, because their notices may follow, and likewise those of an
+// incompatible type, which are no targets. It replaces on-demand hosts as fast as they can drain.
 func (p *pool) launchReplacements() {
 	if p.countMissingHosts(nil) > 0 {
 		return
@@ -199,10 +211,12 @@ func (p *pool) launchReplacements() {
 	recommended, onDemand := p.listStayingWithReason(hostpool.ReasonRecommendation), p.listStayingWithReason(hostpool.ReasonReturnToSpot)
 	hasRecentlyFailed := p.failedWithin(p.spec.Timing.SkipFailedFor)
 	offerings := p.listOfferings(hostpool.Spot, func(offering hostpool.Offering) bool {
-		return hasRecentlyFailed(offering) || slices.ContainsFunc(recommended, func(instance hostpool.Instance) bool { return instance.Offering == offering })
+		return hasRecentlyFailed(offering) || p.isIncompatible(offering) || slices.ContainsFunc(recommended, func(instance hostpool.Instance) bool { return instance.Offering == offering })
 	})
 	p.addLaunches(offerings, hostpool.ReasonRecommendation, func() int { return p.countMissingHosts(recommended) })
-	leaving := slices.Concat(recommended, onDemand[:min(len(onDemand), max(0, p.spec.Limits.MaxDrains-p.drainCount))])
+	leaving := slices.Concat(recommended, p.listStayingWithReason(hostpool.ReasonPlatform))
+	p.addLaunches(offerings, hostpool.ReasonPlatform, func() int { return p.countMissingHosts(leaving) })
+	leaving = slices.Concat(leaving, onDemand[:min(len(onDemand), max(0, p.spec.Limits.MaxDrains-p.drainCount))])
 	// A replacement goes to the zone of the host that it replaces, unless another has fewer hosts.
 	for _, instance := range leaving {
 		p.zoneCounts[instance.Offering.Zone]--

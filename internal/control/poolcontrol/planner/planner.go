@@ -51,6 +51,8 @@ type pool struct {
 	// zoneCounts counts both by zone.
 	zoneCounts map[string]int
 	drainCount int
+	// incompatibleTypes holds the instance types to whose hosts the pool's guests cannot move.
+	incompatibleTypes map[string]bool
 	// plannedCount and plannedOnDemandCount count the instances of this plan's launches.
 	plannedCount, plannedOnDemandCount int
 }
@@ -78,7 +80,8 @@ func MakePlan(input Input) Plan {
 
 func (b *balance) newPool(spec hostpool.Spec) *pool {
 	p := &pool{balance: b, spec: spec, instances: b.Records.ListInstances(spec.Name), launches: b.Records.ListLaunches(spec.Name), zoneCounts: map[string]int{}}
-	if offerings := p.listOfferings(spec.Lifecycles[0], nil); len(offerings) > 0 {
+	p.comparePlatforms()
+	if offerings := p.listOfferings(spec.Lifecycles[0], p.isIncompatible); len(offerings) > 0 {
 		p.unit = p.getOfferedSupply(offerings[0])
 	}
 	return p
