@@ -174,14 +174,15 @@ func TestDebianGuestKeepsItsPlayers(t *testing.T) {
 		}
 		datagrams, err := f.dialAsPlayer("udp", formatEndpoint(vm.Endpoints[2]))
 		requireNoError(t, err)
-		var lostCount atomic.Int64
+		trace := startDatagramTrace(t, datagrams)
 		startPlayer("UDP", 50*time.Millisecond, func(string) error {
-			for exchangeEcho(datagrams) != nil && t.Context().Err() == nil {
-				lostCount.Add(1)
+			for isAnswered := false; !isAnswered && t.Context().Err() == nil; {
+				isAnswered = trace.sendRequest()
 			}
 			return nil
 		})
 		requireProgress := func() {
+			t.Logf("a step has ended at %s", time.Now().Format(time.StampMilli))
 			var counts []int64
 			for _, p := range players {
 				counts = append(counts, p.exchangeCount.Load())
@@ -200,6 +201,7 @@ func TestDebianGuestKeepsItsPlayers(t *testing.T) {
 		for _, p := range []*player{players[0], players[1], players[len(players)-1]} {
 			t.Logf("%s: %d exchanges, of which the longest took %v", p.name, p.exchangeCount.Load(), time.Duration(p.longestExchange.Load()))
 		}
-		t.Logf("%d UDP requests had no answer within a second", lostCount.Load())
+		trace.logOutcomes(t)
+		t.Logf("the guest's counters are:\n%s", guest.requireOutput("grep ^Udp: /proc/net/snmp; head -n 1 /proc/stat; cat /proc/loadavg"))
 	})
 }

@@ -1,0 +1,82 @@
+//go:build cluster
+
+package qemu
+
+import (
+	"net"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+)
+
+// datagramTrace numbers the requests to a UDP echo server, which tells a late reply from a lost one.
+type datagramTrace struct {
+	flow net.Conn
+
+	mu       sync.Mutex
+	requests []tracedRequest
+}
+
+type tracedRequest struct {
+	sendTime time.Time
+	// roundTrip is zero until the reply.
+	roundTrip time.Duration
+	replied   chan struct{}
+}
+
+// startDatagramTrace reads flow until the test ends.
+func startDatagramTrace(t *testing.T, flow net.Conn) *datagramTrace {
+	d := &datagramTrace{flow: flow}
+	t.Cleanup(func() { _ = flow.Close() })
+	go func() {
+		for buffer := make([]byte, 64); t.Context().Err() == nil; {
+			length, _ := flow.Read(buffer) // An ICMP error does not end the flow.
+			if index, err := strconv.Atoi(string(buffer[:length])); err == nil {
+				d.recordReply(index)
+			}
+		}
+	}()
+	return d
+}
+
+func (d *datagramTrace) recordReply(index int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if request := &d.requests[index]; request.roundTrip == 0 {
+		request.roundTrip = time.Since(request.sendTime)
+		close(request.replied)
+	}
+}
+
+// sendRequest reports whether the reply has arrived within a second.
+func (d *datagramTrace) sendRequest() bool {
+	d.mu.Lock()
+	index, replied := len(d.requests), make(chan struct{})
+	d.requests = append(d.requests, tracedRequest{sendTime: time.Now(), replied: replied})
+	d.mu.Unlock()
+	_, _ = d.flow.Write([]byte(strconv.Itoa(index)))
+	select {
+	case <-replied:
+		return true
+	case <-time.After(time.Second):
+		return false
+	}
+}
+
+// logOutcomes omits the last request, which may be under way.
+func (d *datagramTrace) logOutcomes(t *testing.T) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var lateCount, lostCount int
+	for _, request := range d.requests[:len(d.requests)-1] {
+		if request.roundTrip == 0 {
+			lostCount++
+			t.Logf("the UDP request at %s has no reply", request.sendTime.Format(time.StampMilli))
+		} else if request.roundTrip > time.Second {
+			lateCount++
+			t.Logf("the UDP request at %s took %v", request.sendTime.Format(time.StampMilli), request.roundTrip)
+		}
+	}
+	t.Logf("of %d UDP requests, %d were answered after more than a second, and %d never", len(d.requests)-1, lateCount, lostCount)
+}
