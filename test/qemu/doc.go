@@ -25,6 +25,7 @@
 //
 // TestDebianGuestKeepsItsPlayers needs the same image and the package postgresql-15. WebSockets behind nginx, a UDP echo and an
 // outbound psql session keep their connections through ten moves, an agent restart and the crash of their gateway.
+// TestDebianDatabaseWritesAreCompressed measures the traffic between zones for the writes of PostgreSQL.
 //
 // make known-bugs-test builds Debian 12 and 13 with their cloud settings, boots both from GRUB with a BIOS and with UEFI,
 // and migrates them. For Debian 13 it also checks the UUID, DNS, and the network in another VM. scripts/benchmark-qemu

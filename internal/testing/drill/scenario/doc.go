@@ -35,7 +35,7 @@
 //	empty_spot, crash_controller  for                           Fails the host pool's spot launches; crashes its controller.
 //
 // The keys of hosts are zone, count, role, vm and event. The roles are any, vm_owner, migration_source, migration_target,
-// raft_leader, disk_replica, standby_holder, gateway and object_store. With vm, a host must have the role for that VM, and
+// raft_leader, disk_replica, standby_holder, spot_host, gateway and object_store. With vm, a host must have the role for that VM, and
 // raft_leader is the leader of its VM group. With event, only the hosts that the earlier event with that id has selected match.
 //
 // The actions have these details:
