@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"fmt"
 	"net"
 	"strconv"
 	"sync"
@@ -20,9 +21,9 @@ type datagramTrace struct {
 
 type tracedRequest struct {
 	sendTime time.Time
-	// roundTrip is zero until the reply.
-	roundTrip time.Duration
-	replied   chan struct{}
+	// roundTrip is zero until the reply. socketTime is its part between the guest's kernel and the server.
+	roundTrip, socketTime time.Duration
+	replied               chan struct{}
 }
 
 // startDatagramTrace reads flow until the test ends.
@@ -32,19 +33,20 @@ func startDatagramTrace(t *testing.T, flow net.Conn) *datagramTrace {
 	go func() {
 		for buffer := make([]byte, 64); t.Context().Err() == nil; {
 			length, _ := flow.Read(buffer) // An ICMP error does not end the flow.
-			if index, err := strconv.Atoi(string(buffer[:length])); err == nil {
-				d.recordReply(index)
+			var index, socketMilliseconds int
+			if _, err := fmt.Sscan(string(buffer[:length]), &index, &socketMilliseconds); err == nil {
+				d.recordReply(index, time.Duration(socketMilliseconds)*time.Millisecond)
 			}
 		}
 	}()
 	return d
 }
 
-func (d *datagramTrace) recordReply(index int) {
+func (d *datagramTrace) recordReply(index int, socketTime time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if request := &d.requests[index]; request.roundTrip == 0 {
-		request.roundTrip = time.Since(request.sendTime)
+		request.roundTrip, request.socketTime = time.Since(request.sendTime), socketTime
 		close(request.replied)
 	}
 }
@@ -64,19 +66,20 @@ func (d *datagramTrace) sendRequest() bool {
 	}
 }
 
-// logOutcomes omits the last request, which may be under way.
-func (d *datagramTrace) logOutcomes(t *testing.T) {
+// logOutcomes omits the last request, which may be under way. It returns the times of those without a reply.
+func (d *datagramTrace) logOutcomes(t *testing.T) (lossTimes []time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var lateCount, lostCount int
+	lateCount := 0
 	for _, request := range d.requests[:len(d.requests)-1] {
 		if request.roundTrip == 0 {
-			lostCount++
+			lossTimes = append(lossTimes, request.sendTime)
 			t.Logf("the UDP request at %s has no reply", request.sendTime.Format(time.StampMilli))
 		} else if request.roundTrip > time.Second {
 			lateCount++
-			t.Logf("the UDP request at %s took %v", request.sendTime.Format(time.StampMilli), request.roundTrip)
+			t.Logf("the UDP request at %s took %v, of which %v in the guest's socket", request.sendTime.Format(time.StampMilli), request.roundTrip, request.socketTime)
 		}
 	}
-	t.Logf("of %d UDP requests, %d were answered after more than a second, and %d never", len(d.requests)-1, lateCount, lostCount)
+	t.Logf("of %d UDP requests, %d were answered after more than a second, and %d never", len(d.requests)-1, lateCount, len(lossTimes))
+	return lossTimes
 }

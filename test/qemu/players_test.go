@@ -27,14 +27,19 @@ import (
 const (
 	webSocketCount    = 200
 	postgresDirectory = "/usr/lib/postgresql/15/bin"
-	// startGameServers starts echo servers for UDP port 7777, and for WebSockets behind nginx.
+	// startGameServers starts echo servers for UDP port 7777, and for WebSockets behind nginx. The first appends the
+	// milliseconds for which the request has waited in its socket.
 	startGameServers = `set -e
 cat >/root/echo.py <<'END'
-import asyncio, websockets
+import asyncio, fcntl, struct, time, websockets
+
+SIOCGSTAMP = 0x8906
 
 class DatagramEcho(asyncio.DatagramProtocol):
     def connection_made(self, transport): self.transport = transport
-    def datagram_received(self, data, address): self.transport.sendto(data, address)
+    def datagram_received(self, data, address):
+        seconds, microseconds = struct.unpack("ll", fcntl.ioctl(self.transport.get_extra_info("socket"), SIOCGSTAMP, bytes(16)))
+        self.transport.sendto(b"%s %d" % (data, 1000 * (time.time() - seconds - microseconds / 1e6)), address)
 
 async def echo_messages(connection):
     async for message in connection: await connection.send(message)
@@ -181,8 +186,10 @@ func TestDebianGuestKeepsItsPlayers(t *testing.T) {
 			}
 			return nil
 		})
+		const moveCount = 10
+		var stepEndTimes []time.Time
 		requireProgress := func() {
-			t.Logf("a step has ended at %s", time.Now().Format(time.StampMilli))
+			stepEndTimes = append(stepEndTimes, time.Now())
 			var counts []int64
 			for _, p := range players {
 				counts = append(counts, p.exchangeCount.Load())
@@ -197,11 +204,16 @@ func TestDebianGuestKeepsItsPlayers(t *testing.T) {
 				})
 			}
 		}
-		f.disturbPlayers(vm.Spec.Name, 10, func() error { return f.testbed.Crash(gatewayName) }, requireProgress)
+		f.disturbPlayers(vm.Spec.Name, moveCount, func() error { return f.testbed.Crash(gatewayName) }, requireProgress)
 		for _, p := range []*player{players[0], players[1], players[len(players)-1]} {
 			t.Logf("%s: %d exchanges, of which the longest took %v", p.name, p.exchangeCount.Load(), time.Duration(p.longestExchange.Load()))
 		}
-		trace.logOutcomes(t)
-		t.Logf("the guest's counters are:\n%s", guest.requireOutput("grep ^Udp: /proc/net/snmp; head -n 1 /proc/stat; cat /proc/loadavg"))
+		// An agent that is down and a crashed gateway lose datagrams, but a move must not.
+		if lossTimes := trace.logOutcomes(t); len(lossTimes) > 0 && lossTimes[0].Before(stepEndTimes[moveCount-1]) {
+			t.Errorf("a UDP request was lost at %v, before the end of the last move", lossTimes[0])
+		}
+		for index, step := range []string{"the last move", "the agent's restart", "the gateway's crash"} {
+			t.Logf("%s has ended at %s", step, stepEndTimes[moveCount-1+index].Format(time.StampMilli))
+		}
 	})
 }

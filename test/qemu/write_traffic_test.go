@@ -40,7 +40,9 @@ func TestDebianDatabaseWritesAreCompressed(t *testing.T) {
 		f := importDebianImage(startPlayerCluster(t, true))
 		f.runTimed(0, "apply", "-f", f.writeCountedManifest(1, "debian", 512, 1024, 2, ""))
 		vm := f.waitForVM("db-1", "runs", isRunning)
-		guest := &debianGuest{t: t, signer: f.signer, vm: vm, dialSSH: func() (net.Conn, error) { return net.DialTimeout("tcp", net.JoinHostPort(vm.Address, "22"), time.Second) }}
+		guest := &debianGuest{t: t, signer: f.signer, vm: vm, dialSSH: func() (net.Conn, error) {
+			return net.DialTimeout("tcp", net.JoinHostPort(vm.Address, "22"), time.Second)
+		}}
 		guest.connect()
 		guest.requireOutput(createInsertScript)
 		guest.requireOutput(psql + " -c 'create table messages (id bigserial primary key, body bytea)' -c checkpoint")

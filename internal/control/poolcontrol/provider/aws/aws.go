@@ -107,7 +107,7 @@ func (p *Provider) ListOfferings(ctx context.Context, pool provider.Pool) (offer
 			for _, lifecycle := range []hostpool.Lifecycle{hostpool.Spot, hostpool.OnDemand} {
 				offerings = append(offerings, provider.Offering{
 					Offering:    hostpool.Offering{InstanceType: string(info.InstanceType), Zone: zone, Lifecycle: lifecycle},
-					MemoryBytes: sdk.ToInt64(info.MemoryInfo.SizeInMiB) << 20 * usablePercent / 100, DiskBytes: diskBytes * usablePercent / 100,
+					MemoryBytes: sdk.ToInt64(info.MemoryInfo.SizeInMiB) << 20 * usableMemoryPercent / 100, DiskBytes: diskBytes * usableDiskPercent / 100,
 				})
 			}
 		}

@@ -17,8 +17,12 @@ import (
 	"evac/internal/control/poolcontrol/provider"
 )
 
-// usablePercent of an instance's memory and of its data volume is given to the agent.
-const usablePercent = 90
+const (
+	// usableMemoryPercent of an instance's memory is given to the agent.
+	usableMemoryPercent = 90
+	// usableDiskPercent of the free space of its data volume is. Replicas have 0.8% of metadata, and count at their full size.
+	usableDiskPercent = 97
+)
 
 // options is the parsed form of provider.Pool.Options.
 type options struct {
@@ -81,7 +85,7 @@ EVAC_TOKEN_FILE=/run/evac-token/join-token
 EVAC_ZONE=%[3]s
 EVAC_LINK=%[4]dbit
 EVAC_MEMORY=$(($(awk '/^MemTotal:/ {print $2}' /proc/meminfo) * %[5]d / 100))KiB
-EVAC_DISK=$(($(df --output=size --block-size=1M /var/lib/evac | tail -n 1) * %[5]d / 100))MiB
+EVAC_DISK=$(($(df --output=avail --block-size=1M /var/lib/evac | tail -n 1) * %[6]d / 100))MiB
 EVAC_LIFECYCLE=spot
 EVAC_NOTICE_SOURCE=aws
 EVAC_NOTICE_INTERVAL=250ms
@@ -98,5 +102,5 @@ func formatUserData(parsed options, request provider.LaunchRequest) (string, err
 			errs = append(errs, fmt.Errorf("%s is empty, or has a character that a script would interpret", field))
 		}
 	}
-	return fmt.Sprintf(userDataFormat, request.JoinToken, seeds, zone, 8*parsed.linkBytesPerSecond, usablePercent), cmp.Or(errs...)
+	return fmt.Sprintf(userDataFormat, request.JoinToken, seeds, zone, 8*parsed.linkBytesPerSecond, usableMemoryPercent, usableDiskPercent), cmp.Or(errs...)
 }
