@@ -62,6 +62,8 @@ func (l *Local) EraseData(name string) error {
 	if err != nil {
 		return err
 	}
+	node.lifecycleMu.Lock()
+	defer node.lifecycleMu.Unlock()
 	l.mu.Lock()
 	isRunning := node.tree != nil
 	l.mu.Unlock()

@@ -74,7 +74,7 @@ type localNode struct {
 	isRemote bool
 	// volumePath is empty without Config.HasVolumes.
 	volumePath string
-	// lifecycleMu serializes starts and crashes. It is acquired before Local.mu, in name order.
+	// lifecycleMu serializes starts, crashes and erasures. It is acquired before Local.mu, in name order.
 	lifecycleMu sync.Mutex
 	// attachment and tree are nil while the node is not running.
 	attachment *attachment
