@@ -457,6 +457,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 - [Baseline](performance/baseline.md)
 - [What the correctness fixes cost](performance/cost-of-the-fixes.md)
+- [What the example fleet costs](performance/cost-of-the-fleet.md)
 - [Pauses when CPU time is short](performance/cpu-shortage.md)
 - [Creations and listings in a large fleet](performance/creations-and-listings.md)
 - [Pauses and ratios under contention](performance/cutover-contention.md)
