@@ -72,7 +72,9 @@ func TestRelayedRefreshSendsFewPacksAndKeepsUp(t *testing.T) {
 		guest := c.bootGuest(1)
 		guest.pauseGuest()
 		guest.waitUntilFilled()
-		countPuts := func() int64 { return guest.host.getObjectStore().GetStatistics().RequestCounts[objectstore.OperationPut] }
+		countPuts := func() int64 {
+			return guest.host.getObjectStore().GetStatistics().RequestCounts[objectstore.OperationPut]
+		}
 		initialCount, initialDirectBytes := countPuts(), guest.host.GetCrossZoneBytes()
 		for page := range minuteCount * 60 * pagesPerSecond {
 			requireSuccess(t, guest.writePage(page))
