@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -11,6 +12,7 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
 )
 
 // handleMakeRoom moves local VMs away until demand fits. It moves none unless all have found room.
@@ -30,16 +32,22 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		sizes = append(sizes, instance.Record.Spec.MemoryBytes)
 	}
 	targets := map[migration.Key]vmrecord.Owner{}
+	// An urgent VM is better off on another host than behind slow moves.
+	budgetBytes, linkRate := int64(math.MaxInt64), e.Link.GetRate()
 	if demand.IsUrgent && missingBytes > 0 {
-		if instance, target, isReserved := e.reserveQuickestMove(ctx, movable, missingBytes, demand.Priority); isReserved {
+		budgetBytes = int64(linksched.ComputeCapacity(linkRate) * demand.TimeToDeadline.Seconds() / safetyFactor)
+		if instance, target, isReserved := e.reserveQuickestMove(ctx, movable, missingBytes, budgetBytes, demand.Priority); isReserved {
 			targets[instance.Key], missingBytes = target, 0
 		}
 	}
 	hasRoom := placement.SelectRelocated(sizes, missingBytes, demand.MemoryBytes, func(index int) bool {
-		record := movable[index].Record
+		record, wireBytes := movable[index].Record, migration.EstimateBytes(movable[index].Profile, linkRate)
+		if wireBytes > budgetBytes {
+			return false
+		}
 		target, err := e.Placer.ReserveRelocation(ctx, getRelocationDemand(record, demand.Priority), e.reservations.listExcluded(record, false)...)
 		if err == nil {
-			targets[movable[index].Key] = target
+			targets[movable[index].Key], budgetBytes = target, budgetBytes-wireBytes
 		}
 		return err == nil
 	})
@@ -67,15 +75,19 @@ func getRelocationDemand(record vmrecord.Record, awaitedPriority int32) placemen
 	return demand
 }
 
-// reserveQuickestMove returns the instance that frees missingBytes with the fewest bytes on a link, by a move to its standby holder.
-func (e *Evacuator) reserveQuickestMove(ctx context.Context, movable []supervisor.InstanceStatus, missingBytes int64, awaitedPriority int32) (_ supervisor.InstanceStatus, _ vmrecord.Owner, isReserved bool) {
-	linkRate := e.Link.GetRate()
+// reserveQuickestMove returns the instance that frees missingBytes with the fewest wire bytes, at most budgetBytes, by a move to
+// its standby holder. Endangered holders come last.
+func (e *Evacuator) reserveQuickestMove(ctx context.Context, movable []supervisor.InstanceStatus, missingBytes, budgetBytes int64, awaitedPriority int32,
+) (_ supervisor.InstanceStatus, _ vmrecord.Owner, isReserved bool) {
+	linkRate, waves := e.Link.GetRate(), e.Placer.Waves
+	estimateBytes := func(instance supervisor.InstanceStatus) int64 {
+		return instance.Standby.EstimateWireBytes(instance.Profile, linkRate)
+	}
 	for _, instance := range slices.SortedFunc(slices.Values(movable), func(a, b supervisor.InstanceStatus) int {
-		return cmp.Compare(a.Standby.EstimateWireBytes(a.Profile, linkRate), b.Standby.EstimateWireBytes(b.Profile, linkRate))
+		return cmp.Or(compareFlags(waves.IsEndangered(a.Standby.Holder), waves.IsEndangered(b.Standby.Holder)), cmp.Compare(estimateBytes(a), estimateBytes(b)))
 	}) {
 		record, holder := instance.Record, instance.Standby.Holder
-		state := e.getHostState(holder)
-		if record.Spec.MemoryBytes < missingBytes || !hasSubstantialCopy(instance) || !state.IsPreferred() || state.IsSuspect() || e.Placer.Waves.IsEndangered(holder) {
+		if state := e.getHostState(holder); record.Spec.MemoryBytes < missingBytes || estimateBytes(instance) > budgetBytes || !state.IsPreferred() || state.IsSuspect() {
 			continue
 		}
 		if target, err := e.Placer.ReserveMemoryUnlessBusy(ctx, holder, getRelocationDemand(record, awaitedPriority)); err == nil {
