@@ -31,7 +31,9 @@
 // A transfer changes its target, at most maxRetargetCount times, if:
 //
 //   - the target has granted its link to other sources, so that the VM would be late, and a new start fits;
-//   - the target is starved, is degraded or receives an urgent disk copy, and a new start is worth its cost; or
+//   - the target is starved, is degraded or receives an urgent disk copy, and a new start is worth its cost;
+//   - the target is a standby holder with under a third of the local rate, the VM needs a third of its time there, and a
+//     full copy still fits; or
 //   - the prefetch would outlast goalFraction of the notice, and a full copy is faster and fits.
 //
 // A starved target is kept if it is starved for no longer than its other prefetches take. It is also kept if the VM will
@@ -73,6 +75,8 @@
 //
 //   - Preemption cancels only evacuations that have not reached their pause, lowest priority first, from any source. Late in
 //     a notice, and for a suspended VM, it also suspends running VMs.
+//   - A VM that other targets could hardly receive in time takes reservations with more time on its standby holder, or has
+//     that host move VMs away (standby.go, relocation.go).
 //   - A rebalancing move for a VM at risk needs a target that would take a quarter less time to evacuate its memory.
 //   - A host with two VMs of one anti-affinity group moves the one of lower priority, to a host with free capacity beside
 //     its evacuation reserve. Each zoneCheckInterval one member of every uneven group moves, unless an evacuation runs or

@@ -87,6 +87,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		target := &vm.Target
 		target.Delay, target.RoundTrip, target.IsDegraded, target.StarvedCount = m.reply.Offer.Delay, m.roundTrip, m.reply.IsDegraded, m.starvedCount
 		target.LoadTime, target.WaitTime, target.IsLate = computeLinkTime(m.peakLoadBytes, target.Rate), m.reply.WaitTime, m.reply.IsLate
+		target.UnsharedRate = float64(m.reply.Offer.UnsharedRate)
 		target.Rate = cmp.Or(float64(m.reply.Offer.Rate), target.Rate, m.limitedRate)
 		target.Rate = min(target.Rate, cmp.Or(m.limitedRate, target.Rate))
 	}

@@ -36,13 +36,19 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 	budgetBytes, linkRate := int64(math.MaxInt64), e.Link.GetRate()
 	if demand.IsUrgent && missingBytes > 0 {
 		budgetBytes = int64(linksched.ComputeCapacity(linkRate) * demand.TimeToDeadline.Seconds() / safetyFactor)
-		if instance, target, isReserved := e.reserveQuickestMove(ctx, movable, missingBytes, budgetBytes, demand.Priority); isReserved {
-			targets[instance.Key], missingBytes = target, 0
+		for _, instance := range e.orderByMoveTime(movable, missingBytes) {
+			holder, wireBytes := instance.Standby.Holder, instance.Standby.EstimateWireBytes(instance.Profile, linkRate)
+			if state := e.getHostState(holder); missingBytes <= 0 || wireBytes > budgetBytes || !state.IsPreferred() || state.IsSuspect() {
+				continue
+			}
+			if target, err := e.Placer.ReserveMemoryUnlessBusy(ctx, holder, getRelocationDemand(instance.Record, demand.Priority)); err == nil {
+				targets[instance.Key], missingBytes, budgetBytes = target, missingBytes-instance.Record.Spec.MemoryBytes, budgetBytes-wireBytes
+			}
 		}
 	}
 	hasRoom := placement.SelectRelocated(sizes, missingBytes, demand.MemoryBytes, func(index int) bool {
 		record, wireBytes := movable[index].Record, migration.EstimateBytes(movable[index].Profile, linkRate)
-		if wireBytes > budgetBytes {
+		if _, isMoving := targets[movable[index].Key]; isMoving || wireBytes > budgetBytes {
 			return false
 		}
 		target, err := e.Placer.ReserveRelocation(ctx, getRelocationDemand(record, demand.Priority), e.reservations.listExcluded(record, false)...)
@@ -75,26 +81,17 @@ func getRelocationDemand(record vmrecord.Record, awaitedPriority int32) placemen
 	return demand
 }
 
-// reserveQuickestMove returns the instance that frees missingBytes with the fewest wire bytes, at most budgetBytes, by a move to
-// its standby holder. Endangered holders come last.
-func (e *Evacuator) reserveQuickestMove(ctx context.Context, movable []supervisor.InstanceStatus, missingBytes, budgetBytes int64, awaitedPriority int32,
-) (_ supervisor.InstanceStatus, _ vmrecord.Owner, isReserved bool) {
+// orderByMoveTime sorts by the wire bytes of a move to the standby holder. The instances that free less than missingBytes come
+// last, and among equals those whose holders are endangered.
+func (e *Evacuator) orderByMoveTime(instances []supervisor.InstanceStatus, missingBytes int64) []supervisor.InstanceStatus {
 	linkRate, waves := e.Link.GetRate(), e.Placer.Waves
-	estimateBytes := func(instance supervisor.InstanceStatus) int64 {
-		return instance.Standby.EstimateWireBytes(instance.Profile, linkRate)
-	}
-	for _, instance := range slices.SortedFunc(slices.Values(movable), func(a, b supervisor.InstanceStatus) int {
-		return cmp.Or(compareFlags(waves.IsEndangered(a.Standby.Holder), waves.IsEndangered(b.Standby.Holder)), cmp.Compare(estimateBytes(a), estimateBytes(b)))
-	}) {
-		record, holder := instance.Record, instance.Standby.Holder
-		if state := e.getHostState(holder); record.Spec.MemoryBytes < missingBytes || estimateBytes(instance) > budgetBytes || !state.IsPreferred() || state.IsSuspect() {
-			continue
-		}
-		if target, err := e.Placer.ReserveMemoryUnlessBusy(ctx, holder, getRelocationDemand(record, awaitedPriority)); err == nil {
-			return instance, target, true
-		}
-	}
-	return supervisor.InstanceStatus{}, vmrecord.Owner{}, false
+	return slices.SortedFunc(slices.Values(instances), func(a, b supervisor.InstanceStatus) int {
+		return cmp.Or(
+			compareFlags(a.Record.Spec.MemoryBytes < missingBytes, b.Record.Spec.MemoryBytes < missingBytes),
+			compareFlags(waves.IsEndangered(a.Standby.Holder), waves.IsEndangered(b.Standby.Holder)),
+			cmp.Compare(a.Standby.EstimateWireBytes(a.Profile, linkRate), b.Standby.EstimateWireBytes(b.Profile, linkRate)),
+		)
+	})
 }
 
 // computeMissingBytes returns the instances that can move, and what demand lacks after the running migrations.

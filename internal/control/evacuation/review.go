@@ -61,14 +61,25 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	case target.IsDegraded && slack-StopMargin > 2*restartCost:
 		// A VM that reaches a degraded host keeps its memory, so this change needs time to spare.
 		action.Reason = errTargetDegraded
-	case isStarved && computeLinkTime(transfer.Bytes, target.Rate) > max(d.Plan.Duration, fullCopyTime)+restartCost:
+	case isStarved && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin && computeLinkTime(transfer.Bytes, target.Rate) > max(d.Plan.Duration, fullCopyTime)+restartCost:
 		action.Reason = fmt.Errorf("host %s receives only %.0f bytes per second", target.Name, target.Rate)
+	case d.isWholeCopySafer(transfer, wholeTime):
+		action.Reason = fmt.Errorf("host %s has only %.0f bytes per second left of its link", target.Name, target.UnsharedRate)
 	case target.LoadDuration > max(d.TimeToGoal, wholeTime+restartCost) && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin:
 		action.Reason = fmt.Errorf("host %s would receive the VM in %v", target.Name, target.LoadDuration.Round(time.Second))
 	default:
 		return
 	}
 	d.Actions = append(d.Actions, action)
+}
+
+// isWholeCopySafer reports whether the VM should give up a standby holder with a congested link while a whole copy still fits.
+// Unpaced traffic can take the rest of such a link at any moment.
+func (d *decider) isWholeCopySafer(transfer Transfer, wholeTime time.Duration) bool {
+	vm, timeToStop := transfer.state, d.TimeToDeadline-StopMargin
+	isCongested := vm.Target.UnsharedRate > 0 && safetyFactor*vm.Target.UnsharedRate < d.getBestRate()
+	return isCongested && vm.Standby.IsHolder(vm.Target.Host) && computeLinkTime(transfer.Bytes, vm.Target.Rate) > timeToStop/safetyFactor &&
+		d.Plan.Duration-computeLinkTime(transfer.Bytes, d.getBestRate())+wholeTime+d.setupTime < timeToStop
 }
 
 // reviewOnwardMove follows reviewTransfer. A VM that could not move on from its target is better off on the host that lasts longer.

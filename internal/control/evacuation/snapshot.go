@@ -67,6 +67,9 @@ type Attempts struct {
 	AbandonedRate float64
 	// LacksOtherTarget is set if the latest search for another target found none.
 	LacksOtherTarget bool
+	// WasCanceledAsLate is set from the cancellation for a suspension until that has begun. A VM without a migration
+	// is predicted on the best target, and would otherwise start again.
+	WasCanceledAsLate bool
 }
 
 // Target describes the host to which a VM moves.
@@ -74,6 +77,8 @@ type Target struct {
 	vmrecord.Owner
 	// Rate is the lower of the offered and the measured rate, or zero if neither is known.
 	Rate float64
+	// UnsharedRate is what the target's guests and control traffic leave of its link, or zero if that is not known.
+	UnsharedRate float64
 	// Delay is how long urgent disk copies will take the target's link.
 	Delay     time.Duration
 	RoundTrip time.Duration

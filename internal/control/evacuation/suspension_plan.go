@@ -91,7 +91,9 @@ func (s *Snapshot) planSuspensions(plan Plan, lateVMs map[*VM]bool, rates fleetR
 	}
 	isCandidate := func(vm *VM) bool {
 		isBeforeCutover := vm.Outgoing == nil || vm.Outgoing.Phase <= supervisor.PhasePrecopy
-		return vm.Running && isBeforeCutover && (lateVMs[vm] || vm.IsUnplaced || vm.SearchTime >= minSearchTime)
+		// A suspension would send at least the same bytes over the same links.
+		isMovingToHolder := vm.Outgoing != nil && vm.Target.Host == vm.Save.Holder && !vm.Target.IsLeaving && vm.estimateWireBytes(s.LinkRate) <= vm.estimateSaveBytes()
+		return vm.Running && isBeforeCutover && !isMovingToHolder && (lateVMs[vm] || vm.WasCanceledAsLate || vm.IsUnplaced || vm.SearchTime >= minSearchTime)
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s.VMs), func(vm *VM) bool { return !isCandidate(vm) })
 	live := slices.DeleteFunc(slices.Clone(plan.Saved), func(transfer Transfer) bool { return isCandidate(transfer.state) })
@@ -108,7 +110,7 @@ func (s *Snapshot) planSuspensions(plan Plan, lateVMs map[*VM]bool, rates fleetR
 		if !vm.IsUnplaced && !lateVMs[vm] { // A host is making room for it, or a target may return.
 			leadTime /= 2
 		}
-		if timeToStop <= max(neededTime, leadTime) && !vm.IsSuspensionDelayed && len(s.Suspending)+len(planned.due) < maxTransferCount {
+		if (timeToStop <= max(neededTime, leadTime) || vm.WasCanceledAsLate) && !vm.IsSuspensionDelayed && len(s.Suspending)+len(planned.due) < maxTransferCount {
 			planned.due = append(planned.due, vm)
 		}
 	}

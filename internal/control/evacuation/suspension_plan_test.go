@@ -16,12 +16,15 @@ func TestPlanSuspensions(t *testing.T) {
 		vm.Running, vm.Target, vm.SearchTime, vm.Save = true, Target{}, minSearchTime, standby.SaveOption{IsPossible: true}
 	}
 	setUnplaced := func(vm *VM) { setSearching(vm); vm.IsUnplaced = true }
+	setSavable := func(holder ids.HostID) func(*VM) {
+		return func(vm *VM) { vm.Running, vm.Save = true, standby.SaveOption{IsPossible: true, Holder: holder} }
+	}
 	setImportant := func(vm *VM) { vm.Record.Spec.Priority = 1 }
 	for name, test := range map[string]struct {
-		timeToStop       time.Duration
-		vms              []*VM
-		expected, due    []ids.VMID
-		maySuspendOthers bool
+		timeToStop               time.Duration
+		vms                      []*VM
+		expected, due            []ids.VMID
+		maySuspendOthers, isLate bool
 	}{
 		"room may still appear":         {timeToStop: time.Minute, vms: []*VM{newVM(1, 1, setUnplaced)}, expected: []ids.VMID{1}},
 		"others yield first":            {timeToStop: 20 * time.Second, vms: []*VM{newVM(1, 1, setUnplaced)}, expected: []ids.VMID{1}, maySuspendOthers: true},
@@ -33,13 +36,17 @@ func TestPlanSuspensions(t *testing.T) {
 		"a live move precedes":          {timeToStop: shutdownTime, vms: []*VM{newVM(1, 6, setUnplaced), newVM(2, 7)}, maySuspendOthers: true},
 		"the copy has most pages": {timeToStop: shutdownTime, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true,
 			vms: []*VM{newVM(1, 30, setUnplaced, func(vm *VM) { vm.Save.CurrentBytes = 28 * testRate })}},
-		"no holder exists": {timeToStop: shutdownTime, maySuspendOthers: true, vms: []*VM{newVM(1, 1, setUnplaced, func(vm *VM) { vm.Save.IsPossible = false })}},
+		"its migration was canceled": {timeToStop: time.Minute, expected: []ids.VMID{1}, due: []ids.VMID{1},
+			vms: []*VM{newVM(1, 1, setSavable(2), func(vm *VM) { vm.WasCanceledAsLate = true })}},
+		"late on another target": {timeToStop: shutdownTime, isLate: true, vms: []*VM{newVM(1, 1, setSavable(2), setStarted)}, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true},
+		"late on the holder":     {timeToStop: shutdownTime, isLate: true, vms: []*VM{newVM(1, 1, setSavable(1), setStarted)}, maySuspendOthers: true},
+		"no holder exists":       {timeToStop: shutdownTime, maySuspendOthers: true, vms: []*VM{newVM(1, 1, setUnplaced, func(vm *VM) { vm.Save.IsPossible = false })}},
 		"a holder is unlikely": {timeToStop: shutdownTime, due: []ids.VMID{1}, maySuspendOthers: true,
 			vms: []*VM{newVM(1, 1, setUnplaced, func(vm *VM) { vm.Save.IsUnlikely = true })}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			snapshot := newSnapshot(test.timeToStop+StopMargin, test.vms...)
-			planned := snapshot.planSuspensions(snapshot.buildPlan(), nil, snapshot.getFleetRates(nil), shutdownTime)
+			planned := snapshot.planSuspensions(snapshot.buildPlan(), map[*VM]bool{test.vms[0]: test.isLate}, snapshot.getFleetRates(nil), shutdownTime)
 			var expected, due []ids.VMID
 			for _, vm := range test.vms {
 				if planned.expected[vm] {

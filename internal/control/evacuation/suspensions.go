@@ -105,8 +105,10 @@ func (e *Evacuator) executeSuspensions(snapshot *Snapshot, planned suspensionPla
 	}
 	for index, vm := range planned.due {
 		if vm.Outgoing != nil {
+			e.updateAttempts(vm, func(a *Attempts) { a.WasCanceledAsLate = true })
 			_ = e.Supervisor.CancelMigration(vm.Key, errSuspensionDue) // It fails from the cutover on.
 		} else if !vm.IsManaged {
+			e.updateAttempts(vm, func(a *Attempts) { a.WasCanceledAsLate = false })
 			reason := fmt.Sprintf("it cannot move before the deadline of host %s", e.Supervisor.Local.Name)
 			rank := snapshot.getSuspensionRank(vm, len(snapshot.Suspending)+index)
 			e.startSuspension(supervisor.SuspensionRequest{Key: vm.Key, Rank: rank, Reason: reason}, true)
