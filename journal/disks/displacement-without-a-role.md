@@ -36,3 +36,14 @@ goes first. That scenario still failed in 2 of 3 runs, until a fill kept its req
 Reads and uploads give a block up only after every listed replica has answered. A crashed host beside a lost block therefore made the guest wait for good, and the leader reported
 the whole disk as lost. One option was a timeout in the reader, the filler and the uploader each. Instead the leader moves a replica that has been silent for 30 s to `FormerHosts`, if two
 others lack only single blocks, or if the list is full. That deletes no file: the host still needs two other copies of all that it has, and is listed again when it returns.
+
+## A deletion that outlasts its timeout
+
+**Found by** a random seed of the simulation, with stalled storage on five of six full hosts: a host removed its copy beside only one other.
+
+**Cause.** The first host's deletion waited for a sync for longer than the timeout of 2 s. The host took that for a failure, and answered again as a complete replica,
+although the record was still in its journal's queue. A second host then counted that copy. With a third, all three would have been deleted without any crash. I had relied on
+the engine, which rejects every later change of such a copy, but a status is no change.
+
+**Fix.** The copy rejects all requests until its deletion has been applied or its journal has failed, after which a replay decides. This holds for every kind of deletion.
+The late end now also resets the high-water mark, which had made the host's next copy look like a rollback. `TestCopyWhoseDeletionHasStalledConfirmsNoOtherDeletion`.

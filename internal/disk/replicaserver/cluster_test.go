@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
@@ -64,8 +65,10 @@ type testCluster struct {
 type testHost struct {
 	id              ids.HostID
 	groupFS, diskFS *vfs.MemFS
-	node            diskpeers.Node
-	store           *objectstore.Store
+	// syncDelay is in nanoseconds, and applies to the syncs of diskFS.
+	syncDelay atomic.Int64
+	node      diskpeers.Node
+	store     *objectstore.Store
 	// server is nil while the host is down.
 	server *Server
 	stop   func()
@@ -149,8 +152,14 @@ func (c *testCluster) startHost(host *testHost) {
 	directory := c.members.Join(membership.Member{ID: host.id, Name: fmt.Sprint("host-", host.id)})
 	host.node = diskpeers.Node{Transport: peers, Groups: groups, Logger: logger, Hosts: hoststate.View{Members: directory, Liveness: monitor}}
 	store := c.bucket.OpenStore(scheduler)
+	files := errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if delay := host.syncDelay.Load(); delay > 0 && operation.Kind == errorfs.OpFileSyncData {
+			time.Sleep(time.Duration(delay))
+		}
+		return nil
+	}))
 	server, err := Open(Config{
-		Node: host.node, FS: host.diskFS, Directory: testDirectory, CapacityBytes: 3 * testSizeBytes, ReserveFraction: 0.25, ScrubInterval: c.scrubInterval,
+		Node: host.node, FS: files, Directory: testDirectory, CapacityBytes: 3 * testSizeBytes, ReserveFraction: 0.25, ScrubInterval: c.scrubInterval,
 		GetObjectStore: func() *objectstore.Store {
 			if !c.hasObjectStore.Load() {
 				return nil

@@ -58,23 +58,42 @@ func (t *tracker) beginDeletion(validateLocked func() error) error {
 	return err
 }
 
-// finishDeletion deletes local unless err, the failure to obtain permit, is set.
+// finishDeletion deletes local unless err, the failure to obtain permit, is set. After a timeout the copy rejects requests until the
+// outcome is known, because its answer could justify the deletion of the other copies.
 func (t *tracker) finishDeletion(ctx context.Context, local *replicastore.Copy, permit removal.Permit, err error) error {
 	if err == nil {
-		// A submitted deletion rejects all later changes of the copy, also if it times out here.
 		err = local.Delete(context.WithoutCancel(ctx), permit)
 		t.isUndeletable.Store(errors.Is(err, replicastore.ErrStorageFailed))
 	}
+	waitForDeletion := local.GetPendingDeletion()
+	if err == nil || waitForDeletion == nil {
+		t.endDeletion(err == nil)
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() == nil {
+		t.goroutines.Go(func() {
+			if err := waitForDeletion(t.ctx); t.ctx.Err() == nil {
+				t.endDeletion(err == nil)
+			}
+		})
+	}
+	return err
+}
+
+// endDeletion makes the tracker answer requests again.
+func (t *tracker) endDeletion(isDeleted bool) {
 	t.stateMu.Lock()
 	defer t.stateMu.Unlock()
-	if t.isDeleting = false; err == nil {
+	if t.isDeleting = false; isDeleted {
 		t.namedVersion, t.prepareTime = diskrecord.Version{}, time.Time{}
 		t.isQuarantined.Store(false)
+		t.isUndeletable.Store(false)
 		t.announcements.RemoveDisk(t.disk)
 		t.marks.resetMark(t.disk)
 		t.recordWake.Notify()
 	}
-	return err
 }
 
 func (t *tracker) deleteCopyOfDeletedDisk(ctx context.Context, local *replicastore.Copy) error {

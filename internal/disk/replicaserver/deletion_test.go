@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,8 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicastore"
 )
 
 func (h *testHost) hasFiles(disk ids.VMID) bool {
@@ -88,6 +93,44 @@ func TestCopyIsNotDeletedOnARecordBeforeOneThatARequestHasNamed(t *testing.T) {
 		}
 		c.propose(diskrecord.SetLost(c.record.GetVersion(), false))
 		c.waitUntil("the copy is deleted", func() bool { return !unlisted.hasFiles(testDisk) })
+	})
+}
+
+func TestCopyWhoseDeletionHasStalledConfirmsNoOtherDeletion(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		const syncDelay = 30 * time.Second
+		c.writeBlocks(0, 10)
+		c.setMembers(c.hosts[:3]...)
+		c.waitUntilComplete(c.hosts[:3]...)
+		for _, host := range c.hosts {
+			placement.RetentionMethod.Handle(host.node.Transport, func(context.Context, ids.HostID, placement.RetentionRequest) (time.Duration, error) {
+				return hoststate.UnlimitedLifetime, nil
+			})
+		}
+		displaceCopy := func(host *testHost) error {
+			t := host.server.replicas.getTracker(testDisk)
+			return localCopy{tracker: t, rank: copyrank.Third}.displaceCopy(c.Context(), testDisk+1)
+		}
+		c.propose(diskrecord.ReportReplicas(c.record.GetVersion(), listIDs(c.hosts[:3]), nil))
+		stalled := c.hosts[0]
+		stalled.syncDelay.Store(int64(syncDelay))
+		c.requireErrorClass(displaceCopy(stalled), replicastore.ErrStorageFailed)
+		stalled.syncDelay.Store(0)
+
+		request := diskprotocol.StatusRequest{Disk: testDisk}
+		if status, err := diskprotocol.StatusMethod.Call(c.Context(), c.control.node.Transport, stalled.id, request); err == nil {
+			c.Errorf("the copy answers with %+v while its deletion waits for a sync", status)
+		}
+		// A leader would report it as complete again after such an answer.
+		c.readCheckpoints()
+		c.propose(diskrecord.ReportReplicas(c.record.GetVersion(), listIDs(c.hosts[:3]), nil))
+		c.requireErrorClass(displaceCopy(c.hosts[1]), diskrecord.ErrTooFewCopies)
+
+		c.waitUntil("the deletion has ended, and the host accepts a new copy", func() bool {
+			return c.prepareReplica(stalled, diskprotocol.PrepareRequest{Disk: testDisk, SizeBytes: testSizeBytes, Version: c.record.GetVersion()}) == nil
+		})
+		c.waitUntilComplete(stalled)
+		c.requireCurrentDisk(stalled)
 	})
 }
 

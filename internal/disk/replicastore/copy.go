@@ -160,3 +160,14 @@ func (c *Copy) GetStatus() (CopyStatus, error) {
 func (c *Copy) Delete(ctx context.Context, permit removal.Permit) error {
 	return c.replica.Delete(ctx, func(Status) (removal.Permit, error) { return permit, nil })
 }
+
+// GetPendingDeletion returns nil unless a deletion has been submitted. After a timeout of Delete it may take effect at any time,
+// although the copy is still readable. waitForDeletion returns its outcome.
+func (c *Copy) GetPendingDeletion() (waitForDeletion func(context.Context) error) {
+	c.replica.submitMu.Lock()
+	defer c.replica.submitMu.Unlock()
+	if last := c.replica.lastChange; last != nil && last.record.Deleted != nil {
+		return func(ctx context.Context) error { return last.waitUntilApplied(ctx, nil) }
+	}
+	return nil
+}
