@@ -533,6 +533,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 ## Testing
 
 - [Crashes aimed at changes of a replica set](testing/aimed-crashes.md)
+- [Does each fixed loss have a test that fails on the release?](testing/audit-of-the-losses.md)
 - [Twelve contradictions between the documents](testing/contradictions-between-documents.md)
 - [Judging a drill from outside](testing/drill-checker.md)
 - [The drill's testbed](testing/drill-testbed.md)
