@@ -56,3 +56,12 @@ groups of three, has no such voter and keeps the longer stall.
 
 An idle writer sends no round that would expose it. After a read has timed out, the device repeats it in the background, and reports the replica as lagging if that
 takes 32 s although its host answers heartbeats.
+
+## An answer from before the removal
+
+A random seed ended with a disk in two zones, two minutes after its last fault. Within 0.1 s the writer had changed the members about 90 times: a crashed replica and a stalled one replaced each other.
+Both had answered a poll while an earlier command waited for the Raft group, and the writer kept those answers as long as it had any change to propose. An answer readmits a replica whatever its return delay.
+Each removal doubled that delay, so both stayed out for a minute and counted as lagging for another. No write was lost.
+
+A removal now discards the answer. `TestAnswerFromBeforeItsRemovalReadmitsNoMember` failed in 10 of 10 schedules before, and passed in 30 of 30 afterwards.
+Four earlier forms of that test passed without the fix, because the answer must arrive during a command that is not the removal.

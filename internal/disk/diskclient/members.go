@@ -93,7 +93,8 @@ func (m *memberManager) applyLatestRecord() error {
 		case isMember && !wasMember:
 			state.joinTime = time.Now()
 		case wasMember && !isMember:
-			state.returnDelay = state.returnDelay.Extend(minReturnDelay, time.Now())
+			// An answer from before the removal would readmit the replica at once, whatever its return delay.
+			state.returnDelay, state.offer = state.returnDelay.Extend(minReturnDelay, time.Now()), diskprotocol.Status{}
 		}
 	}
 	if record.Log.HasCommitLimit && !m.record.Log.HasCommitLimit {
