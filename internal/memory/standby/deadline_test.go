@@ -175,6 +175,28 @@ func TestLoadOnAnotherHostSharesLinksOfHoldersAndSendsPatches(t *testing.T) {
 	})
 }
 
+func TestNewOwnerKnowsCurrentPagesOfReplicaThatItHasNotLoaded(t *testing.T) {
+	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
+		guest := c.bootHeapGuests()[0]
+		guest.waitUntilZoneReplicasMatch()
+		replicas := guest.copy.listReplicas()
+		formerBytes := map[location]int64{}
+		for _, r := range replicas {
+			formerBytes[r.location] = r.getStatus().CurrentBytes
+		}
+		guest.migrateGuest(c.hosts[replicas[0].location.Holder])
+		inherited := guest.copy.listReplicas()
+		if len(inherited) != len(replicas)-1 {
+			t.Fatalf("the new owner has %d replicas, expected %d", len(inherited), len(replicas)-1)
+		}
+		for _, r := range inherited {
+			if currentBytes := r.getStatus().CurrentBytes; currentBytes == 0 || currentBytes < formerBytes[r.location]*8/10 {
+				t.Errorf("host %d has %d current bytes, expected about %d", r.location.Holder, currentBytes, formerBytes[r.location])
+			}
+		}
+	})
+}
+
 func TestLoadOnAnotherHostOutlastsCrashOfOneHolder(t *testing.T) {
 	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
 		guest := c.bootHeapGuests()[0]

@@ -6,17 +6,20 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
 
-// handover tells a migration's target of the guest's filled replicas, so that it need not fill new ones. It has no
-// page sets: the new owner takes every page as stale, and the holder's signatures show what differs.
+// handover tells a migration's target of the guest's filled replicas, so that it need not fill new ones.
 type handover struct {
 	Key              migration.Key `cbor:"1,keyasint"`
 	Replicas         []location    `cbor:"2,keyasint"`
 	ZoneReplicaCount int           `cbor:"3,keyasint"`
+	// CurrentPages has the encoded current set of each of Replicas at the start of the migration. The few pages that the
+	// guest writes until its pause fail their hashes in the next migration, like any other outdated page.
+	CurrentPages [][]byte `cbor:"4,keyasint,omitempty"`
 }
 
 var handoverMethod = transport.Method[handover, struct{}]{Name: "standby.handover", Class: linksched.ClassControl}
@@ -27,7 +30,7 @@ func (c *Copy) handReplicasOver(ctx context.Context, key migration.Key, target i
 	request := handover{Key: key, ZoneReplicaCount: c.zoneReplicaCount}
 	for _, r := range c.replicas {
 		if r.hasBeenFilled() {
-			request.Replicas = append(request.Replicas, r.location)
+			request.Replicas, request.CurrentPages = append(request.Replicas, r.location), append(request.CurrentPages, r.encodeCurrentPages())
 		}
 	}
 	c.mu.Unlock()
@@ -41,6 +44,23 @@ func (c *Copy) handReplicasOver(ctx context.Context, key migration.Key, target i
 		defer c.mu.Unlock()
 		c.handedOver = append(c.handedOver, request.Replicas...)
 	}
+}
+
+func (r *replica) encodeCurrentPages() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.collectWritesLocked()
+	return r.current.Encode()
+}
+
+// decodeCurrentPages returns the empty set if h has no valid one for the replica at held.
+func (h handover) decodeCurrentPages(held location, pageCount uint32) *memory.Bitmap {
+	if index := slices.Index(h.Replicas, held); index >= 0 && index < len(h.CurrentPages) {
+		if pages, err := memory.DecodeBitmap(h.CurrentPages[index], pageCount); err == nil {
+			return pages
+		}
+	}
+	return memory.NewBitmap(pageCount)
 }
 
 func (m *Manager) handleHandover(_ context.Context, _ ids.HostID, request handover) (struct{}, error) {
@@ -79,8 +99,11 @@ func (c *Copy) inheritReplicas(load *Load) {
 		r := c.newReplica(inherited)
 		if inherited == loaded {
 			r.current = load.getLoadedPages()
-			r.unsent.RemoveAll(r.current)
+		} else {
+			r.current = received.decodeCurrentPages(inherited, load.pageCount)
+			r.current.Intersect(r.unsent)
 		}
+		r.unsent.RemoveAll(r.current)
 		if slices.Contains(received.Replicas, inherited) {
 			r.skipFill()
 		}
