@@ -333,6 +333,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [The handoff: who commits, and what the other two groups have to know](migration/handoff.md)
 - [One failed start kept a VM from its standby holder](migration/holder-after-a-failed-start.md)
 - [Standby copies and plans counted on hosts that could not run the guest](migration/holder-without-the-driver.md)
+- [A second move without its standby copy](migration/inherited-pages.md)
 - [Label rules on a target that knew no labels](migration/labels-on-a-target.md)
 - [A VM that could not be saved kept its target's link](migration/late-vm-on-a-slow-target.md)
 - [A target grants its link](migration/link-grants.md)

@@ -35,7 +35,7 @@ time of the bytes then sent, in all 24 runs of [standby-holders.md](standby-hold
 that need no refresh at all.
 
 **An inherited replica has no page sets.** Every page counts as stale, and probes and signatures find what is equal.
-That costs 3% of the guest's size once, and needs no bitmap in the cutover.
+That costs 3% of the guest's size once, and needs no bitmap in the cutover. **That was a mistake at real size,** and the handover [now has the sets](inherited-pages.md).
 
 ## Failures and wrong guesses
 
