@@ -211,13 +211,17 @@ func (r *runningJob) monitorPlan(ctx context.Context) error {
 	return nil
 }
 
-// haveReplicasChanged reports whether the record has another source, or may give the job another rank.
+// haveReplicasChanged reports whether the record has another source, or may give the job another rank. A replica that is added
+// after the local one does neither, unless it would outlast a local copy that still lacks much.
 func (r *runningJob) haveReplicasChanged(current situation) bool {
 	record := r.getRecord()
+	hosts := record.ListHosts()
 	lackingCount := r.target.GetCoverage(diskrecord.Stamp{}).Holes.CountBlocks(current.blockCount)
-	mayBeOvertaken := current.lifetime != hoststate.UnlimitedLifetime && 2*lackingCount >= current.blockCount
+	if current.lifetime == hoststate.UnlimitedLifetime || 2*lackingCount < current.blockCount {
+		hosts = hosts[:min(len(hosts), len(r.hosts))]
+	}
 	hasNewSource := slices.ContainsFunc(record.ListFullHosts(), func(host ids.HostID) bool { return !slices.Contains(r.fullHosts, host) })
-	return current.dependsOnListChange(r.needed, r.hosts, record.ListHosts(), mayBeOvertaken) || hasNewSource && !r.usesOnlyStore
+	return !slices.Equal(hosts, r.hosts) || hasNewSource && !r.usesOnlyStore
 }
 
 // monitorSilentPeers returns errPlanChanged once a replica that has missed the poll answers, or nil when ctx ends.

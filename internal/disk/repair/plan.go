@@ -220,18 +220,3 @@ func (s situation) mayPlanDifferently(previous situation) bool {
 	}
 	return false
 }
-
-// dependsOnListChange reports whether the job for needed must be planned again, now that hosts has replaced the list previousHosts. A new
-// plan discards the requests in flight. The replicas after the local one therefore count only if one with a part of needed has left
-// the list, or if mayBeOvertaken: one that lasts longer would then take the job's rank.
-func (s situation) dependsOnListChange(needed coverage.Set, previousHosts, hosts []ids.HostID, mayBeOvertaken bool) bool {
-	localIndex := slices.IndexFunc(previousHosts, func(host ids.HostID) bool {
-		return !slices.ContainsFunc(s.peers, func(p peer) bool { return p.host == host })
-	})
-	if mayBeOvertaken || localIndex < 0 || localIndex >= len(hosts) {
-		return !slices.Equal(hosts, previousHosts)
-	}
-	return !slices.Equal(hosts[:localIndex+1], previousHosts[:localIndex+1]) || slices.ContainsFunc(s.peers, func(p peer) bool {
-		return !slices.Contains(hosts, p.host) && len(needed.Intersect(p.covered)) > 0
-	})
-}
