@@ -25,6 +25,9 @@ func (vm *VM) estimateWireBytes(linkRate int64) int64 {
 	outgoing, profile, status := vm.Outgoing, vm.Profile, vm.Standby
 	wireBytes := status.EstimateWireBytes(profile, linkRate)
 	if outgoing != nil && outgoing.Phase != supervisor.PhasePreparing {
+		if status.IsHolderLeaving && outgoing.DelegatedBytes > 0 { // Its own VMs may need all of its link.
+			return migration.ConvertToWireBytes(profile, outgoing.RemainingBytes)
+		}
 		// Of the pages that are not delegated, only the stale ones have a base for a patch.
 		pageBytes := float64(outgoing.RemainingBytes - outgoing.DelegatedBytes)
 		savedBytes := float64(status.SavedBytes) * min(pageBytes/float64(max(profile.NonZeroBytes-status.CurrentBytes, status.BaseBytes, 1)), 1)
@@ -121,7 +124,7 @@ type pendingLoad struct {
 }
 
 func (vm *VM) getPendingLoad() pendingLoad {
-	if vm.isAdoptable() {
+	if vm.isAdoptable() || vm.Standby.IsHolderLeaving {
 		return pendingLoad{}
 	}
 	pageBytes := vm.Standby.GetLoadBytes()
