@@ -4,5 +4,5 @@
 
 | Change | Reason |
 |---|---|
-| Entries for members in other zones are compressed with Snappy | Each written byte crosses zones twice. Incompressible data costs 1.4 us per block of 4 KiB, and 43 us per MiB. |
+| Entries for members in other zones are compressed with S2 | Each written byte crosses zones twice. Incompressible data costs 1.4 us per block of 4 KiB, and 43 us per MiB. |
 | A relayed refresh waits for 8 MiB or one minute | Each replica stored up to two packs every 5 s, and the store bills each request. |
