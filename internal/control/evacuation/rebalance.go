@@ -53,17 +53,30 @@ func (e *Evacuator) relieveHost() bool {
 	if !usesReserve && len(e.ForecastExpectedNotice(instances).VMsAtRisk) == 0 {
 		return false
 	}
-	instance := slices.MinFunc(instances, compareForQuietMove)
-	record := instance.Record
 	// A small gain would not be worth a migration, and could be undone by the next one.
-	target, isReserved := e.reserveForRebalancing(record, func(load placement.Load) bool {
+	isSuitable := func(load placement.Load) bool {
 		return usesReserve || computeLinkTime(load.Memory.UsedBytes, goalFraction*float64(load.LinkBytesPerSecond)) <= computeLinkTime(usedBytes, float64(local.LinkBytesPerSecond))
-	})
-	if !isReserved {
-		return false
 	}
-	e.Logger.Info("moving VM to rebalance the fleet", "vm", record.Spec.Name, "target", target.Name, "uses_reserve", usesReserve)
-	return e.announceAndMove(instance, target, e.canRebalance)
+	for _, instance := range listReliefCandidates(instances, func(instance supervisor.InstanceStatus) bool {
+		zone := e.Placer.GetHomeZone(supervisor.GetDemand(instance.Record, false))
+		return zone != "" && zone != local.Zone
+	}) {
+		if target, isReserved := e.reserveForRebalancing(instance.Record, isSuitable); isReserved {
+			e.Logger.Info("moving VM to rebalance the fleet", "vm", instance.Record.Spec.Name, "target", target.Name, "uses_reserve", usesReserve)
+			return e.announceAndMove(instance, target, e.canRebalance)
+		}
+	}
+	return false
+}
+
+// listReliefCandidates returns the first VM by compareForQuietMove, preceded by the first one that is outside its home zone.
+// That one has to move anyway, whereas any other might leave its home zone and cost a second move. instances is not empty.
+func listReliefCandidates(instances []supervisor.InstanceStatus, isAway func(supervisor.InstanceStatus) bool) []supervisor.InstanceStatus {
+	sorted := slices.SortedStableFunc(slices.Values(instances), compareForQuietMove)
+	if index := slices.IndexFunc(sorted, isAway); index > 0 {
+		return []supervisor.InstanceStatus{sorted[index], sorted[0]}
+	}
+	return sorted[:1]
 }
 
 // reserveForRebalancing reserves memory on a host that confirmQuietTarget accepts, in the VM's home zone if it can.
