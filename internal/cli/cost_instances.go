@@ -119,6 +119,7 @@ that drills have measured, and is no bill. Traffic to the internet costs the sam
       disk: 100GiB
       disk_used: 0.6         # default
       disk_writes: 80KiB/s   # of one VM
+      write_compression: 1   # default; 2 if the written data compresses by half
       traffic: 300kB/s       # of one VM, both directions
       on_demand_price: 0.096 # of the instance that would replace one VM
   host: {memory: 230GiB, disk: 7500GB, spot_price: 0.99, on_demand_price: 3.02}   # also volume, if it is billed
@@ -126,6 +127,7 @@ that drills have measured, and is no bill. Traffic to the internet costs the sam
   controllers: {count: 3, price: 0.19}
   # The remaining keys have these defaults.
   wave_hosts: 1
+  evacuation_reserve: 0.15
   on_demand_fraction: 0.05   # of the hosts' time
   revocations_per_day: 3
   address_pools: true

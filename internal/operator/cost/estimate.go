@@ -14,28 +14,41 @@ const (
 	DaysPerMonth = 30
 )
 
-// The drill cost has measured these for a host with measuredMemoryGB of guests and measuredDataGB on their disks, at
-// measuredRevocationCount revocations a day. journal/performance/earlier-figures.md has the runs.
+// The drill cost-fleet has measured these, on hosts with measuredMemoryGB of guests.
+// journal/performance/cost-of-the-fleet.md has the runs.
 const (
-	measuredMemoryGB, measuredDataGB, measuredRevocationCount = 138, 818, 3
+	measuredMemoryGB = 185
 
-	migrationGB, migrationWithPoolsGB = 112, 32
-	standbyGB, standbyWithPoolsGB     = 42, 56
-	repairGB                          = 5
-	// These are dollars for the requests of the standby refresh, and for all other requests.
-	standbyRequestDollars, diskRequestDollars = 2.30, 0.97
+	// writeOverheadRatio is the bytes between zones per written byte, beside the data of the two remote replicas.
+	writeOverheadRatio = 0.36
+	// These are per VM and day.
+	controlGB, checkpointRequestDollars = 0.22, 0.061
+	// A standby copy in another zone costs these per host and day, and the next per revocation.
+	remoteStandbyGB, remoteStandbyRequestDollars = 11, 0.41
+	remoteLoadGB                                 = 86
+	// moveRatio is the bytes of a move without a standby copy, per byte of memory.
+	moveRatio = 0.74
+)
+
+// These are calculated for a host with referenceDataGB on the disks of its VMs, and defaultRevocationCount revocations a day.
+const (
+	referenceDataGB, defaultRevocationCount = 818, 3
+
+	repairGB = 5
+	// dataRequestDollars is for the requests whose number follows the bytes: uploads, the fetches of rebuilds, and scrubs.
+	dataRequestDollars = 0.88
 	// storedRatio is the peak of the object store's size over the disks' data.
 	storedRatio = 1.9
-	// writeRatio is the bytes between zones per written byte: two replicas, with their framing.
-	writeRatio = 2.22
 )
 
 // These are assumptions.
 const (
 	// overlapRatio is the host time for which a host and its replacement both run.
 	overlapRatio = 0.03
-	// awayRatio is the time that a VM with a home zone runs outside it. Without address pools, hopRatio of its packets cross zones.
-	awayRatio, hopRatio = 0.05, 2.0 / 3
+	// awayRatio is the time that a VM with a home zone runs outside it. displacedRatio of the revocations make it leave and return.
+	awayRatio, displacedRatio = 0.05, 0.1
+	// Without address pools, crossingRatio of the packets and of the moves cross zones.
+	crossingRatio = 2.0 / 3
 )
 
 // VMGroup describes Count equal VMs.
@@ -46,6 +59,8 @@ type VMGroup struct {
 	DiskUsedFraction float64
 	// TrafficBytesPerSecond counts both directions.
 	WriteBytesPerSecond, TrafficBytesPerSecond float64
+	// WriteCompressionRatio is the size of the written data over its compressed size, and at least 1.
+	WriteCompressionRatio float64
 	// OnDemandDollarsPerHour is the price of the instance that would replace one VM, without its disk.
 	OnDemandDollarsPerHour float64
 }
@@ -63,6 +78,8 @@ type Fleet struct {
 	HostMemoryBytes, HostDiskBytes, HostVolumeBytes int64
 	SpotDollarsPerHour, OnDemandDollarsPerHour      float64
 	WaveHostCount                                   int
+	// ReserveFraction is the agents' --evacuation-reserve.
+	ReserveFraction float64
 	// OnDemandFraction of the host time is on demand.
 	OnDemandFraction, RevocationsPerDay float64
 	HasAddressPools, HasLocalStandby    bool
@@ -107,23 +124,28 @@ type Estimate struct {
 // countHosts returns the hosts that usedBytes need beside a wave, and at least beside the evacuation reserve.
 func (f Fleet) countHosts(usedBytes, hostBytes float64) int {
 	count := usedBytes / hostBytes
-	return int(math.Ceil(max(count+float64(f.WaveHostCount), count/(1-placement.DefaultReserveFraction))))
+	return int(math.Ceil(max(count+float64(f.WaveHostCount), count/(1-f.ReserveFraction))))
 }
 
 // EstimateFleet needs a fleet with a VM, whose VMs each fit on a host.
 func EstimateFleet(f Fleet) Estimate {
 	var result Estimate
-	var vmCount, memoryBytes, diskBytes, dataBytes, writeRate, trafficRate float64
+	var vmCount, memoryBytes, diskBytes, dataBytes, replicationRate, trafficRate float64
 	for _, group := range f.VMs {
 		count := float64(group.Count)
 		vmCount, memoryBytes, diskBytes = vmCount+count, memoryBytes+count*float64(group.MemoryBytes), diskBytes+count*float64(group.DiskBytes)
 		dataBytes += count * float64(group.DiskBytes) * group.DiskUsedFraction
-		writeRate, trafficRate = writeRate+count*group.WriteBytesPerSecond, trafficRate+count*group.TrafficBytesPerSecond
+		replicationRate += count * group.WriteBytesPerSecond * ((placement.DiskReplicaCount-1)/group.WriteCompressionRatio + writeOverheadRatio)
+		trafficRate += count * group.TrafficBytesPerSecond
 		result.BaselineDollarsPerDay += count * f.Prices.PriceBaselineVM(group.OnDemandDollarsPerHour*(1-f.BaselineDiscount), group.DiskBytes)
 	}
 	// Half of a VM is left over on a full host, and a standby copy takes a VM's memory size on a disk.
 	byMemory := f.countHosts(memoryBytes, float64(f.HostMemoryBytes)-memoryBytes/vmCount/2)
-	byDisk := f.countHosts(placement.DiskReplicaCount*diskBytes+memoryBytes, float64(f.HostDiskBytes))
+	standbyCount := 1.0
+	if f.HasAddressPools && !f.HasLocalStandby {
+		standbyCount = 2 // One is in the home zone.
+	}
+	byDisk := f.countHosts(placement.DiskReplicaCount*diskBytes+standbyCount*memoryBytes, float64(f.HostDiskBytes))
 	if result.HostCount, result.LimitedBy = max(byMemory, byDisk, placement.DiskReplicaCount), "memory"; byDisk > byMemory {
 		result.LimitedBy = "disk"
 	}
@@ -131,22 +153,23 @@ func EstimateFleet(f Fleet) Estimate {
 		result.Items, result.DollarsPerDay = append(result.Items, Item{item, dollars}), result.DollarsPerDay+dollars
 	}
 	hostCount, perGB := float64(result.HostCount), f.Prices.CrossZonePerGB
-	memoryScale, dataScale, revocationScale := memoryBytes/bytesPerGB/measuredMemoryGB, dataBytes/bytesPerGB/measuredDataGB, f.RevocationsPerDay/measuredRevocationCount
-	movedGB, refreshedGB, crossingRatio := float64(migrationGB), float64(standbyGB), hopRatio
+	memoryGB, dataGB := memoryBytes/bytesPerGB, dataBytes/bytesPerGB
+	hopRatio, crossingMoveCount := crossingRatio, crossingRatio
 	if f.HasAddressPools {
-		movedGB, refreshedGB, crossingRatio = migrationWithPoolsGB, standbyWithPoolsGB, awayRatio
+		hopRatio, crossingMoveCount = awayRatio, 2*displacedRatio
 	}
 	hostPrice := f.OnDemandFraction*f.OnDemandDollarsPerHour + (1-f.OnDemandFraction)*f.SpotDollarsPerHour
 	addItem("hosts", hostCount*hostPrice*hoursPerDay*(1+overlapRatio))
 	addItem("volumes of hosts", hostCount*f.Prices.PriceVolume(f.HostVolumeBytes))
 	addItem("gateways and controllers",
 		hoursPerDay*(float64(f.Gateways.Count)*(f.Gateways.DollarsPerHour+f.Prices.AddressPerHour)+float64(f.Controllers.Count)*f.Controllers.DollarsPerHour))
-	addItem("replicated writes", writeRate*secondsPerDay/bytesPerGB*writeRatio*perGB)
-	addItem("gateway hop", trafficRate*secondsPerDay/bytesPerGB*crossingRatio*perGB)
-	addItem("moves and repair", (memoryScale*movedGB+dataScale*repairGB)*revocationScale*perGB)
+	addItem("replicated writes", replicationRate*secondsPerDay/bytesPerGB*perGB)
+	addItem("gateway hop", trafficRate*secondsPerDay/bytesPerGB*hopRatio*perGB)
+	addItem("control traffic", vmCount*controlGB*perGB)
+	addItem("moves and repair", (memoryGB*moveRatio*crossingMoveCount+dataGB/referenceDataGB*repairGB/defaultRevocationCount)*f.RevocationsPerDay*perGB)
 	if !f.HasLocalStandby {
-		addItem("standby in other zones", memoryScale*(refreshedGB*perGB+standbyRequestDollars))
+		addItem("standby in other zones", memoryGB/measuredMemoryGB*((remoteStandbyGB+remoteLoadGB*f.RevocationsPerDay)*perGB+remoteStandbyRequestDollars))
 	}
-	addItem("object store", dataScale*diskRequestDollars+dataBytes/bytesPerGB*storedRatio*f.Prices.StoragePerGBMonth/DaysPerMonth)
+	addItem("object store", vmCount*checkpointRequestDollars+dataGB/referenceDataGB*dataRequestDollars+dataGB*storedRatio*f.Prices.StoragePerGBMonth/DaysPerMonth)
 	return result
 }

@@ -19,7 +19,7 @@ func readExampleFleet(t testing.TB) string {
 
 func TestEstimateMatchesArithmetic(t *testing.T) {
 	fleet, err := ParseFleet("fleet.yaml", []byte(`
-vms: [{count: 100, memory: 2GiB, disk: 10GiB, disk_used: 0, disk_writes: 1MB/s, traffic: 1MB/s, on_demand_price: 0.1}]
+vms: [{count: 100, memory: 2GiB, disk: 10GiB, disk_used: 0, disk_writes: 1MB/s, write_compression: 4, traffic: 1MB/s, on_demand_price: 0.1}]
 host: {memory: 21GiB, disk: 1TiB, volume: 30GiB, spot_price: 0.2, on_demand_price: 1}
 wave_hosts: 2
 on_demand_fraction: 0.25
@@ -32,10 +32,12 @@ controllers: {count: 3, price: 0.1}`))
 		t.Fatal(err)
 	}
 	estimate := EstimateFleet(fleet)
-	const hosts, volumes, machines, writes, hop = 12 * 0.4 * 24 * 1.03, 12 * 0.08, 12, 8640 * 2.22 * 0.02, 8640 * 0.05 * 0.02
+	const hosts, volumes, machines, writes, hop = 12 * 0.4 * 24 * 1.03, 12 * 0.08, 12, 8640 * (2.0/4 + 0.36) * 0.02, 8640 * 0.05 * 0.02
+	const controlAndStore = 100 * (0.22*0.02 + 0.061)
+	const total = hosts + volumes + machines + writes + hop + controlAndStore
 	const baseline = 100 * (0.055*24 + 10*0.08/30)
-	if estimate.HostCount != 12 || math.Abs(estimate.DollarsPerDay-(hosts+volumes+machines+writes+hop)) > 1e-6 || math.Abs(estimate.BaselineDollarsPerDay-baseline) > 1e-6 {
-		t.Errorf("the estimate is %+v, expected 12 hosts, $%v and a baseline of $%v", estimate, hosts+volumes+machines+writes+hop, baseline)
+	if estimate.HostCount != 12 || math.Abs(estimate.DollarsPerDay-total) > 1e-6 || math.Abs(estimate.BaselineDollarsPerDay-baseline) > 1e-6 {
+		t.Errorf("the estimate is %+v, expected 12 hosts, $%v and a baseline of $%v", estimate, total, baseline)
 	}
 }
 
@@ -44,6 +46,8 @@ func TestInvalidFleetIsRefusedWithItsCause(t *testing.T) {
 		{"memory: 230GiB", "memory: 8GiB", "does not fit"},
 		{"    disk_writes: 80KiB/s\n", "", "disk_writes"},
 		{"spot_price: 0.993", "spot_price: 0,993", "spot_price"},
+		{"write_compression: 2", "write_compression: 0.5", "write_compression"},
+		{"evacuation_reserve: 0.12", "evacuation_reserve: 1", "evacuation_reserve"},
 		{"disk: 100GiB", "disk: 100", "unit"},
 	} {
 		if _, err := ParseFleet("fleet.yaml", []byte(strings.Replace(readExampleFleet(t), test[0], test[1], 1))); err == nil || !strings.Contains(err.Error(), test[2]) {

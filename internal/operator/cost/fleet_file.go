@@ -4,13 +4,16 @@ import (
 	"evac/internal/base/units"
 	"evac/internal/base/yamlfile"
 	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/cluster/placement"
 )
 
 const (
-	maxGroupCount = 1000
-	maxCount      = 1000000
-	maxSizeBytes  = 1 << 50
-	maxRate       = 1e12
+	maxGroupCount       = 1000
+	maxCount            = 1000000
+	maxSizeBytes        = 1 << 50
+	maxRate             = 1e12
+	maxReserveFraction  = 0.9
+	maxCompressionRatio = 100
 )
 
 type fleetParser struct{ yamlfile.Parser }
@@ -18,7 +21,7 @@ type fleetParser struct{ yamlfile.Parser }
 // ParseFleet parses the file of evac cost estimate. file names it in errors.
 func ParseFleet(file string, data []byte) (Fleet, error) {
 	p := &fleetParser{yamlfile.Parser{File: file}}
-	f := Fleet{WaveHostCount: 1, OnDemandFraction: 0.05, RevocationsPerDay: measuredRevocationCount, HasAddressPools: true, Prices: DefaultPrices}
+	f := Fleet{WaveHostCount: 1, OnDemandFraction: 0.05, ReserveFraction: placement.DefaultReserveFraction, RevocationsPerDay: defaultRevocationCount, HasAddressPools: true, Prices: DefaultPrices}
 	root := p.ParseDocument(data, "the fleet")
 	var lines []int
 	p.ParseMapping(root, yamlfile.Setters{
@@ -34,6 +37,7 @@ func ParseFleet(file string, data []byte) (Fleet, error) {
 		"gateways":            p.setMachines(&f.Gateways),
 		"controllers":         p.setMachines(&f.Controllers),
 		"wave_hosts":          p.setCount(&f.WaveHostCount, 0),
+		"evacuation_reserve":  p.setNumber(&f.ReserveFraction, maxReserveFraction),
 		"on_demand_fraction":  p.setNumber(&f.OnDemandFraction, 1),
 		"revocations_per_day": p.setNumber(&f.RevocationsPerDay, 100),
 		"baseline_discount":   p.setNumber(&f.BaselineDiscount, 1),
@@ -56,12 +60,15 @@ func ParseFleet(file string, data []byte) (Fleet, error) {
 }
 
 func (p *fleetParser) parseVMGroup(item yamlfile.Value) VMGroup {
-	group := VMGroup{DiskUsedFraction: 0.6}
+	group := VMGroup{DiskUsedFraction: 0.6, WriteCompressionRatio: 1}
 	// The load is required, because it decides whether evac saves anything.
 	p.ParseMapping(item, yamlfile.Setters{
 		"count": p.setCount(&group.Count, 1), "memory": p.setSize(&group.MemoryBytes, 1), "disk": p.setSize(&group.DiskBytes, 1),
 		"disk_used": p.setNumber(&group.DiskUsedFraction, 1), "on_demand_price": p.setPrice(&group.OnDemandDollarsPerHour),
 		"disk_writes": p.setRate(&group.WriteBytesPerSecond), "traffic": p.setRate(&group.TrafficBytesPerSecond),
+		"write_compression": func(v yamlfile.Value) {
+			group.WriteCompressionRatio = p.ParseNumber(v, yamlfile.NewRealQuantity(1, maxCompressionRatio))
+		},
 	}, "count", "memory", "disk", "disk_writes", "traffic", "on_demand_price")
 	return group
 }
