@@ -11,8 +11,8 @@ hosts:
 vms:
   - {name: lobby, count: 76, disk_used: 256MiB}
   - {name: chat, count: 38, disk_used: 256MiB, dirty_rate: 2MiB/s..30MiB/s}
-warmup: 420s
-duration: 600s
+warmup: 300s
+duration: 480s
 events:
   - {at: 5s, action: revoke, hosts: {zone: a, count: 1, role: vm_owner}, notice: 40s}
   - {at: 50s, action: add_hosts, zone: a, count: 1}
