@@ -51,6 +51,24 @@ about a fifth. The second also limits the wake-ups, because each change of a sus
 The pause of standby copies has a unit test, but no measurement on a congested link.
 These rules now also apply under [delay](recovery-from-delay.md).
 
+## Retries outside package retry
+
+The creation of a VM and the first read of the settings repeated at fixed intervals, and now use `retry.Backoff`. A search of the source for sleeps and delays left these loops, which call other hosts or a provider. None was measured alone.
+
+| Loop | Delay | Jitter |
+|---|---|---|
+| `supervisor`: proposals, and the handoff | 50 ms | No |
+| `streammigration`: resumption | 50 ms | No |
+| `diskclient`: attachment, reads, imports and changes of members | 100 ms | No |
+| `standby`: delegated and saved loads | 100 ms | No |
+| `agent`: join | 250 ms | No |
+| `evacuation`: search for room; failed targets | 300 ms; doubles from 1 to 16 s | No |
+| `poolcontrol`: reports; the provider | 0.5 s; 2 s | No |
+| `repair`: sources | 1 s | No |
+| `diskleader`: passes; hosts that were tried | Doubles from 0.1 to 1 s; from 2 to 60 s | No |
+| `conversion`, `checkpointer`, the tracker of `replicaserver` | Double to 2, 15 and 10 s | No |
+| `objectstore`, the fills of `replicaserver`, a shutdown's admission | Various | Their own |
+
 ## Costs
 
 - With 50 relayed peers, each route is tested every 2 s, so connections return to the direct path after 8 s instead of 1 s.

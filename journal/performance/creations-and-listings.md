@@ -64,8 +64,45 @@ so a host with an open one would win whatever it held. A new disk now waits for 
 A survey of leaders waited 1 s for a silent one, and then believed its followers. It now believes them after 150 ms. A status still calls every host, and waits 0.7 s for one that is silent.
 It takes longer only while a catalog shard elects a leader, or while a group has none and witnesses are asked. The alternative is to report an outage that is not confirmed.
 
+## Serial steps
+
+[On 400 hosts](where-the-time-goes.md#run-11-the-wave-and-its-limit) the creations then took 22 s, a status up to 1.4 s and a listing 1.1 s in the median. With 100 creations in flight, 22 s is 6,000 times the
+mean latency of 350 ms over 100, so the drill measured latency. It now keeps one creation per two hosts in flight. **That is a change of the measurement, not a gain;** the median of `CreateVM` stays comparable.
+
+Counted from the code, a creation had 38 serial round trips. Ten of them were handshakes: three rounds for the disk hosts, one for the voters and one for the owner each met hosts without a connection.
+
+| Option | Assessment |
+|---|---|
+| **The first samples follow from the VM's ID, and their connections open during the lookup of the name** | Chosen. The ID is random, so the placement keeps its distribution. The disk's samples have the order of the voters, and so usually contain them. |
+| Forward the creation to a host of the neighborhood | Also saves the handshakes' CPU time. But a forwarded call can be delayed past a deletion, which needs a second guard. Not built. |
+| Draw IDs whose neighborhoods lie near the previous one | An agent that restarts often would fill its own neighborhood. From a random start, 400 agents would load the hosts unevenly by about 13%, by arithmetic. Not built. |
+| Claim the address while the disk is created | 15 ms by arithmetic. A refusal for full pools would then create and remove a disk. Not built. |
+
+In a temporary simulation, 120 hosts served 600 creations in turn, 30 at once, with round trips and syncs of 5 ms. The times are virtual. Each build ran twice.
+
+| | Before | After |
+|---|---|---|
+| Creation, median | 212.5, 212.5 ms | 170, 170 ms |
+| Creation, worst | 265, 245 ms | 198, 198 ms |
+| Status and listing of an idle fleet (one run) | 20 and 15 ms | 15 and 10 ms |
+| Worst status after a crash (one run) | 700 ms | 700 ms |
+| Worst listing in a wave or after a crash (one run) | 360 ms | 350 ms |
+
+The simulation has no CPU time and few late hosts, so it shows little of what the listings gain. These changes follow from the code and from a profile of 600 VMs, and only the last was measured alone:
+
+| Change | Gain |
+|---|---|
+| The agents list their leaderships while the catalog is read | The shorter of the two steps, up to 200 ms |
+| The followers of a leader that has missed that list are believed at once | 150 ms whenever one leader is late. A group in an election still takes them. |
+| A status takes the stalled disks from the hosts that it calls anyway | Up to 700 ms while VMs start |
+| The staying hosts of a VM are not copied | Two thirds of the CPU time after the last answer, which was 18 ms for 600 VMs |
+| The API uses the gzip of `klauspost/compress` | 20 to 33 ms instead of 87 to 105 ms for a synthetic listing of 6,000 VMs (three runs), for 8% more bytes |
+
+A scrape of `/metrics` waited for a new snapshot whenever the summary was 2 s old. It now waits 250 ms if the summary is at most three lifetimes old, and exports that age as before.
+Refreshing in the background would cost something while nobody scrapes.
+
 ## What remains
 
-- An agent that creates VMs connects to about 20 hosts of each neighborhood. Forwarding the creation to a host there would save those handshakes.
+- An agent that creates VMs connects to about 20 hosts of each neighborhood. Those handshakes no longer delay it, but cost CPU time.
 - Each group is created in three round trips, and then holds an election.
 - Beside hosts that have just become slow, and that nobody avoids yet, the slowest tenth of the creations took over 2.4 s. None of 320 failed.
