@@ -312,6 +312,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [What delays the restart of an agent](hosts/slow-agent-start.md)
 - [Slow hosts: a local score, signs of life and hold times](hosts/slow-hosts.md)
 - [A slow response that postponed a deadline](hosts/slow-metadata-response.md)
+- [The collapse of `slow-wave` at its full size](hosts/slow-wave-collapse.md)
 - [Decisions that were made on an outdated view of a host](hosts/stale-liveness.md)
 - [The start of a revocation withdrew its deadline](hosts/started-revocation.md)
 - [Writes waited for the end of a cut from a gateway](hosts/three-hosts-cut-from-a-gateway.md)

@@ -17,7 +17,7 @@ problems, of which most followed from about 180 failed queries.
 
 ## Results
 
-`slow-wave` at a quarter of its size: 30 hosts, 460 VMs, three slow hosts and three revocations, on a machine with a load average of 100 to 240. The full size has not run.
+`slow-wave` at a quarter of its size: 30 hosts, 460 VMs, three slow hosts and three revocations, on a machine with a load average of 100 to 240. [The full size collapsed](../hosts/slow-wave-collapse.md).
 
 | Seed | Live | Restarts | Failed creates | Worst evacuation | Pause p99 between healthy hosts |
 |---|---|---|---|---|---|
