@@ -20,17 +20,18 @@ const flushThresholdBytes = 32 << 10
 // link is the guest's end of the socket to the driver. It waits in the Go network poller and
 // makes only raw, non-blocking system calls, which do not wake the runtime's monitor thread.
 type link struct {
+	// file is an epoll instance that watches descriptor only for input. The runtime's poller would also watch it for
+	// output, and so wake the guest whenever the driver reads.
 	file       *os.File
 	descriptor uintptr
 	connection syscall.RawConn
 	decoder    protocol.Decoder
 	deadline   time.Time
 	output     []byte
-	sentBytes  int
 	err        error // The first I/O error.
 
-	// Method values, which would allocate if they were created per call.
-	readCallback, writeCallback func(descriptor uintptr) bool
+	// readCallback is tryRead, which would allocate if it were created per call.
+	readCallback func(uintptr) bool
 }
 
 // errDisconnected is the class of I/O errors, each of which means that the driver's process has ended.
@@ -38,7 +39,7 @@ var errDisconnected = errors.New("the driver has closed the socket")
 
 func openLink() (*link, error) {
 	l := &link{output: make([]byte, 0, flushThresholdBytes+protocol.MaximumFrameSize)}
-	l.readCallback, l.writeCallback = l.tryRead, l.tryWrite
+	l.readCallback = l.tryRead
 	return l, l.setSocket(protocol.SocketDescriptor)
 }
 
@@ -47,8 +48,15 @@ func (l *link) setSocket(descriptor int) (err error) {
 	if err := unix.SetNonblock(descriptor, true); err != nil {
 		return fmt.Errorf("make the driver socket non-blocking: %w", err)
 	}
-	l.descriptor, l.file = uintptr(descriptor), os.NewFile(uintptr(descriptor), "driver")
-	l.decoder, l.deadline, l.output, l.sentBytes, l.err = protocol.Decoder{}, time.Time{}, l.output[:0], 0, nil
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err == nil {
+		err = errors.Join(unix.SetNonblock(epoll, true), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	}
+	if err != nil {
+		return fmt.Errorf("watch the driver socket: %w", err)
+	}
+	l.descriptor, l.file = uintptr(descriptor), os.NewFile(uintptr(epoll), "driver")
+	l.decoder, l.deadline, l.output, l.err = protocol.Decoder{}, time.Time{}, l.output[:0], nil
 	l.connection, err = l.file.SyscallConn()
 	return err
 }
@@ -56,7 +64,7 @@ func (l *link) setSocket(descriptor int) (err error) {
 // waitForDriver continues with the socket of the driver that adopts the guest, and returns the payload of its
 // message. It returns io.EOF if no driver can do so any more.
 func (l *link) waitForDriver() ([]byte, error) {
-	l.file.Close()
+	_, _ = l.file.Close(), unix.Close(int(l.descriptor))
 	data, control := make([]byte, 4096), make([]byte, unix.CmsgSpace(4))
 	dataSize, controlSize, _, _, err := unix.Recvmsg(protocol.AdoptionDescriptor, data, control, 0)
 	for errors.Is(err, unix.EINTR) {
@@ -85,7 +93,7 @@ func (l *link) receiveBytes(deadline time.Time) error {
 	}
 	err := l.connection.Read(l.readCallback)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		l.tryRead(l.descriptor) // Input takes precedence over timers.
+		l.tryRead(0) // Input takes precedence over timers.
 		err = l.setDeadline(time.Time{})
 	}
 	if err != nil {
@@ -99,9 +107,10 @@ func (l *link) setDeadline(deadline time.Time) error {
 	return l.file.SetReadDeadline(deadline)
 }
 
-func (l *link) tryRead(descriptor uintptr) (isDone bool) {
+// tryRead ignores its argument, the descriptor of file.
+func (l *link) tryRead(uintptr) (isDone bool) {
 	buffer := l.decoder.GetBuffer()
-	count, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	count, _, errno := unix.RawSyscall(unix.SYS_READ, l.descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
 	switch {
 	case errno == unix.EAGAIN:
 		return false
@@ -124,27 +133,17 @@ func (l *link) appendFrame(kind protocol.Kind, payloadSize int) []byte {
 }
 
 func (l *link) flushOutput() error {
-	if len(l.output) > 0 && l.err == nil {
-		if err := l.connection.Write(l.writeCallback); err != nil {
-			l.err = err
-		}
-	}
-	l.output, l.sentBytes = l.output[:0], 0
-	return l.err
-}
-
-func (l *link) tryWrite(descriptor uintptr) (isDone bool) {
-	for l.sentBytes < len(l.output) && l.err == nil {
-		rest := l.output[l.sentBytes:]
-		count, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)))
+	for rest := l.output; len(rest) > 0 && l.err == nil; {
+		count, _, errno := unix.RawSyscall(unix.SYS_WRITE, l.descriptor, uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)))
 		switch errno {
 		case unix.EAGAIN:
-			return false
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(l.descriptor), Events: unix.POLLOUT}}, -1) // After an error, the write is repeated.
 		case 0:
-			l.sentBytes += int(count)
+			rest = rest[count:]
 		default:
 			l.err = errDisconnected
 		}
 	}
-	return true
+	l.output = l.output[:0]
+	return l.err
 }
