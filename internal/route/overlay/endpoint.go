@@ -158,9 +158,17 @@ func (e *Endpoint) startPolling(shared *poller.Poller) (err error) {
 		}
 		stops = append(stops, shared.Close)
 	}
-	receiver, handleBatch := e.socket.NewReceiver(0), (&inputBatch{endpoint: e, indexes: map[ids.VMID]int{}}).handleMessages
+	receiver := e.socket.NewReceiver(0)
+	input := &inputBatch{endpoint: e, indexes: map[ids.VMID]int{}}
+	handleBatch := func(messages []tunnel.Message) {
+		startTime := time.Now()
+		if isInterleaved := input.handleMessages(messages); isInterleaved {
+			receiver.PostponePackets(getInputInterval(e.socket.GetInterval()) - time.Since(startTime))
+		}
+	}
 	for descriptor, handle := range map[int]func(){
 		receiver.GetDescriptor(): func() { receiver.ReceiveBatch(handleBatch) }, e.writer.GetTimerDescriptor(): e.writer.HandleTimer,
+		receiver.GetTimerDescriptor(): func() { receiver.HandleTimer(handleBatch) },
 	} {
 		unwatch, err := shared.Watch(descriptor, func() bool {
 			handle()

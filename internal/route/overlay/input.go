@@ -21,20 +21,32 @@ type inputBatch struct {
 	// runs keeps the storage of its elements beyond its length. indexes has the index of each VM's last run.
 	runs    []packetRun
 	indexes map[ids.VMID]int
+	// lastSenders holds the sender of each VM's latest packet. It is direct-mapped, and a collision costs only latency.
+	lastSenders [1024]ids.HostID
 }
 
-// handleMessages dispatches a control record after the packets that precede it.
-func (b *inputBatch) handleMessages(messages []tunnel.Message) {
+// getInputInterval returns the time for which an agent with packingInterval collects the input of several gateways. An agent's
+// CPU time follows the wake-ups of its guests, and each gateway's datagram would cause one (journal/packets/agent-wake-ups.md).
+func getInputInterval(packingInterval time.Duration) time.Duration { return packingInterval * 4 / 3 }
+
+// handleMessages dispatches a control record after the packets that precede it. It reports whether most of the batch's VMs
+// get their packets from several gateways in turn, as they do without address pools.
+func (b *inputBatch) handleMessages(messages []tunnel.Message) (isInterleaved bool) {
+	runCount, senderChangeCount := 0, 0
 	for _, message := range messages {
 		if message.Kind == tunnel.KindToGuest {
+			if lastSender := &b.lastSenders[message.VM%ids.VMID(len(b.lastSenders))]; *lastSender != message.From {
+				*lastSender = message.From
+				senderChangeCount++
+			}
 			b.endpoint.recordFlow(message)
 			b.addPacket(message.Record)
 		} else {
-			b.dispatchRuns()
+			runCount += b.dispatchRuns()
 			b.endpoint.handleControlMessage(message)
 		}
 	}
-	b.dispatchRuns()
+	return 2*senderChangeCount > runCount+b.dispatchRuns()
 }
 
 func (b *inputBatch) addPacket(record tunnel.Record) {
@@ -47,12 +59,13 @@ func (b *inputBatch) addPacket(record tunnel.Record) {
 	b.runs[index].packets = append(b.runs[index].packets, record.Payload)
 }
 
-func (b *inputBatch) dispatchRuns() {
+func (b *inputBatch) dispatchRuns() (runCount int) {
 	for _, run := range b.runs {
 		b.endpoint.dispatchPackets(run.vm, run.epoch, run.packets)
 	}
-	b.runs = b.runs[:0]
+	runCount, b.runs = len(b.runs), b.runs[:0]
 	clear(b.indexes)
+	return runCount
 }
 
 func (e *Endpoint) handleControlMessage(message tunnel.Message) {

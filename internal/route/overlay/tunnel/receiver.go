@@ -41,11 +41,15 @@ type Receiver struct {
 	// plaintexts holds the payloads of messages.
 	plaintexts []byte
 	messages   []Message
+	// dueTime is the time on readClock before which packets wait in messages, and hasTimer is set if timer covers it.
+	dueTime  time.Duration
+	hasTimer bool
+	timer    *timer
 }
 
 // NewReceiver returns the reader of a queue.
 func (s *Socket) NewReceiver(queueIndex int) *Receiver {
-	r := &Receiver{socket: s, queue: s.sockets[queueIndex], writer: s.writers[queueIndex], buffers: new([receiveBatchSize][maxMergedBytes]byte), plaintexts: make([]byte, 0, maxMergedBytes)}
+	r := &Receiver{socket: s, queue: s.sockets[queueIndex], writer: s.writers[queueIndex], timer: s.receiveTimers[queueIndex], buffers: new([receiveBatchSize][maxMergedBytes]byte), plaintexts: make([]byte, 0, maxMergedBytes)}
 	r.tryRead = r.readDatagrams
 	for i := range r.headers {
 		r.vectors[i].Base = &r.buffers[i][0]
@@ -65,7 +69,27 @@ func (r *Receiver) ReceiveBatch(handleBatch func([]Message)) (hasMore bool) {
 		return false
 	}
 	r.decodeDatagrams(handleBatch)
+	if delay := r.dueTime - readClock(); delay <= 0 || slices.ContainsFunc(r.messages, func(message Message) bool { return message.Kind != KindToGuest }) {
+		r.flushMessages(handleBatch)
+	} else if !r.hasTimer {
+		r.hasTimer = true
+		r.timer.setDelay(delay)
+	}
 	return r.count == receiveBatchSize
+}
+
+// PostponePackets makes the packets of the next duration wait for one batch, unless another record follows them or they fill the
+// buffer. The owner must then call HandleTimer whenever the timer's descriptor is readable.
+func (r *Receiver) PostponePackets(duration time.Duration) { r.dueTime = readClock() + duration }
+
+// GetTimerDescriptor returns the descriptor to poll. It is valid until the socket is closed.
+func (r *Receiver) GetTimerDescriptor() int { return r.timer.fd }
+
+// HandleTimer passes the postponed packets to handleBatch.
+func (r *Receiver) HandleTimer(handleBatch func([]Message)) {
+	if r.hasTimer {
+		r.flushMessages(handleBatch)
+	}
 }
 
 func (r *Receiver) readDatagrams(fd uintptr) {
@@ -99,7 +123,6 @@ func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) {
 	if scheduler := r.socket.config.Scheduler; scheduler != nil {
 		scheduler.RecordReceived(linksched.ClassGuestIO, wireBytes)
 	}
-	r.flushMessages(handleBatch)
 }
 
 func (r *Receiver) decodeDatagram(sealed []byte, arrivalTime time.Time) {
@@ -135,6 +158,10 @@ func (r *Receiver) handlePathMessage(message Message) bool {
 }
 
 func (r *Receiver) flushMessages(handleBatch func([]Message)) {
+	if r.dueTime = 0; r.hasTimer {
+		r.hasTimer = false
+		r.timer.clearExpiry()
+	}
 	count := len(r.messages)
 	if r.messages = slices.DeleteFunc(r.messages, r.handlePathMessage); len(r.messages) < count {
 		r.writer.Flush()

@@ -13,7 +13,8 @@
 //
 // A node has one queue per peer, and empties it once per packing interval. The first record after an idle interval leaves
 // at once, and so does a queue with a control record or with maxQueuedBytes. The interval is zero on a quiet node,
-// and grows with its packet rate (see Packing). An agent also keeps to its gateway's interval.
+// and grows with its packet rate (see Packing). An agent also keeps to its gateway's interval. A receiver can in turn
+// collect the packets of several peers (see Receiver.PostponePackets).
 //
 // A record with a payload of driver.MTU bytes fits PathMTU over IPv4 and IPv6. A queue that often fills such
 // datagrams probes for a larger MTU, and keeps confirming it (see pathState).

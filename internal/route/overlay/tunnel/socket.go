@@ -56,13 +56,14 @@ type Config struct {
 // channel modulo the number of queues. The owner polls the descriptors of each queue's Receiver and Writer.
 type Socket struct {
 	config Config
-	// sockets and writers have an element for each receive queue.
-	sockets   []*udpSocket
-	writers   []*Writer
-	sealer    *datagram.Sealer
-	opener    *datagram.Opener
-	queues    queueTable
-	intervals intervalController
+	// sockets, writers and receiveTimers have an element for each receive queue.
+	sockets       []*udpSocket
+	writers       []*Writer
+	receiveTimers []*timer
+	sealer        *datagram.Sealer
+	opener        *datagram.Opener
+	queues        queueTable
+	intervals     intervalController
 
 	invalidDatagramCount, sendFailureCount atomic.Int64
 }
@@ -81,7 +82,7 @@ func Listen(config Config) (*Socket, error) {
 	}
 	var err error
 	if s.sockets, err = bindQueues(address, max(config.QueueCount, 1), config.Role); err == nil {
-		err = s.createWriters()
+		err = s.createWritersAndTimers()
 	}
 	if err != nil {
 		_ = s.Close()
@@ -90,13 +91,17 @@ func Listen(config Config) (*Socket, error) {
 	return s, nil
 }
 
-func (s *Socket) createWriters() error {
+func (s *Socket) createWritersAndTimers() error {
 	for _, socket := range s.sockets {
 		timer, err := newTimer()
 		if err != nil {
 			return fmt.Errorf("create a timer: %w", err)
 		}
 		s.writers = append(s.writers, &Writer{socket: s, timer: timer, peers: map[ids.HostID]*writerPeer{}, batch: newSendBatch(socket, s.config.Role == RoleAgent)})
+		if timer, err = newTimer(); err != nil {
+			return fmt.Errorf("create a timer: %w", err)
+		}
+		s.receiveTimers = append(s.receiveTimers, timer)
 	}
 	return nil
 }
@@ -117,6 +122,9 @@ func (s *Socket) Close() (err error) {
 	}
 	for _, writer := range s.writers {
 		err = errors.Join(err, writer.timer.file.Close())
+	}
+	for _, timer := range s.receiveTimers {
+		err = errors.Join(err, timer.file.Close())
 	}
 	return err
 }

@@ -196,6 +196,44 @@ func TestPacketsWaitForTheIntervalUnlessFirstOrFollowedByControlRecord(t *testin
 	}
 }
 
+func TestPostponedPacketsWaitForAnotherRecordOrTheTimer(t *testing.T) {
+	p := newTestPath(t, Packing{}, nil)
+	writer, receiver := p.sender.GetWriter(0), p.readers[1]
+	sendPostponedPackets := func(count int) {
+		receiver.PostponePackets(1000 * time.Hour)
+		for number := range count {
+			writer.AppendControl(2, buildPacketRecord(number, 64))
+			writer.Flush()
+		}
+		p.pollUntil("the packets are read", func() bool { return len(receiver.messages) == count })
+		if len(p.received) > 0 {
+			t.Fatalf("%d packets were passed on, expected none", len(p.received))
+		}
+	}
+	sendPostponedPackets(3)
+	writer.AppendControl(2, Record{Kind: KindRedirectAck})
+	writer.Flush()
+	if messages := p.takeMessages(4); !reflect.DeepEqual(messages[0].Record, buildPacketRecord(0, 64)) || messages[3].Kind != KindRedirectAck {
+		t.Errorf("received %+v, expected three packets and then the control record", messages)
+	}
+
+	sendPostponedPackets(2)
+	receiver.timer.setDelay(0) // This stands for the end of the duration.
+	descriptors := []unix.PollFd{{Fd: int32(receiver.GetTimerDescriptor()), Events: unix.POLLIN}}
+	isTimerReadable := func() bool {
+		count, _ := unix.Poll(descriptors, 0)
+		return count > 0
+	}
+	p.pollUntil("the timer expires", isTimerReadable)
+	packetCount := 0
+	if receiver.HandleTimer(func(messages []Message) { packetCount += len(messages) }); packetCount != 2 || isTimerReadable() {
+		t.Errorf("the timer passed %d packets and is readable: %t, expected 2 and false", packetCount, isTimerReadable())
+	}
+	writer.AppendControl(2, buildPacketRecord(0, 64))
+	writer.Flush()
+	p.takeMessages(1)
+}
+
 func TestAgentAdoptsTheIntervalThatItsGatewayRequests(t *testing.T) {
 	p := newTestPath(t, Packing{MaxDatagramRate: 1}, nil)
 	queue := p.receiver.queues.ensureQueue(1, readClock())
