@@ -40,9 +40,6 @@ type peerQueue struct {
 	// hasTimer is set while a writer has the queue in its waiting list.
 	hasTimer bool
 	path     pathState
-	// fillTime is how long the queue has lately needed for 12 records. rateCount records have left since rateTime.
-	rateTime, fillTime time.Duration
-	rateCount          int
 }
 
 func (q *peerQueue) getPartialSizeLocked() int {

@@ -134,7 +134,7 @@ func (r *Receiver) decodeDatagram(sealed []byte, arrivalTime time.Time) {
 		r.socket.invalidDatagramCount.Add(1)
 		return
 	}
-	if r.socket.config.Role != RoleFence {
+	if r.socket.config.Role == RoleAgent {
 		if queue := r.socket.queues.getQueue(from); queue != nil {
 			queue.peerInterval.Store(int64(getRequestedInterval(plaintexts[len(r.plaintexts):])))
 		}

@@ -177,16 +177,7 @@ func (w *Writer) claimQueueLocked(q *peerQueue, now time.Duration, isUrgent bool
 		// An urgent caller also waits for the records that another writer is sending.
 		return isUrgent
 	case now >= q.dueTime:
-		interval, offset := max(w.socket.intervals.updateInterval(now), time.Duration(q.peerInterval.Load())), time.Duration(0)
-		if w.socket.config.Role == RoleGateway { // All gateways use the grid of the wall clock.
-			offset = time.Duration(clockOrigin.UnixNano())
-		} else if interval <= busyInterval {
-			if q.rateCount += q.recordCount; now-q.rateTime >= adjustmentPeriod {
-				q.fillTime, q.rateTime, q.rateCount = 12*(now-q.rateTime)/time.Duration(q.rateCount), now, 0
-			}
-			interval = min(interval, q.fillTime)
-		}
-		q.dueTime = getNextSlot(now+offset, interval) - offset
+		q.dueTime = getNextSlot(now, max(w.socket.intervals.updateInterval(now), time.Duration(q.peerInterval.Load())))
 		return true
 	case !q.hasTimer:
 		q.hasTimer, w.waiting = true, append(w.waiting, q)
