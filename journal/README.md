@@ -433,6 +433,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 ## Packets
 
+- [An agent's CPU time follows its guests' wake-ups](packets/agent-wake-ups.md)
 - [Moving a pool on AWS](packets/aws-hook.md)
 - [Packets of the old owner after the cutover](packets/delayed-packets.md)
 - [A ready gateway without DNS](packets/dns-address.md)

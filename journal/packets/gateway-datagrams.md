@@ -48,9 +48,12 @@ and each nudge five TCP segments. At `ferrowood`'s 3,600 such votes that is up t
 **Costs.** A gateway that does not serve a route learns a new epoch from the voters up to an interval of heartbeats later, which the takeover delay already assumes. An unused lease can lapse at a change.
 Traffic between VMs no longer avoids the slow gateway of its sender's pool, only a silent one.
 
+**Result.** In the next run on 400 hosts no gateway's machine dropped a packet. Each gateway handled 24,600 to 26,000 datagrams/s in the wave, as in the warm-up, for 29,000 to 41,000 client packets/s.
+That is one run, with all four changes and others, so it does not show which one mattered.
+
 ## `max_datagram_rate` stays at 24,000
 
-Under the probes, each gateway of the revoked zone has about 60,000 client packets/s. Its interval would be 0.9 ms without the limit, and with Poisson arrivals it would handle 53,000 to 59,000 datagrams/s,
+At the peak of the probes, each gateway of the revoked zone has by arithmetic 60,000 client packets/s. Its interval would be 0.9 ms without the limit, and with Poisson arrivals it would handle 53,000 to 59,000 datagrams/s,
 with 49 to 147 hosts. A lower limit lengthens the interval, and so every gap between two replies.
 
 ## Not built

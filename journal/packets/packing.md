@@ -99,4 +99,4 @@ A shorter interval does not meet the p99 with one gateway. The likely cause is t
 | Path MTU: a timeout, or a small probe behind the large one | The small probe | A slow peer would time out, and smaller datagrams would add to its load. A path that shrinks silently loses large datagrams for up to 0.2 s and a round trip. |
 | Control records in large datagrams | Never | If both directions shrank, the acknowledgements of the probes would be lost too. |
 
-Not built: an agent that ignores its guests until the next slot, which could save a part of the scheduler's 14%.
+[A later entry](agent-wake-ups.md) has newer figures for the agent. Not built: an agent that ignores its guests until the next slot, which could save a part of the scheduler's 14%.
