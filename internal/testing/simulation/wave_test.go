@@ -26,6 +26,13 @@ func TestVMsAvoidTheHostsThatAWaveHasSparedSoFar(t *testing.T) {
 			c.WaitUntilConverged()
 			moveVM(c, names[index], zoneHosts[1+index%3])
 		}
+		// In a full fleet, every host watches a sample of each zone.
+		for _, host := range c.ListHosts() {
+			for _, watched := range zoneHosts {
+				host.GetNode().Liveness.Watch(watched.GetID())
+			}
+		}
+		time.Sleep(2 * time.Second)
 		c.WaitUntilConverged()
 		for _, host := range revoked {
 			c.RequireNoError(host.Revoke(5 * time.Minute))
