@@ -466,6 +466,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Pauses and ratios under contention](performance/cutover-contention.md)
 - [Processor time of guest writes and rebuilds](performance/disk-speed.md)
 - [Earlier figures of versions 2 to 4](performance/earlier-figures.md)
+- [Four drills on 400 hosts](performance/four-drills-on-400-hosts.md)
 - [The full wave on 400 hosts](performance/full-wave.md)
 - [Idle cost: wake-ups, not work](performance/idle-cost.md)
 - [Label rules admitted nobody above 16 MiB of labels](performance/large-directory.md)

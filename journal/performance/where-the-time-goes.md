@@ -1,6 +1,6 @@
 # Where the time of a wave goes
 
-In [the latest run](#run-11-the-wave-and-its-limit) on 400 hosts every VM stayed live and every promise held, but `ferrowood` still failed its pause limit.
+This entry has the runs 1 to 11 of `ferrowood` on 400 hosts. The [later runs](four-drills-on-400-hosts.md) have an entry of their own.
 
 ## Questions that one machine cannot answer
 
@@ -273,12 +273,4 @@ All eight promises held: 2,324,793 disk writes, 1,237,293 connections and 58 mil
 - Creates took 22.2 s against 20 s, `GetStatus` up to 1.4 s and `ListVMs` up to 1.3 s against 1 s.
 
 The limit is a gateway's 27,000 datagrams/s in the warm-up, on a machine that drops packets from about 45,000. A queue for one of 133 hosts collects only 1.7 packets in the longest interval, 15 ms.
-Keeping each pool's VMs on a quarter of a zone's hosts would, by arithmetic, cut the floor from 17,700 to 4,400 datagrams/s. It is not built.
-
-## The questions after run 11
-
-One machine has no tunnel that drops packets, and carries a tenth of the fleet under its full load. So these need the 93 machines of run 11 again:
-
-1. With fewer datagrams per gateway, does `ferrowood` pass, and what remains of the pause's tail?
-2. Do creates, `evac status` and `evac vm list` meet their targets now?
-3. Do `ferrowood-crash`, `ferrowood-three-zones` and `zone-reclaim` hold at 400 hosts? None of them has run on this release.
+Keeping each pool's VMs on a quarter of a zone's hosts would, by arithmetic, cut the floor from 17,700 to 4,400 datagrams/s. **That diagnosis was [wrong](../packets/gateway-datagrams.md):** a gateway reached only 49 hosts, and the drops came from route nudges.
