@@ -474,6 +474,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Speed of the disk log](performance/log-speed.md)
 - [Tuning the evacuation after the baseline](performance/performance-tuning.md)
 - [Redis and a Go server beside tuned QEMU](performance/qemu-comparison.md)
+- [The real-size drills after the confirmed handoff](performance/real-size-runs.md)
 - [What a refresh costs, and where the worst host's time goes](performance/refresh-cost.md)
 - [Simulated scale: 100, 400 and 1,000 hosts](performance/simulated-scale.md)
 - [A move onto a resident copy at memory speed](performance/verification-speed.md)

@@ -63,6 +63,9 @@ Times are in ms from the start of the pause, as median / 90% / maximum. The clie
 The new build's trace separates the gains, because each step still happens. In the first pair, the commit ended 13.6 ms after the first input in the median, and forwarding had followed it by 2.7 ms.
 The revocation had delayed the handoff by 0.7 ms in the median and 2.9 ms at 90%, since many VMs had their gateway in their own zone. On 400 hosts it is a full round trip.
 
+**A busy disk.** In the one run of `real-size-heap` the commit was known after 34 ms, and the guest had its first packet after 5 ms. The simulated test below delays every sync by 150 ms and allows no gap over 50 ms.
+No drill ran beside a synthetic disk load. [The real-size drills](../performance/real-size-runs.md) have the figures without a zone delay.
+
 ## Costs
 
 - Disk requests wait for the commit as before, and the commit starts up to one round trip later than it could.

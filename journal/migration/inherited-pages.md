@@ -19,4 +19,6 @@ Pages that the guest writes during the migration then count as current until it 
 | Before | 11,132 | 1.21 s | 0.200 |
 | After | 102,079 | 0.99 s | 0.167 |
 
+At real size the second move then took 1.2 to 1.3 s in [three runs](../performance/real-size-runs.md).
+
 **Test.** `TestNewOwnerKnowsCurrentPagesOfReplicaThatItHasNotLoaded`.

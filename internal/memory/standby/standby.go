@@ -30,7 +30,7 @@
 //     an error in any of them costs time only. Nothing is synced, and only a saved state survives a restart of the agent.
 //   - The migration engine sends every page that the target has not confirmed.
 //   - A Region owns its memfd and its page bitmaps, and has one owner at a time: a held copy or a
-//     GuestMemory. It returns to the copy only after its guest has ended without having run. A memfd
+//     GuestMemory. It returns to the copy only after its guest has ended without a commit. A memfd
 //     never passes from one VM to another.
 //
 // The owner's state is four bits per page and replica: 2 MiB for 16 GiB. block.go has the message formats.
