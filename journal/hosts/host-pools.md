@@ -37,13 +37,34 @@ Three hosts were revoked within 6 s while spot was empty, one more than the head
 One run of the half-hour drill `host-pools`, on the same busy machine: 33 notices for a fleet of five hosts, five minutes without spot capacity, and a crashed controller. All 105 moves off revoked hosts were live, with
 a pause of 83 ms at p99. A launch request followed each notice within 1 s. At most 9 of the permitted 14 instances ran, the five terminated hosts held nothing, and the pool ended on five spot hosts.
 **The verdict was still a failure:** no probe covered the cutovers of two of 170 migrations. Each was the first move of a drain that the controller had started. The drill starts probes ahead of its own
-notices, but learns of such a drain only by polling. [A failpoint](../testing/probing-every-cutover.md) now closes that gap. The half hour has not been repeated.
+notices, but learns of such a drain only by polling. [A failpoint](../testing/probing-every-cutover.md) now closes that gap.
+
+That verdict required no notice, no fallback and no particular size, and one request could answer any number of notices. It now has an expectation for each. These later runs had a saturated machine too:
+
+| Drill | Notices | Slowest request | Live moves | Pause p99 | Instances: peak, terminated, final | Verdict |
+|---|---|---|---|---|---|---|
+| `host-pools` at ea3eb67f | 31 | 419 ms | 98 of 98 | 53 ms | 10, 5, 5 | Passed; every VM moved at least 12 times |
+| `host-pools` at 39a6b1be | 31 | 831 ms | 94 of 94 | **715 ms** | 9, 5, 5 | **Failed** the limit of the pause, and nothing else |
+| `host-pools-wave` | 40 at once | 446 ms | 11 of 11 | 43 ms | 88, 0, 48 | **Failed:** the testbed erased one host twice at once, which is fixed |
+
+The longest pauses of the second run fell into minutes in which the machine's load was 500. Commits took 495 ms at p99 against 29 ms, and the drill's own clients ran late. No agent logged a pause of 200 ms.
 
 Three seeds of the simulated half hour passed, and took 8 to 9 minutes each on that machine. When they ran, the test did not yet check that a reclaimed host ends without guests.
 
-`evac cost estimate` gives the design's fleet a saving of 19% against on-demand instances, and 28% with standby copies only in the zone. **The target of 30% is missed.** The arithmetic that reached 36%
-assumed two things that evac lacks: compression of replicated writes, and thin provisioning, without which the disks need 313 hosts where the memory needs 293.
+[The fleet's cost](../performance/cost-of-the-fleet.md) has its own entry.
+
+## Hosts with another platform
+
+A guest under KVM cannot move to another CPU vendor or TSC frequency, so such a host is headroom only on paper. The planner takes the platform whose guests have the most CPUs as the pool's.
+
+| Option | Assessment |
+|---|---|
+| Store the first host's platform, and retire every host that differs | The design's rule. After a new image with another firmware, the pool would retire each replacement and run out of hosts. |
+| A balance for each platform | It pays for the headroom of a wave once per platform. |
+| **Replace the host and avoid its type, unless a host of that type is compatible** | Chosen. The type remains a last resort, because a restart loses less than a VM without a host. The drained instance's record remembers it for a day. |
+
+Only the planner's table test covers this, because KVM guests do not boot on the test machine.
 
 ## Not built
 
-A pool does not learn its hosts' CPU platform. Limits count instances, whatever their size. The votes of shard 0 prefer on-demand hosts, but nothing forces three of them onto the controllers.
+Limits count instances, whatever their size. The planner does not count the disk space of standby copies. The votes of shard 0 prefer on-demand hosts, but nothing forces three of them onto the controllers.

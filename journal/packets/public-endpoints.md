@@ -25,4 +25,12 @@ and so proved nothing; it now freezes the owner. No cloud has been tried.
 
 `TestDebianGuestKeepsItsPlayers` passed in one run, on a saturated machine: 200 WebSockets behind nginx, a UDP echo and an outbound `psql` session kept their connections through ten moves, an agent restart and the
 crash of their gateway. PostgreSQL's longest of 2,272 exchanges took 2.1 s. The emulated guest's Python server was slow: a WebSocket waited up to 7.9 s, and 61 UDP requests had no answer within a second, against 199 that had.
-Whether those were late or lost was not determined.
+The test now numbers its datagrams, and fails if a move loses one. Two further runs passed:
+
+| UDP requests | Lost in ten moves | Lost while the agent was down | Lost with the gateway | Answered after more than 1 s |
+|---|---|---|---|---|
+| 619 | 0 | 2 | 3 | 5 |
+| 584 | 0 | 1 | 2 | 0 |
+
+A request waits a second for its answer, so each loss is a second of an outage. The 61 did not recur. The server has one Python thread on an emulated CPU, which that run shared with other work, so they were probably late.
+The server now reports how long each request has waited in its socket, but no request has been late since.
