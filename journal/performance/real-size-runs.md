@@ -21,8 +21,8 @@ The previous release's longest gaps exceed its cutovers by about 30 ms, so most 
 
 ## What misses its goal
 
-**The ratio, 0.25 against 0.15.** The first move goes to a replica in the VM's zone, and takes 0.15 to 0.17 of a full copy. The second goes to the [inherited replica](../migration/inherited-pages.md) in another zone, which the budget between zones has left 2.6 GB behind.
-Those bytes alone need 0.16. The previous release filled a new copy after the first move and so sent less, but paid for a whole copy between zones.
+**The ratio, 0.25 against 0.15.** The first move goes to one of the VM's two replicas, and takes 0.15 to 0.17 of a full copy. The second goes to the [inherited replica](../migration/inherited-pages.md) in another zone, which the budget between zones has left 2.6 GB behind.
+Those bytes alone need 0.15. The previous release sent less in that move, probably because it had one replica and filled a new one after the first move.
 
 **The pause, 24 ms against 15.** In one traced run with two moves of the 16 GiB VM, parking took 1 ms, the last scan and pages 15 to 20 ms, and the target's part with the confirmation 4 ms.
 A guest of 3 GiB with the same rates, on a loaded machine, needed 2 and 6 ms for the scan, and 16 and 15 ms to write 2,348 and 3,424 pages. The link would carry those in 3 and 5 ms.
@@ -33,4 +33,3 @@ Why they take longer was not traced. Urgent frames wait for the signatures of th
 ## Not run
 
 The previous release's `real-size-heap`, further runs of the new one, and the [comparison with QEMU](qemu-comparison.md). Its last figures, 3.0 times sooner for Redis and 3.6 for the Go server, are below the goal of four.
-Nothing in this release shortens the start of the target's QEMU, which was a third of those moves.
