@@ -126,8 +126,7 @@ type Controller struct {
 	// isReleaseReported is set from the report of a release until the host stops leaving.
 	isReleaseReported         atomic.Bool
 	releaseSignal, saveSignal chan struct{}
-	// saveTurn is held while the state file is written.
-	saveTurn chan struct{}
+	saves                     *saveQueue
 
 	// mu guards the fields below, and orders the application of inputs to the components.
 	mu               sync.Mutex
@@ -142,17 +141,17 @@ func Start(config Config) *Controller {
 	if config.ReadBoot == nil {
 		config.ReadBoot = func() Boot { return Boot{} }
 	}
-	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1), saveSignal: make(chan struct{}, 1), releaseSignal: make(chan struct{}, 1)}
+	c := &Controller{Config: config, saveSignal: make(chan struct{}, 1), releaseSignal: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.recordedDisks = startRecordedDisks(config)
+	c.saves, c.recordedDisks = newSaveQueue(c.writeState), startRecordedDisks(config)
 	c.outbox = newOutbox(config, func() { workqueue.Notify(c.saveSignal) })
 	c.restoreState()
 	c.group.Go(c.saveOnSignal)
 	c.group.Go(c.watchRelease)
-	relayMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, events []catalog.Event) (struct{}, error) {
+	relayMethod.Handle(c.Transport, func(ctx context.Context, _ ids.HostID, events []catalog.Event) (struct{}, error) {
 		c.outbox.addRelayedEvents(events)
-		c.saveState()
-		return struct{}{}, nil
+		_ = c.saves.waitForSave(ctx) // New events also cause a saveSignal, whose receiver logs a failure.
+		return struct{}{}, ctx.Err()
 	})
 	ChangeMethod.Handle(c.Transport, c.handleChange)
 	serveCPURate(c.Transport, c.MeasureCPURate)
@@ -213,10 +212,10 @@ func (c *Controller) saveState() {
 	}
 }
 
-// storeState stores the inputs together with the events that they have caused and the catalog lacks.
-func (c *Controller) storeState() error {
-	c.saveTurn <- struct{}{}
-	defer func() { <-c.saveTurn }()
+func (c *Controller) storeState() error { return c.saves.waitForSave(context.Background()) }
+
+// writeState stores the inputs together with the events that they have caused and the catalog lacks. Only saves calls it.
+func (c *Controller) writeState() error {
 	c.mu.Lock()
 	current := savedState{stateInputs: c.inputs.rebaseTimes(time.Now(), 0), pendingEvents: extractEvents(c.outbox.listPending())}
 	current.revision = c.revision

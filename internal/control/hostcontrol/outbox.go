@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
@@ -25,6 +26,8 @@ const (
 	relayGrowthFactor = 4
 	maxRelayHostCount = 32
 	relayTimeout      = 500 * time.Millisecond
+	// These limit the calls beyond relayHostCount. A call that is only late makes its host save and deliver the events too.
+	extraRelaysPerSecond, extraRelayBurstCount = 1, 2 * maxRelayHostCount
 	// replicationTimeout bounds waitUntilReplicated on a host that reaches no other.
 	replicationTimeout = 2 * time.Second
 )
@@ -46,13 +49,18 @@ type outbox struct {
 	queue *workqueue.Queue[catalog.Shard]
 	// onChange must not block.
 	onChange func()
+	// isRelaying admits one relay at a time, because each has the events of all shards. Its holder owns failedRelayCount,
+	// which counts the failed calls of the previous relay.
+	isRelaying       atomic.Bool
+	failedRelayCount int
+	extraRelays      retry.Budget
 
 	mu     sync.Mutex
 	events []pendingEvent
 }
 
 func newOutbox(config Config, onChange func()) *outbox {
-	o := &outbox{Config: config, onChange: onChange}
+	o := &outbox{Config: config, onChange: onChange, extraRelays: retry.NewBudget(extraRelaysPerSecond, extraRelayBurstCount)}
 	o.queue = workqueue.New(config.Logger.With("queue", "host-events"), o.deliverEvents)
 	return o
 }
@@ -114,12 +122,7 @@ func (o *outbox) deliverEvents(ctx context.Context, shard catalog.Shard) error {
 	var relay sync.WaitGroup
 	defer relay.Wait()
 	defer cancel()
-	relay.Go(func() {
-		// Gossip lists crashed hosts for a while, so each attempt that is still needed calls more hosts.
-		for hostCount := relayHostCount; workqueue.Sleep(ctx, relayDelay) == nil; {
-			hostCount = max(relayHostCount, min(relayGrowthFactor*o.relayEvents(ctx, hostCount), maxRelayHostCount))
-		}
-	})
+	relay.Go(func() { o.repeatRelays(ctx) })
 	for _, pending := range o.listPending() {
 		if pending.GetShard() != shard {
 			continue
@@ -140,10 +143,31 @@ func (o *outbox) deliverEvents(ctx context.Context, shard catalog.Shard) error {
 	return nil
 }
 
+// repeatRelays returns when ctx ends.
+func (o *outbox) repeatRelays(ctx context.Context) {
+	for workqueue.Sleep(ctx, relayDelay) == nil {
+		if !o.isRelaying.CompareAndSwap(false, true) {
+			continue
+		}
+		o.failedRelayCount = o.relayEvents(ctx)
+		o.isRelaying.Store(false)
+	}
+}
+
+// spendRelayHostCount returns how many hosts the next relay calls. Gossip lists crashed hosts for a while, so each attempt that
+// is still needed calls more.
+func (o *outbox) spendRelayHostCount() int {
+	hostCount := relayHostCount
+	for hostCount < min(relayGrowthFactor*o.failedRelayCount, maxRelayHostCount) && o.extraRelays.TrySpend() {
+		hostCount++
+	}
+	return hostCount
+}
+
 // relayEvents sends the whole outbox to other agents if no other host has one of its events. A host
 // that starts to leave has such an event, and so passes on those that it holds for others. It returns the
 // number of calls that failed.
-func (o *outbox) relayEvents(ctx context.Context, hostCount int) int {
+func (o *outbox) relayEvents(ctx context.Context) int {
 	pendingEvents := o.listPending()
 	if !slices.ContainsFunc(pendingEvents, func(pending pendingEvent) bool { return pending.replicated.Err() == nil }) {
 		return 0
@@ -152,7 +176,7 @@ func (o *outbox) relayEvents(ctx context.Context, hostCount int) int {
 	defer cancel()
 	var calls sync.WaitGroup
 	var failureCount atomic.Int32
-	for _, member := range o.chooseRelayHosts(hostCount) {
+	for _, member := range o.chooseRelayHosts(o.spendRelayHostCount()) {
 		calls.Go(func() {
 			if _, err := relayMethod.Call(ctx, o.Transport, member.ID, extractEvents(pendingEvents)); err == nil {
 				for _, pending := range pendingEvents {

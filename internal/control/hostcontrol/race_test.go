@@ -1,0 +1,5 @@
+//go:build race
+
+package hostcontrol
+
+import _ "evac/internal/testing/racetest"
