@@ -24,3 +24,25 @@ The hosts under notice were killed at their deadline, some with their VMs. The f
 - The members of disk logs changed 15,857 times.
 
 The shared CPUs matter: a host of a real fleet does not slow down because another retries. But hosts that share a machine do, and the fleet should recover when the faults end.
+
+## The relay of host events
+
+A third of the scenario, with 40 hosts, was confined to four busy CPUs at its notices, and stalled as well. Three agents then dumped their goroutines. On two of them, 244 and 693 calls of `host.relay-events`
+waited to write the state file. The first hosts in such a state were not traced; these two may have had the scenario's slow storage.
+
+An event that the catalog has not stored after 250 ms goes to two other agents. Each failed call made the next relay call four more, up to 32, and a late answer counted as a failure.
+Every shard with a pending event ran its own relay of the whole outbox. By arithmetic that is up to 680 calls per second from one host. Each call queued a write with two syncs that its cancellation did not end,
+and each receiver then proposed the events too. The collapse above had hundreds of such events, because every change of a host's health is one.
+
+| Change | Effect, by arithmetic |
+|---|---|
+| One relay at a time | Up to 16 times fewer calls |
+| Calls beyond two hosts have a budget of one per second, with a burst of 64 | At most 5 calls per second after the burst. Beside crashed hosts that gossip still lists, the first three relays reach 2, 8 and 32 hosts as before. |
+| Waiting callers share the next write, and a cancelled call stops waiting | No backlog of writes or goroutines |
+
+**`slow-wave` has not run with this fix,** so it is not known whether the fleet now recovers.
+
+## Not decided
+
+A second change made the leader of a disk stop replacing lagging replicas while most round trips are long, and back off after a failed addition of a third copy. Its only drill ran beside other work that exhausted the
+machine's memory, and did not finish its setup. It was reverted unmeasured: see the commit "diskleader: postpone third copies while most round trips are long".

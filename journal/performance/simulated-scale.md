@@ -164,3 +164,14 @@ If the catalog's part grows tenfold, that host doubles its traffic at 1,000 host
 
 **A run on 1,000 hosts gave no result.** It was stopped after 37 minutes and 72 minutes of CPU time, in the wave, at its memory limit of 36 GiB. A host now takes 22 MB of heap before the wave, so that size needs more memory.
 The ratio of 1.5 is therefore not shown.
+
+## Two more attempts at 1,000 hosts
+
+**Neither reached the wave, so the ratio is still not shown.** Both shared the machine with other work. The second had created its 15,000 VMs after about 40 minutes of CPU time, and was stopped after 53, at 41 GB with `GOMEMLIMIT=40GiB`.
+It needs a machine of its own, with 64 GB. On 100 hosts the busiest host sent 1,709 and 1,980 kB per 5 s in two runs, and the mean was 1,069 and 1,092 kB.
+
+A host takes 22 MB and 740 goroutines at 100 hosts. About 10 MB of that are the simulation's guests, their memory and its file system, and 2.5 MB the connections.
+
+In a profile of the creations on 1,000 hosts, a sixth of the CPU time grew with the square of the fleet. All of it was placement, which scans the members for each decision: 9.5% for the voters and 4.5% for the disks.
+The voters are now ranked in one pass, which keeps the best of each zone and copies no member. On 1,000 members that takes 0.3 ms and 6 to 14 kB instead of 1.6 ms and 217 kB (three runs each), and chose the same voters in 30,000 random fleets.
+A decision still visits every member. An index of the ring would end that, but must follow every change of gossip. Not built.
