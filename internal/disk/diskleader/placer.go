@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/retry"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
@@ -33,8 +32,6 @@ type replicaPlacer struct {
 	backoffs, formerBackoffs map[ids.HostID]diskpeers.Backoff
 	// search delays the next search for a better placement.
 	search diskpeers.Backoff
-	// congestedAddition delays the next attempt to add a third copy while most round trips are long.
-	congestedAddition diskpeers.Backoff
 	// sharedDisks has the latest complete answer about the disks that have no replica outside the hosts of this one.
 	sharedDisks []diskrisk.Disk
 }
@@ -53,13 +50,7 @@ func (p *replicaPlacer) replaceReplicas(ctx context.Context, o observation, vote
 
 // addReplicas reports whether it has changed the record.
 func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
-	// While most round trips are long, a new replica would lag as well.
-	if o.lacksOnlyFastReplica() && (p.Node.IsCongested() || !p.replacements.TrySpend()) {
-		return false
-	}
-	// A host may complete a preparation that has timed out, so each failed attempt can cost one three syncs and the disk's space.
-	isThirdCopy := len(o.listKeptHosts()) >= diskrecord.MinCopyCount
-	if isThirdCopy && p.Node.IsCongested() && p.congestedAddition.IsActive(time.Now()) {
+	if o.lacksOnlyFastReplica() && !p.replacements.TrySpend() {
 		return false
 	}
 	kept, added := o.listKeptHosts(), additions{}
@@ -72,11 +63,7 @@ func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters [
 		}
 		added[host], kept, addedLifetimes = request, append(slices.Clip(kept), host), append(addedLifetimes, observeHost(p.Node, host).lifetime)
 	}
-	isCommitted := p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, added))
-	if !isCommitted && isThirdCopy && p.Node.IsCongested() {
-		p.congestedAddition = p.congestedAddition.Extend(retry.AddJitter(4*minAdditionBackoff), time.Now())
-	}
-	return isCommitted
+	return p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, added))
 }
 
 // restoreMissingReplicas creates the listed replicas that have lost their files, and reports whether it has created any.
