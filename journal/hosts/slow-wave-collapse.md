@@ -28,7 +28,7 @@ The shared CPUs matter: a host of a real fleet does not slow down because anothe
 ## The relay of host events
 
 A third of the scenario, with 40 hosts, was confined to four busy CPUs at its notices, and stalled as well. Three agents then dumped their goroutines. On two of them, 244 and 693 calls of `host.relay-events`
-waited to write the state file. The first hosts in such a state were not traced; these two may have had the scenario's slow storage.
+waited to write the state file. At least one of the two had the scenario's slow storage.
 
 An event that the catalog has not stored after 250 ms goes to two other agents. Each failed call made the next relay call four more, up to 32, and a late answer counted as a failure.
 Every shard with a pending event ran its own relay of the whole outbox. By arithmetic that is up to 680 calls per second from one host. Each call queued a write with two syncs that its cancellation did not end,
