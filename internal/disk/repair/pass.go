@@ -156,7 +156,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	monitor.Go(func() { cancel(r.monitorPlan(ctx)) })
 	monitor.Go(func() { cancel(r.monitorSilentPeers(ctx)) })
 
-	offerBytes := int64(getSwitch("OFFER_KIB", maxOfferBytes>>10)) << 10
+	offerBytes := int64(maxOfferBytes)
 	if rate := node.Transport.GetScheduler().GetRate(); rate > 0 {
 		offerBytes = min(max(int64(float64(rate)*offerLinkTime.Seconds()), replicastore.BlockSize), offerBytes)
 	}
@@ -169,10 +169,6 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	}}
 	t.isSparse, t.isUrgent = !planned.needed.GetBounds().After.IsZero(), planned.rank == copyrank.First
 	// The commit of a pending entry closes the holes of its blocks without a source, so they go last.
-	if getSwitch("TRACE", 0) > 0 {
-		startTime := time.Now()
-		defer func() { println("transfer ms", time.Since(startTime).Milliseconds(), "since start", time.Since(p.startTime).Milliseconds()) }()
-	}
 	overwritten := planned.needed.Intersect(p.target.ListPendingBlocks())
 	if err = t.run(ctx, planned.needed.Subtract(overwritten), sources); err == nil && len(overwritten) > 0 {
 		if err = p.target.CloseOverwrittenHoles(ctx); err == nil {
@@ -259,7 +255,7 @@ func (r *runningJob) getPriority(state hoststate.State) copyrank.Priority {
 
 // selectStreamCount returns the number of streams per source for a job of jobBytes. A linkRate of zero is unlimited.
 func selectStreamCount(jobBytes, linkRate int64) int {
-	count := min(1+jobBytes/(int64(getSwitch("MIN_STREAM_MIB", 128))<<20), int64(getSwitch("STREAMS", maxStreamCount)))
+	count := min(1+jobBytes/minStreamBytes, maxStreamCount)
 	if linkRate > 0 {
 		count = min(count, 1+linkRate/streamBytesPerSecond)
 	}

@@ -140,7 +140,7 @@ func (t *transfer) drainSource(ctx context.Context, index int, s source) error {
 	if err != nil {
 		return err
 	}
-	for range getSwitch("REQUESTS", requestCount) * max(s.streamCount, 1) {
+	for range requestCount * max(s.streamCount, 1) {
 		requests.Go(func() error { return t.sendRequests(ctx, index, fetch) })
 	}
 	return requests.Wait()

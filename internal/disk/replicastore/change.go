@@ -47,7 +47,7 @@ func (r *Replica) commitChange(ctx context.Context, c *change, prepare prepareFu
 	if err != nil {
 		return err
 	}
-	return last.waitUntilStored(ctx, timer.C, c.record.isPending)
+	return last.waitUntilApplied(ctx, timer.C)
 }
 
 // changeState is commitChange for a change without blocks.
@@ -101,18 +101,12 @@ func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
 
 // waitUntilApplied accepts a nil change.
 func (c *change) waitUntilApplied(ctx context.Context, expired <-chan time.Time) error {
-	return c.waitUntilStored(ctx, expired, nil)
-}
-
-func (c *change) waitUntilStored(ctx context.Context, expired <-chan time.Time, isPending <-chan struct{}) error {
 	if c == nil {
 		return nil
 	}
 	select {
 	case <-c.done:
 		return c.err
-	case <-isPending:
-		return nil
 	case <-expired:
 		return errStalled
 	case <-ctx.Done():

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"evac/internal/base/removal"
 )
@@ -21,7 +19,6 @@ type tableSnapshot struct {
 	writes       []pageWrite
 	retiredSlots []retiredSlot
 	undo         undoLog
-	dirtySlots   []slotID
 }
 
 type pageWrite struct {
@@ -37,7 +34,7 @@ func (e *Engine) commitTables(replicas []*Replica, content manifest) error {
 	defer e.commitPhase.Add(1)
 	snapshots := make([]*tableSnapshot, len(replicas))
 	var commits errgroup.Group
-	commits.SetLimit(getSwitch("COMMITS", commitConcurrency))
+	commits.SetLimit(commitConcurrency)
 	for index, replica := range replicas {
 		commits.Go(func() (err error) {
 			if snapshots[index], err = replica.storeTable(); err != nil && !errors.Is(err, ErrNotFound) {
@@ -100,17 +97,6 @@ func (r *Replica) storeTable() (*tableSnapshot, error) {
 	}
 	snapshot.description.Undo = snapshot.undo.encryptBatches(r.files)
 	snapshot.description.Copy.encryptPending(r.files)
-	if batch := getSwitch("WRITEBACK", 0); batch > 0 {
-		slices.Sort(snapshot.dirtySlots)
-		for slots := range slices.Chunk(snapshot.dirtySlots, batch) {
-			for _, flags := range []int{unix.SYNC_FILE_RANGE_WRITE, unix.SYNC_FILE_RANGE_WAIT_BEFORE} {
-				for _, slot := range slots {
-					file, offset := r.files.locateSlot(slot)
-					_ = unix.SyncFileRange(int(file.Fd()), offset, slotBytes, flags)
-				}
-			}
-		}
-	}
 	// Concurrent writebacks of scattered blocks contend for the device's queue, and delay the journal's syncs.
 	for _, file := range r.files.listFiles() {
 		if err := file.syncWrites(); err != nil {
@@ -135,7 +121,6 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 			cached.isDirty, cached.isFrozen, value.IsAlternate = false, true, !value.IsAlternate
 			r.table.setRow(extent, value)
 			file, offset := r.files.locatePage(value)
-			snapshot.dirtySlots = append(snapshot.dirtySlots, value.Slot)
 			snapshot.writes = append(snapshot.writes, pageWrite{file, offset, cached.content})
 		}
 	}

@@ -44,9 +44,6 @@ func (c *Copy) applyRecordLocked(content *record) error {
 	r.files.applyKeystream(content.data, content.Nonce)
 	if !change.Entry.IsEmpty() {
 		c.addPendingLocked(&pendingEntry{Interval: change.Entry, Ranges: content.Ranges, Rows: content.Rows, Blocks: content.Blocks, Data: slices.Clone(content.data)})
-		if content.isPending != nil {
-			close(content.isPending)
-		}
 	} else if err := c.mergeChangesLocked(content, func(staged rowChange, current row) bool { return staged.ExpectedDigest == current.Digest }); err != nil {
 		return err
 	}

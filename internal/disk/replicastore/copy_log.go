@@ -83,9 +83,6 @@ func (c *Copy) Append(ctx context.Context, writer diskrecord.Writer, commitPoint
 	if err := c.stageEntry(ctx, &stored.record, entry); err != nil {
 		return err
 	}
-	if acknowledgesEarly {
-		stored.record.isPending = make(chan struct{})
-	}
 	rows := stored.record.Rows
 	err := r.commitChange(ctx, stored, func(*Status) (bool, error) {
 		if err := c.raiseFenceLocked(writer); err != nil {

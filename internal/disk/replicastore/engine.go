@@ -73,7 +73,7 @@ type Engine struct {
 
 // Open creates or recovers the directory. The engine is read-only if an existing one cannot be written.
 func Open(config Config) (*Engine, error) {
-	config.SegmentBytes = cmp.Or(config.SegmentBytes, int64(getSwitch("SEGMENT_MIB", 32))<<20)
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, directory: directory{config.FS, config.Directory}, done: make(chan struct{}), directoryLock: semaphore.NewWeighted(1)}
 	e.copyWrites.running = make(chan struct{}, maxCopyWriteCount)

@@ -45,8 +45,6 @@ type record struct {
 	data []byte
 	// pooledData, if set, holds data.
 	pooledData *bufferpool.Buffer
-	// isPending, if set, is closed once the entry of the record is pending.
-	isPending chan struct{}
 }
 
 // rangeChange gives one entry without data to Count blocks.
