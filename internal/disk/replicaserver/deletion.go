@@ -61,12 +61,15 @@ func (t *tracker) beginDeletion(validateLocked func() error) error {
 // finishDeletion deletes local unless err, the failure to obtain permit, is set. After a timeout the copy rejects requests until the
 // outcome is known, because its answer could justify the deletion of the other copies.
 func (t *tracker) finishDeletion(ctx context.Context, local *replicastore.Copy, permit removal.Permit, err error) error {
+	hasStorageFailed := false
 	if err == nil {
 		err = local.Delete(context.WithoutCancel(ctx), permit)
-		t.isUndeletable.Store(errors.Is(err, replicastore.ErrStorageFailed))
+		hasStorageFailed = errors.Is(err, replicastore.ErrStorageFailed)
+		t.isUndeletable.Store(hasStorageFailed)
 	}
+	// After any other error, a submitted deletion is that of an earlier call, and the tracker may have a new copy.
 	waitForDeletion := local.GetPendingDeletion()
-	if err == nil || waitForDeletion == nil {
+	if !hasStorageFailed || waitForDeletion == nil {
 		t.endDeletion(err == nil)
 		return err
 	}
