@@ -71,8 +71,40 @@ These were temporary switches, and their code is not in the history.
 
 The CPU profile hid the writeback: a long system call gets one sample, so the profile had 19 s, setup included, of a run that used 26 s without it.
 
+## A second series
+
+The commit "disk: add switches for experiments on fills, table commits and early acknowledgements" has these variants. The machine and the method are the same, with two fresh VMs.
+
+| Rebuild of 1 GiB on tmpfs, GB/s | Three runs | CPU s per GB, median |
+|---|---|---|
+| 5e8de8cd | 3.93; 3.76; 4.19 | 4.2 |
+| Three streams per source | 3.22; 3.34; 3.38 | 4.8 |
+| **Five streams (kept)** | 3.85; 4.08; 4.04 | 5.4 |
+| Eight streams, from 32 MiB each | 3.63; 3.78; 4.07 | 5.8 |
+| Six requests per stream | 3.43; 3.49; 3.47 | 5.1 |
+| The same with offers of 1 MiB | 3.23; 3.12; 3.18 | 5.6 |
+| Six streams with offers of 512 KiB | 3.39; 3.51; 3.40 | 5.9 |
+
+I had suspected a fixed delay around the transfer, but the transfer took all but 3 ms of the fill. One goroutine per stream was the limit. Only a link above 18 Gbit/s gets a fourth stream.
+
+| Random writes at depth 32 on ext4, writes/s | First VM | Second VM |
+|---|---|---|
+| 5e8de8cd | 6,061; 5,785; 6,806 | 5,954; 6,802; 6,184; 6,589 |
+| Unchanged | 10,506; 11,472; 12,381 | 10,244; 10,213; 10,997; 10,853 |
+| Writeback of four slots at a time | 11,421; 10,810; 13,019 | 11,319; 11,515; 12,253; 12,296 |
+| Of sixteen | 10,817; 10,285; 11,762 | |
+| An acknowledgement once the entry is pending, before the earlier ones are written in place | | 11,074; 10,905; 10,696; 10,871 |
+| Both | | 12,430; 11,763; 12,731; 11,653 |
+| Both, with segments of 96 MiB | | 10,858; 10,978; 12,501; 11,393 |
+
+None is kept. Both together give 1.89 times the release, which still misses the target. The writeback gained 0% and 13%, and 4% with 32 disks. It waits for the device once per four slots, so
+on a volume with a long latency it would slow the table commit, and with it all writes. No such volume was available.
+
+Sequential 1 MiB writes on ext4 were equal in the second VM: 493, 459, 460 and 442 MB/s against 468, 448, 463 and 453. Those of 128 KiB were still 7% slower: 297, 301, 319 and 303 against
+328, 335, 311 and 325. The rule that forms entries is that of the release, and the cause was not found.
+
 ## What remains
 
 - **32 disks** send one message per write and member, with 228 allocations per write, and reach only 23,000 writes/s on tmpfs. `AppendMethod` accepts the entries of many disks in one request, but no writer sends that yet.
-- **A rebuild on tmpfs** copies each byte twice on the source and once on the target, and syncs the journal once per 2 MiB.
+- **A rebuild on tmpfs** needs 28% more CPU time than the release. It copies each byte twice on the source and once on the target, and syncs the journal once per 2 MiB.
 - `fio` in a Linux guest was not run.

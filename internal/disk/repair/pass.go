@@ -34,7 +34,7 @@ const (
 	// One goroutine encrypts and sends a stream, at about streamBytesPerSecond. Each further stream needs minStreamBytes of the job.
 	streamBytesPerSecond = 750 << 20
 	minStreamBytes       = 128 << 20
-	maxStreamCount       = 3
+	maxStreamCount       = 5
 )
 
 var errPlanChanged = errors.New("the rank or the sources of the fill have changed")
