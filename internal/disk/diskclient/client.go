@@ -44,6 +44,7 @@ type Client struct {
 	// waits has the recent waits of all devices for the first and for the second acknowledgement of an entry.
 	waits     [diskrecord.MinCopyCount]replicalag.Timeouts
 	slowHosts replicalag.Detector
+	removals  replicalag.Removals
 	outliers  replicalag.Outliers
 	// limitRaises paces the commit limits of all devices.
 	limitRaises *rate.Limiter

@@ -161,6 +161,7 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 	if len(members) >= minCount && (!hasSameMembers(members, m.record.Log.Members) || isLimited != m.isLimited) {
 		m.node.Logger.Info("changing the members of a disk's log", "disk", m.device.disk, "from", listHosts(m.record.Log.Members), "to", listHosts(members),
 			"has_commit_limit", isLimited)
+		m.recordRemovals(replicas, members)
 		m.startProposal(diskrecord.SetLog(version, committed, members).WithCommitLimit(isLimited))
 	} else if lagging := m.listLaggingHosts(isShort); !slices.Equal(lagging, listReportedHosts(m.record)) {
 		m.startProposal(diskrecord.ReportLagging(version, lagging))

@@ -124,3 +124,13 @@ func (m *memberManager) recordLatencies(r *round) {
 		}
 	}
 }
+
+// recordRemovals takes the proposed members. A host that keeps being removed for its lag is told so, and then gets no new replicas.
+func (m *memberManager) recordRemovals(replicas []replicaObservation, members []diskrecord.Member) {
+	for _, replica := range replicas {
+		isRemovedForLag := replica.isRemovable && !replica.isSilent && !slices.Contains(listHosts(members), replica.host)
+		if isRemovedForLag && m.device.client.removals.RecordRemoval(replica.host, time.Now()) {
+			m.node.Hosts.Liveness.ReportSlowReplica(replica.host, replicalag.VerdictLifetime)
+		}
+	}
+}

@@ -159,7 +159,7 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 		c.settledSignature, c.settled = signature, o
 		return c.placer.improvePlacement(ctx, o, voters)
 	case c.placer.restoreMissingReplicas(ctx, o, voters), c.placer.replaceReplicas(ctx, o, voters):
-	case len(o.listReceivers()) > 0 && !record.Lost:
+	case len(o.listReceivers()) > 0 && !record.Lost && !o.isAtFullStrength(): // A fill that only improves the placement can wait.
 		return min(c.passDelay, c.startRelocation(ctx, o, voters))
 	}
 	return c.passDelay

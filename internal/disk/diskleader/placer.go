@@ -32,6 +32,10 @@ type replicaPlacer struct {
 	backoffs, formerBackoffs map[ids.HostID]diskpeers.Backoff
 	// search delays the next search for a better placement.
 	search diskpeers.Backoff
+	// moveTarget is the host that the last search has added, until the disk has settled again. failedMoves delays the next search
+	// if that replica has not stayed.
+	moveTarget  ids.HostID
+	failedMoves diskpeers.Backoff
 	// sharedDisks has the latest complete answer about the disks that have no replica outside the hosts of this one.
 	sharedDisks []diskrisk.Disk
 }

@@ -19,6 +19,8 @@ import (
 const (
 	minSearchInterval = 5 * time.Second
 	maxSearchInterval = 30 * time.Second
+	// minFailedMoveDelay is the least time from a failed move to the next.
+	minFailedMoveDelay = 15 * time.Second
 )
 
 // riskAssessment compares sets of hosts by the invariant of package diskrisk. The zero value finds slack on all.
@@ -90,7 +92,12 @@ func (p *replicaPlacer) assessRisk(ctx context.Context, record diskrecord.Record
 // change of leader.
 func (p *replicaPlacer) improvePlacement(ctx context.Context, o observation, voters []ids.HostID) time.Duration {
 	now, isFirstCall := time.Now(), p.search.Delay == 0
-	if p.search.IsActive(now) {
+	if p.moveTarget != 0 && !o.record.HasReplica(p.moveTarget) {
+		p.failedMoves = p.failedMoves.Extend(minFailedMoveDelay, now)
+	}
+	if p.moveTarget = 0; p.failedMoves.IsActive(now) && !isFirstCall {
+		return p.failedMoves.EndTime.Sub(now)
+	} else if p.search.IsActive(now) {
 		return p.search.EndTime.Sub(now)
 	}
 	delay := min(max(2*p.search.Delay, minSearchInterval), maxSearchInterval)
@@ -113,7 +120,9 @@ func (p *replicaPlacer) improvePlacement(ctx context.Context, o observation, vot
 		request := o.buildDiskRequest(listHosts(kept))
 		request.IsOptional = true
 		if host, isFound := p.selectHost(ctx, request); isFound && p.assessRisk(ctx, o.record, append(o.record.ListHosts(), host)).exceedsScore(addHost(host), score) {
-			p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, additions{host: request}))
+			if p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, additions{host: request})) {
+				p.moveTarget = host
+			}
 			break
 		}
 	}

@@ -113,3 +113,27 @@ func TestHostGetsOneProbePerInterval(t *testing.T) {
 		t.Errorf("the results are %v, expected %v", actual, expected)
 	}
 }
+
+func TestOnlyRepeatedIncidentsShowASlowHost(t *testing.T) {
+	for name, test := range map[string]struct {
+		seconds  []int
+		expected bool
+	}{
+		"one pause of many disks": {[]int{0, 0, 1, 1, 2}, false},
+		"two incidents":           {[]int{0, 5, 6}, false},
+		"three incidents":         {[]int{0, 5, 25}, true},
+		"rare incidents":          {[]int{0, 5, 40, 45}, false},
+	} {
+		var removals Removals
+		startTime, isSlow := time.Now(), false
+		for _, second := range test.seconds {
+			now := startTime.Add(time.Duration(second) * time.Second)
+			if isSlow = removals.RecordRemoval(1, now); removals.RecordRemoval(ids.HostID(2+second), now) {
+				t.Errorf("%s: a host with one incident is slow", name)
+			}
+		}
+		if isSlow != test.expected {
+			t.Errorf("%s: isSlow is %t, expected %t", name, isSlow, test.expected)
+		}
+	}
+}

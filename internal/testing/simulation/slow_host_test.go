@@ -160,6 +160,37 @@ func TestHostWithAlwaysLateReplicasIsDrained(t *testing.T) {
 	})
 }
 
+// Most syncs of the host are fast, so replicalag.Detector finds no lag there.
+func TestHostWhoseReplicasKeepLeavingTheirLogsGetsNoNewOnes(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, Workload: BusyWorkload}, func(_ *testing.T, c *Cluster) {
+		name := createVMs(c, 1)[0]
+		hosts := getVMHosts(c, name)
+		slowHost := slices.DeleteFunc(hosts.replicas, func(host *Host) bool { return host == hosts.owner })[0]
+		delaySyncs := func() {
+			slowHost.SetStorageFault(StorageFault{AreReplicasStalled: true})
+			time.Sleep(1300 * time.Millisecond)
+			slowHost.SetStorageFault(StorageFault{})
+			time.Sleep(6 * time.Second)
+		}
+		delaySyncs()
+		if conditions := slowHost.GetNode().Health.ListConditions(); len(conditions) > 0 {
+			c.t.Fatalf("%s has the conditions %v after one delay", slowHost.Name, conditions)
+		}
+		for range 3 {
+			delaySyncs()
+		}
+		waitUntilSlow(c, slowHost, time.Second)
+		for index := range 3 {
+			added := fmt.Sprint("added-", index)
+			c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: added}))
+			if slices.Contains(getVMHosts(c, added).replicas, slowHost) {
+				c.t.Errorf("%s has received a replica of VM %s", slowHost.Name, added)
+			}
+		}
+		requireBootCount(c, name, 1)
+	})
+}
+
 func TestOwnerWithDelayedHeartbeatsKeepsServing(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 		host, names := createVMsOnOpenHost(c)
