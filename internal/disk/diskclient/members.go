@@ -178,12 +178,13 @@ func (m *memberManager) mayReturn(host ids.HostID) bool {
 	return backoff.Delay == 0 || !backoff.IsActive(time.Now()) && m.device.client.outliers.IsStable(host, time.Now())
 }
 
-// listLaggingHosts keeps a report until the replica has been a working member for as long as it was last kept out.
+// listLaggingHosts keeps a report until the replica has been a working member for as long as it was last kept out. A leaving
+// replica is not absent, but without its report the leader would keep it again.
 func (m *memberManager) listLaggingHosts(isShort bool) (hosts []ids.HostID) {
 	for _, replica := range m.record.Replicas {
 		state := m.replicas[replica.Host]
 		isOverdue := state.absenceReadCount >= replacementReadCount || isShort && state.absenceReadCount >= spareReadCount
-		isUnproven := state.isAbsent || time.Since(state.joinTime) < state.returnDelay.Delay
+		isUnproven := state.isAbsent || !m.record.Log.HasMember(replica.Host) || time.Since(state.joinTime) < state.returnDelay.Delay
 		if isOverdue || replica.IsLagging && isUnproven || m.device.readOrder.isHung(replica.Host) {
 			hosts = append(hosts, replica.Host)
 		}
