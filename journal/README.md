@@ -156,6 +156,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A former copy after a growth](disks/former-copy-growth.md)
 - [Guests' shares of the link, and room for large VMs](disks/guest-shares.md)
 - [Holes are sets of blocks and stamps](disks/holes-over-blocks.md)
+- [A slow host that kept getting replicas](disks/hosts-that-keep-lagging.md)
 - [A takeover beside a hung device](disks/hung-device-takeover.md)
 - [Reads from a hung device](disks/hung-reads.md)
 - [A failed restore that locked an intact disk](disks/import-into-a-lost-disk.md)

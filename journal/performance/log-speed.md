@@ -85,7 +85,7 @@ The commit "disk: add switches for experiments on fills, table commits and early
 | The same with offers of 1 MiB | 3.23; 3.12; 3.18 | 5.6 |
 | Six streams with offers of 512 KiB | 3.39; 3.51; 3.40 | 5.9 |
 
-I had suspected a fixed delay around the transfer, but the transfer took all but 3 ms of the fill. One goroutine per stream was the limit. Only a link above 18 Gbit/s gets a fourth stream.
+I had suspected a fixed delay around the transfer, but the transfer took all but 3 ms of the fill. One goroutine per stream was the limit. Only a link above 18 Gbit/s gets a fourth stream. The rebuild on ext4 was not measured again.
 
 | Random writes at depth 32 on ext4, writes/s | First VM | Second VM |
 |---|---|---|

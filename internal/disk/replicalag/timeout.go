@@ -1,7 +1,7 @@
 // Package replicalag judges, for a disk's writer, whether a replica is late because it is worse than the others.
 //
 // A replica is late if it does not confirm a write within a timeout from Timeouts. The writer removes it if its host is one of Outliers. It is
-// always slow if Detector finds that it confirms many writes much later than all others. The writer then only reports it,
+// always slow if Detector finds that it confirms many writes much later than all others, or Removals that it is removed again and again. The writer then only reports it,
 // because a removal would bring the next replica back to that host, whereas the host's own drain moves all of them.
 //
 // The package does no I/O and reads no clock, so it suits any replication protocol.
