@@ -230,3 +230,8 @@ The machines during the wave.
 - 111 VMs did not stay live, of which 17 were suspended and kept their memory. The median host needed 25.6 s of its notice, and the link limit of the busiest was 23 s.
 - **Disk repair never ended.** The five hosts of a machine that lost 62% of its CPU time were seldom reported as slow, because only complete replicas count towards that. Writers removed their replicas for lag, 900 times in three minutes on one host.
   That made them the emptiest hosts of the short zone, so they received the next replicas. Ten minutes after the last event, 56 problems of convergence remained.
+
+## The next question
+
+Writers now report a host whose replicas keep leaving their logs, and an evacuation judges a congested standby host by its offer. Does `zone-reclaim` converge and keep more VMs live with that, and does
+`ferrowood` suffer from the new reports? The loop needed hundreds of writers and one slow machine among 80, which one machine cannot provide.
