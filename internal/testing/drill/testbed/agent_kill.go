@@ -1,9 +1,6 @@
 package testbed
 
-import (
-	"errors"
-	"syscall"
-)
+import "errors"
 
 // killAgent kills only the node's main process. Its link, its guests and its other processes stay, and peers receive
 // resets. The returned function starts the same command again, unless the node has crashed meanwhile.
@@ -28,8 +25,9 @@ func (l *Local) killAgent(node *localNode) (func() error, error) {
 		if err != nil {
 			return err
 		}
-		tree.sessionIDs, node.tree = append(tree.sessionIDs, killed.sessionIDs...), tree
+		tree.orphanSessionIDs.Store(killed.orphanSessionIDs.Load())
+		node.tree = tree
 		go l.watchExit(node, tree)
 		return nil
-	}, syscall.Kill(killed.rootPID, syscall.SIGKILL)
+	}, killed.killRoot()
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,12 +29,17 @@ const (
 	replyTimeout   = 30 * time.Second
 )
 
+// nodeWithGuestSessions is the name of a test node whose guests lead their own sessions, as those of an agent that runs as root do.
+const nodeWithGuestSessions = "with-sessions"
+
 // runTestNode starts a guest and serves lines on TCP: it answers "send N" with N bytes, and any
 // other line with the node's name and the number of UDP datagrams that it has received. A gateway
 // serves the whole VM network itself.
 func runTestNode(arguments []string) error {
 	name := arguments[0]
-	if err := exec.Command(os.Args[0], "guest", "--name", "vm-of-"+name, "--epoch", "7").Start(); err != nil {
+	guest := exec.Command(os.Args[0], "guest", "--name", "vm-of-"+name, "--epoch", "7")
+	guest.SysProcAttr = &syscall.SysProcAttr{Setsid: name == nodeWithGuestSessions}
+	if err := guest.Start(); err != nil {
 		return err
 	}
 	datagrams, err := net.ListenPacket("udp4", fmt.Sprintf(":%d", testPort))
@@ -195,6 +201,33 @@ func TestCrashIsSilentAndKillsGuests(t *testing.T) {
 		}
 		requireNoError(t, local.Start(t.Context(), "crashed", []string{os.Args[0], "node", "crashed"}))
 		requireReply(t, dialNode(t, local, "peer", "tcp4", crashed.Address))
+	})
+}
+
+func TestGuestsStayWithTheirNodeAfterRestartsOfItsAgent(t *testing.T) {
+	runInSandbox(t, Config{}, func(local *Local) {
+		const restartCount = 2
+		startTestNode(t, local, NodeSpec{Name: nodeWithGuestSessions})
+		var guests []Guest
+		// Each start of a test node adds a guest.
+		for startCount := 1; ; startCount++ {
+			waitUntil(t, fmt.Sprintf("the node has %d guests", startCount), func() bool {
+				guests, _ = local.ListGuests() // An error gives no guests.
+				return len(guests) == startCount
+			})
+			if startCount > restartCount {
+				break
+			}
+			restart, err := local.killAgent(local.nodes[nodeWithGuestSessions])
+			requireNoError(t, err)
+			requireNoError(t, restart())
+		}
+		requireNoError(t, local.Crash(nodeWithGuestSessions))
+		for _, guest := range guests {
+			if _, isAlive := readProcessStatus(fmt.Sprint("/proc/", guest.PID)); isAlive {
+				t.Errorf("guest process %d survived the crash", guest.PID)
+			}
+		}
 	})
 }
 

@@ -2,12 +2,14 @@ package testbed
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -71,8 +73,8 @@ func listProcesses() (map[int]processStatus, error) {
 type processTree struct {
 	rootPID int
 	command []string
-	// sessionIDs has rootPID, and the IDs of the earlier main processes whose descendants may remain.
-	sessionIDs []int
+	// orphanSessionIDs is nil, or holds the sessions of the processes that have outlived a main process.
+	orphanSessionIDs atomic.Pointer[[]int]
 	// isRootKilled is set if the end of the main process is no crash of the node.
 	isRootKilled bool
 	// exited is closed when the main process has ended, after exitErr is set.
@@ -97,7 +99,7 @@ func startProcessTree(nodeNamespace *namespace, command []string, logPath string
 	if err := nodeNamespace.runInside(process.Start); err != nil {
 		return nil, err
 	}
-	tree := &processTree{rootPID: process.Process.Pid, command: command, sessionIDs: []int{process.Process.Pid}, exited: make(chan struct{})}
+	tree := &processTree{rootPID: process.Process.Pid, command: command, exited: make(chan struct{})}
 	go func() {
 		if tree.exitErr = process.Wait(); tree.exitErr == nil {
 			tree.exitErr = fmt.Errorf("%s", process.ProcessState)
@@ -110,16 +112,32 @@ func startProcessTree(nodeNamespace *namespace, command []string, logPath string
 // listMembers returns the processes that are in the tree's sessions or descend from one that is.
 func (t *processTree) listMembers(processes map[int]processStatus) []processStatus {
 	var members []processStatus
+	sessionIDs := []int{t.rootPID}
+	if orphanSessionIDs := t.orphanSessionIDs.Load(); orphanSessionIDs != nil {
+		sessionIDs = append(sessionIDs, *orphanSessionIDs...)
+	}
 	for _, process := range processes {
 		// The depth limit ends a cycle that PID reuse during the listing could produce.
 		for ancestor, depth := process, 0; ancestor.pid != 0 && depth < 64; ancestor, depth = processes[ancestor.parentPID], depth+1 {
-			if slices.Contains(t.sessionIDs, ancestor.sessionID) {
+			if slices.Contains(sessionIDs, ancestor.sessionID) {
 				members = append(members, process)
 				break
 			}
 		}
 	}
 	return members
+}
+
+// killRoot keeps the other members in the tree, also those that lead a session and so would be lost with their parent.
+func (t *processTree) killRoot() error {
+	_ = syscall.Kill(t.rootPID, syscall.SIGSTOP) // The second signal reports a process that is gone.
+	processes, err := listProcesses()
+	var sessionIDs []int
+	for _, member := range t.listMembers(processes) {
+		sessionIDs = append(sessionIDs, member.sessionID)
+	}
+	t.orphanSessionIDs.Store(&sessionIDs)
+	return errors.Join(err, syscall.Kill(t.rootPID, syscall.SIGKILL))
 }
 
 // stopProcesses stops every member, the root first so that it starts no others and sees no child stop.
