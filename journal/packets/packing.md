@@ -50,6 +50,9 @@ A quiet fleet's p99 was already 5 ms, so the peaks are coarse. *Outer* is all pa
 With 400 hosts and 6,000 VMs behind one gateway, 5e8de8cd reached 60,000 and 65,000 packets/s and once no step. This design reached 60,000 once and twice no step. **Packing gains nothing without pools**,
 because a pair then has less than one packet in ten intervals.
 
+Two later attempts to repeat this comparison, on a machine with a load average of 160 to 1,500, found no peak in all but one run, because the p99 exceeded 10 ms from the first step.
+With 49 hosts and 100,000 packets/s, this design took 0.57 to 0.81 cores in five runs, and 5e8de8cd 0.71 to 0.86 in four. With 400 hosts, 5e8de8cd lost 6 to 100% of that load in five runs.
+
 Each change alone, in an earlier series with an interval of 0.75 ms and clients that slept:
 
 | Added | Cores at 100,000 packets/s | Peak, thousands/s |
