@@ -68,6 +68,23 @@ except two later ones: fills beside an object that keeps failing, and reads of a
 The check now counts an erased member as lost, as [a takeover does](members-that-prove-nothing.md). It still reports the last state, in which no copy can know that the
 missing writes were all overwritten. Unavailable disks rose from 24 to 42; apart from those four, I did not find out whether that is chance.
 
+## Results of a third series
+
+Seeds 400,001 to 410,000 each ran once, on eight processes with idle priority. The first 9,000 ran on the build of "repair: cover the blocks beyond a disk whose last extent has a lost
+object", and the last 1,000 on that of "diskclient: keep the report of a lagging replica while it is leaving".
+
+| Outcome | Seeds |
+|---|---|
+| A wrong value, or an unavailable disk after at most one destructive fault | 0 |
+| Available and at full strength | 9,957 |
+| Some block is on no host, after two or three destructive faults | 17 |
+| Every block exists, but at most one restarted member is left, after two or three destructive faults | 24 |
+| Failed: one entry was on no host after two destroyed hosts, although each block had a valid value somewhere (400,798) | 1 |
+| Failed: after two corruptions and a rollback, the only copy of one write was corrupt, and the clients' history also allowed the block's older value (400,420) | 1 |
+
+I explained both failures from the replicas' final statuses and the list of faults. Both have the cause of the next section: no copy can know that the missing write does not matter.
+These seeds have no full hosts, so they could not find [the stalled deletion](displacement-without-a-role.md#a-deletion-that-outlasts-its-timeout) that the simulation of whole agents found.
+
 ## Why lost writes that were overwritten stay a limit
 
 In seed 305,381 the writes of an interval were on no host. Each of their blocks had been written again, so the surviving copies had every current value, and the disk stayed lost.
