@@ -37,6 +37,20 @@ func ConvertPublicAccess(spec vmrecord.Spec, message *evacv1.VMSpec) *evacv1.VMS
 	return message
 }
 
+// refreshMissingPools reads the address pools if the cached ones lack the public address of one of entries, as on a host
+// that has missed their announcement. While the settings are unavailable, such a VM is described without endpoints.
+func (s *Server) refreshMissingPools(ctx context.Context, entries ...catalog.Entry) {
+	pools := s.Catalog.GetAddressPools()
+	for index := range entries {
+		if record := &entries[index].Record; record.Spec.UsesPublicAddress() {
+			if _, hasBlock := pools.GetPortBlock(record.Address); !hasBlock {
+				_, _ = catalog.AddressPools.Read(ctx, s.Catalog)
+				return
+			}
+		}
+	}
+}
+
 func (s *Server) addEndpoints(vm *evacv1.VM, record vmrecord.Record) {
 	block, hasBlock := s.Catalog.GetAddressPools().GetPortBlock(record.Address)
 	if !hasBlock {

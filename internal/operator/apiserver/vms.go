@@ -91,6 +91,7 @@ func (s *Server) findVMOrReplacement(ctx context.Context, name string) (catalog.
 	if err == nil && entry.State != catalog.EntryActive {
 		err = fmt.Errorf("VM %q: %w", name, catalog.ErrNotFound)
 	}
+	s.refreshMissingPools(ctx, entry)
 	return entry, err
 }
 
@@ -237,6 +238,7 @@ func (s *Server) listEntries(ctx context.Context, request *evacv1.ListVMsRequest
 	defer cancel()
 	if request.Name == "" {
 		entries, errs := s.Catalog.ListEntriesAndReplacements(ctx)
+		s.refreshMissingPools(ctx, entries...)
 		unavailableShards, err = convertShardErrors(errs, request.AllowPartial)
 		return entries, unavailableShards, err
 	}

@@ -217,3 +217,35 @@ func TestEndpointsSurviveUpdatesAndAReplacement(t *testing.T) {
 		requireErrorText(t, err, "has no public ports")
 	})
 }
+
+func TestHostThatHasMissedANewPoolReportsItsEndpoints(t *testing.T) {
+	for name, readVM := range map[string]func(*Host) (*evacv1.VM, error){
+		"GetVM": func(host *Host) (*evacv1.VM, error) { return host.GetVM(subjectVM) },
+		"ListVMs": func(host *Host) (*evacv1.VM, error) {
+			response, err := CallAPI(host, (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})
+			if err != nil {
+				return nil, err
+			}
+			return response.Vms[0], nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterWithPools(t, Options{}, func(t *testing.T, c *Cluster) {
+				c.DisableRelays()
+				creator, reader := c.ListHosts()[0], c.ListHosts()[8]
+				time.Sleep(3 * time.Second) // Each host reads the settings once after its start.
+				c.BlockLink(creator, reader)
+				time.Sleep(5 * time.Second) // An open connection would deliver the announcement after the partition.
+				_, err := CallAPI(creator, (*apiserver.Server).CreateAddressPools, &evacv1.CreateAddressPoolsRequest{Zone: "zone-1", Prefix: "10.200.4.0/26", PublicAddresses: []string{"203.0.113.7"}})
+				c.RequireNoError(err)
+				c.Heal()
+				c.RequireNoError(creator.CreateVM(&evacv1.VMSpec{Name: subjectVM, Publish: []string{"tcp/443"}}))
+				vm, err := readVM(reader)
+				c.RequireNoError(err)
+				if len(vm.Endpoints) != 1 {
+					t.Errorf("the VM has the endpoints %v, expected one for tcp/443", vm.Endpoints)
+				}
+			})
+		})
+	}
+}
