@@ -210,6 +210,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A second independent check of the disk protocol](disks/second-check-of-the-gate.md)
 - [A copied tail that could not leave its host](disks/second-tail-copy.md)
 - [A stalled tail holder that blocks a resync](disks/stalled-tail-holder.md)
+- [A last copy with little slack on a busy machine](disks/start-of-a-last-copy.md)
 - [Copies of the tail got no share of the link](disks/starved-tail-copy.md)
 - [Successors of the first protocol's regression tests](disks/successors-of-the-old-tests.md)
 - [A former holder with a gap that could not copy a tail](disks/tail-copy-after-interrupted-resync.md)
@@ -562,10 +563,12 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Probing every cutover](testing/probing-every-cutover.md)
 - [Tests whose results depend only on the code](testing/replay-in-ci.md)
 - [Two tests that passed without their fixes](testing/replica-test-sensitivity.md)
+- [The reproductions and drills on the real programs, at version 4](testing/reproductions-at-version-4.md)
 - [The simulation rejected a restart after a lost disk](testing/restart-check-at-lost-disk.md)
 - [A restarting VM that was no Prometheus target](testing/restarting-prometheus-target.md)
 - [Review of the code against its dependencies and its own caveats](testing/review.md)
 - [Two SeaweedFS servers shared their sockets](testing/seaweedfs-sockets.md)
+- [Random seeds at version 4](testing/seeds-of-version-4.md)
 - [Narrowing the exemptions of the random simulation](testing/simulation-exemptions.md)
 - [Checking removals and recoveries in the random simulation](testing/simulation-removals.md)
 - [A seed that replays](testing/simulation-replay.md)
