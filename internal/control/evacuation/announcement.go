@@ -39,7 +39,7 @@ func (e *Evacuator) announceAndMove(instance supervisor.InstanceStatus, target v
 	}()
 	if workqueue.Sleep(e.ctx, announcementPeriod) == nil && isAllowed() {
 		defer e.YieldLinkToDeadlines(instance.Key, target)()
-		return e.moveQuietly(instance.Key, target)
+		return e.moveQuietly(instance.Key, target, false)
 	}
 	// An evacuation may have reserved the same target meanwhile.
 	if !e.isLeaving() {

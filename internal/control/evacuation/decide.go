@@ -61,8 +61,10 @@ type Decision struct {
 	ReservedRate float64
 	// IsBehindSchedule is set if the transfers would miss the goal at UnderusedRate. They then stop yielding CPU time to the guests.
 	IsBehindSchedule bool
-	Actions          []Action
-	Assignments      map[migration.Key]Assignment
+	// IsShortOfTime is set unless half of the time to the goal leaves each cutover maxPreemptionTime, for which it may suspend the other transfers.
+	IsShortOfTime bool
+	Actions       []Action
+	Assignments   map[migration.Key]Assignment
 }
 
 // decider is one call of Decide.
@@ -82,6 +84,7 @@ func Decide(snapshot *Snapshot) Decision {
 	d.ReservedRate = d.computeReservedRate()
 	d.rate = max(d.getFreeRate(), min(d.ReservedRate, d.Capacity-d.MinGuestRate))
 	d.IsBehindSchedule = d.UnderusedRate > 0 && EstimateDuration(d.Plan.Bytes, d.UnderusedRate) > d.TimeToGoal
+	d.IsShortOfTime = d.Plan.Duration+time.Duration(len(d.VMs))*maxPreemptionTime > d.TimeToGoal/2
 	d.orderTransfers()
 	for index, transfer := range d.order {
 		d.reviewTransfer(transfer, index >= len(d.Plan.Saved))

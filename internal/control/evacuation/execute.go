@@ -37,6 +37,7 @@ func (e *Evacuator) executeDecision(snapshot *Snapshot, decision Decision, deadl
 	for _, vm := range snapshot.VMs {
 		if assigned := decision.Assignments[vm.Key]; vm.Outgoing != nil {
 			e.Supervisor.SetBehindSchedule(vm.Key, decision.IsBehindSchedule)
+			e.Supervisor.SetShortOfTime(vm.Key, decision.IsShortOfTime)
 			if e.Supervisor.SetStrategy(vm.Key, assigned.Strategy); vm.IsManaged && vm.isTransferring() && assigned.Rank != vm.Outgoing.Rank {
 				e.Supervisor.SetRank(vm.Key, assigned.Rank)
 			}
@@ -256,6 +257,7 @@ func (e *Evacuator) cancelQueued() bool {
 		}
 		e.Supervisor.SetStrategy(instance.Key, migration.StrategyThrottle)
 		e.Supervisor.SetBehindSchedule(instance.Key, false)
+		e.Supervisor.SetShortOfTime(instance.Key, false)
 	}
 	return true
 }

@@ -61,7 +61,7 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		e.startTask(func() {
 			if hasRoom {
 				e.Logger.Info("moving VM to make room", "vm_id", key.VM, "for", demand.VM, "target", target.Name)
-				e.moveQuietly(key, target)
+				e.moveQuietly(key, target, demand.IsUrgent)
 			} else {
 				e.Placer.CancelReservation(e.ctx, target.Host, key.VM)
 			}
@@ -112,8 +112,8 @@ func computeMissingBytes(demand placement.Demand, load placement.MemoryLoad, ins
 }
 
 // moveQuietly reports whether the instance has left. Its own host stays, so it does not risk a post-copy.
-func (e *Evacuator) moveQuietly(key migration.Key, target vmrecord.Owner) bool {
-	err := e.migrateInstance(supervisor.MigrationRequest{Key: key, Target: target, Strategy: migration.StrategyThrottle})
+func (e *Evacuator) moveQuietly(key migration.Key, target vmrecord.Owner, isShortOfTime bool) bool {
+	err := e.migrateInstance(supervisor.MigrationRequest{Key: key, Target: target, Strategy: migration.StrategyThrottle, IsShortOfTime: isShortOfTime})
 	if err != nil {
 		e.Placer.CancelReservation(e.ctx, target.Host, key.VM)
 	}

@@ -23,6 +23,8 @@ const (
 	maxMigrationCount = 32
 	// maxLateTransferCount replaces maxTransferCount while an underused link would make the host miss its goal.
 	maxLateTransferCount = 8
+	// maxPreemptionTime is how long a cutover with slow round trips can keep the link from other transfers.
+	maxPreemptionTime = 2 * time.Second
 	// maxRetargetCount bounds the loss if a transfer is slow for a local reason.
 	maxRetargetCount = 2
 	// minSampleBytes is the least link capacity by which a transfer is judged: eight of the smallest frames.

@@ -87,6 +87,8 @@ type Event struct {
 	IsCommitted bool
 	// HasSpareTime is set in LeaderFound if the pause may be postponed.
 	HasSpareTime bool
+	// IsShortOfTime is set in LeaderFound if other migrations need the link time that a shorter pause would cost.
+	IsShortOfTime bool
 	// TransferTime belongs to GuestPaused. It is how long the link needs for the device state.
 	TransferTime time.Duration
 	// Observation belongs to Tick.

@@ -204,7 +204,7 @@ func (t *transition) startFindingLeader() {
 func (t *transition) pauseOrContinuePrecopy() {
 	outgoing, now := &t.Outgoing, t.event.Time
 	roundTripTime, attemptLimit := now.Sub(outgoing.leaderStartTime), maxPrecopyCount
-	if roundTripTime >= congestedRoundTripTime && t.event.HasSpareTime {
+	if roundTripTime >= congestedRoundTripTime && t.event.HasSpareTime && !t.event.IsShortOfTime {
 		attemptLimit = maxCongestedPrecopyCount
 	}
 	if now.Sub(outgoing.precopyEndTime) < maxPrecopyAge || outgoing.precopyCount >= attemptLimit {
@@ -213,7 +213,8 @@ func (t *transition) pauseOrContinuePrecopy() {
 		return
 	}
 	// The pause would take that slow round trip to the VM's group several times.
-	if roundTripTime >= maxPrecopyAge && (outgoing.preemptionTime.IsZero() || attemptLimit > maxPrecopyCount && now.Sub(outgoing.preemptionTime) >= preemptionRenewalAge) {
+	isPreemptionDue := outgoing.preemptionTime.IsZero() || attemptLimit > maxPrecopyCount && now.Sub(outgoing.preemptionTime) >= preemptionRenewalAge
+	if roundTripTime >= maxPrecopyAge && isPreemptionDue && !t.event.IsShortOfTime {
 		outgoing.preemptionTime = now
 		t.addEffect(PreemptLinks, nil)
 	}

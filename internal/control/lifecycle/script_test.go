@@ -80,6 +80,7 @@ func (r *scriptRunner) parseEvent(words []string) (event Event, repeatCount int)
 	flags := map[string]*bool{
 		"queued": &event.IsQueued, "postcopy": &event.IsPostcopy, "committed": &event.IsCommitted,
 		"progressed": &event.HasProgressed, "yielding": &event.IsYielding, "held": &event.IsHeld, "spare": &event.HasSpareTime,
+		"short": &event.IsShortOfTime,
 	}
 	integers := map[string]*int{"epoch": &epoch, "repeat": &repeatCount, "failures": &event.FailureCount}
 	durations := map[string]*time.Duration{"after": &delay, "transfer": &event.TransferTime}

@@ -30,6 +30,8 @@ type MigrationRequest struct {
 	OmitsRemoteBases bool
 	// Strategy applies until SetStrategy.
 	Strategy migration.Strategy
+	// IsShortOfTime applies until SetShortOfTime.
+	IsShortOfTime bool
 	// FailureCount is how many migrations to Target have failed in a row. It lengthens the timeouts.
 	FailureCount int
 
@@ -184,6 +186,14 @@ func (s *Supervisor) SetAwaitingGrant(key migration.Key, isAwaiting bool) {
 // SetBehindSchedule tells the instance's migration, if it has one, whether to take all the CPU time that it can get.
 func (s *Supervisor) SetBehindSchedule(key migration.Key, isBehind bool) {
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.IsBehindSchedule = isBehind })
+}
+
+// SetShortOfTime tells the instance's migration, if it has one, not to shorten its pause at the expense of link time.
+func (s *Supervisor) SetShortOfTime(key migration.Key, isShort bool) {
+	_ = s.updateOutgoing(key, "migration", func(o *outgoingMigration) bool {
+		o.isShortOfTime = isShort
+		return true
+	})
 }
 
 // SetStrategy tells the instance's pre-copy, if it has one, what to do if it does not converge.

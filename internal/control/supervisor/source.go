@@ -56,9 +56,9 @@ type outgoingMigration struct {
 	endPreemption context.CancelFunc
 
 	// The instance's mutex guards the rest. Later steps may read sender without it.
-	sender  memorySender
-	options migration.SenderOptions
-	isHeld  bool
+	sender                memorySender
+	options               migration.SenderOptions
+	isHeld, isShortOfTime bool
 	// report is set with lifecycle.LoadReported.
 	report loadReport
 	// progressTime is the sender's LastProgress as of the previous tick.
@@ -69,7 +69,7 @@ func (i *instance) newOutgoingMigrationLocked(request MigrationRequest) *outgoin
 	o := &outgoingMigration{
 		instance: i, request: request, targetKey: migration.Key{VM: i.key.VM, Epoch: i.record.LastEpoch + 1}, bootID: i.record.BootID, startTime: time.Now(),
 		forwarded: make(chan error, 1), done: make(chan struct{}), closeSender: func() {}, endPreemption: func() {},
-		options: migration.SenderOptions{Strategy: request.Strategy, Deadline: request.Deadline, Rank: request.Rank},
+		options: migration.SenderOptions{Strategy: request.Strategy, Deadline: request.Deadline, Rank: request.Rank}, isShortOfTime: request.IsShortOfTime,
 	}
 	o.migrationCtx, o.endMigration = context.WithCancel(i.ctx)
 	o.handoffCtx, o.cancelHandoff = context.WithCancelCause(o.migrationCtx)
@@ -184,7 +184,7 @@ func (o *outgoingMigration) findLeader(result *lifecycle.Event) error {
 	if !o.options.Deadline.IsZero() {
 		maxDelay = min(maxDelay, time.Until(o.options.Deadline)/pauseDelayDivisor)
 	}
-	result.HasSpareTime = time.Since(o.firstLeaderTime) < maxDelay
+	result.HasSpareTime, result.IsShortOfTime = time.Since(o.firstLeaderTime) < maxDelay, o.isShortOfTime
 	return err
 }
 
