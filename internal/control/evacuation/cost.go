@@ -25,7 +25,7 @@ func (vm *VM) estimateWireBytes(linkRate int64) int64 {
 	outgoing, profile, status := vm.Outgoing, vm.Profile, vm.Standby
 	wireBytes := status.EstimateWireBytes(profile, linkRate)
 	if outgoing != nil && outgoing.Phase != supervisor.PhasePreparing {
-		if status.IsHolderLeaving && outgoing.DelegatedBytes > 0 { // Its own VMs may need all of its link.
+		if status.IsHolderUnreliable && outgoing.DelegatedBytes > 0 { // It may supply nothing.
 			return migration.ConvertToWireBytes(profile, outgoing.RemainingBytes)
 		}
 		// Of the pages that are not delegated, only the stale ones have a base for a patch.
@@ -124,7 +124,7 @@ type pendingLoad struct {
 }
 
 func (vm *VM) getPendingLoad() pendingLoad {
-	if vm.isAdoptable() || vm.Standby.IsHolderLeaving {
+	if vm.isAdoptable() || vm.Standby.IsHolderUnreliable {
 		return pendingLoad{}
 	}
 	pageBytes := vm.Standby.GetLoadBytes()

@@ -119,6 +119,7 @@ func TestDecideActions(t *testing.T) {
 		"starved, without time for another target": {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, setNotice(60), ""},
 		"a congested holder":                       {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, setCongested)}, setNotice(10), "retarget 1"},
 		"congested, with time to spare":            {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, setCongested)}, setNotice(30), ""},
+		"congested, but slower for another reason": {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, setCongested, setTarget(1, 0.05))}, setNotice(30), ""},
 		"congested, and too large":                 {[]*VM{newVM(1, 1, addCopy(1, 0.1), setStarted, setCongested)}, setNotice(10), ""},
 		"a target that makes room":                 {[]*VM{newVM(1, 1, func(vm *VM) { vm.Target.IsMakingRoom = true }), next}, nil, "start 2"},
 		"a reclaiming transfer":                    {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Outgoing.IsReclaiming = true }), next}, nil, "start 2"},

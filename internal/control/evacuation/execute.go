@@ -233,6 +233,9 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 	if !errors.Is(reason, errUrgentCopy) && !errors.Is(reason, errTargetLeaving) {
 		e.updateAttempts(vm, func(a *Attempts) { a.RetargetCount, a.AbandonedRate = a.RetargetCount+1, vm.Target.Rate })
 	}
+	if errors.Is(reason, errTargetCongested) {
+		e.updateAttempts(vm, func(a *Attempts) { a.CongestedHolder = vm.Target.Host })
+	}
 	e.cancelObservedMigration(vm, reason)
 }
 

@@ -7,6 +7,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/control/supervisor"
+	"evac/internal/memory/standby"
 	"evac/internal/network/linksched"
 )
 
@@ -75,6 +76,9 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 	s.HasRefusedLoad = len(e.loadRetryTimes) > 0
 	for _, vm := range s.VMs {
 		vm.Attempts, vm.Target.IsRefusingLoads = e.attempts[vm.Key], time.Now().Before(e.loadRetryTimes[vm.Target.Host])
+		if holder := vm.CongestedHolder; holder != 0 && holder == vm.Standby.Holder && holder != vm.Target.Host {
+			vm.Standby = standby.NewUnreliableStatus(holder)
+		}
 		m := e.migrations[vm.Key]
 		if m == nil {
 			continue

@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	errPreempted     = errors.New("the link is needed for VMs that can still be saved")
-	errUrgentCopy    = errors.New("an urgent disk copy")
-	errTargetLeaving = errors.New("is leaving")
+	errPreempted       = errors.New("the link is needed for VMs that can still be saved")
+	errUrgentCopy      = errors.New("an urgent disk copy")
+	errTargetLeaving   = errors.New("is leaving")
+	errTargetCongested = errors.New("has a congested link")
 )
 
 // reviewTransfer ends a migration that should not go on. Before its cutover, that costs only what it has sent.
@@ -64,7 +65,7 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	case isStarved && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin && computeLinkTime(transfer.Bytes, target.Rate) > max(d.Plan.Duration, fullCopyTime)+restartCost:
 		action.Reason = fmt.Errorf("host %s receives only %.0f bytes per second", target.Name, target.Rate)
 	case d.isWholeCopySafer(transfer, wholeTime):
-		action.Reason = fmt.Errorf("host %s has only %.0f bytes per second left of its link", target.Name, target.UnsharedRate)
+		action.Reason = fmt.Errorf("host %s %w: %.0f bytes per second are left", target.Name, errTargetCongested, target.UnsharedRate)
 	case target.LoadDuration > max(d.TimeToGoal, wholeTime+restartCost) && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin:
 		action.Reason = fmt.Errorf("host %s would receive the VM in %v", target.Name, target.LoadDuration.Round(time.Second))
 	default:
@@ -74,11 +75,12 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 }
 
 // isWholeCopySafer reports whether the VM should give up a standby holder with a congested link while a whole copy still fits.
-// Unpaced traffic can take the rest of such a link at any moment.
+// Unpaced traffic can take the rest of such a link at any moment. The measured rate does not count, because it may be the source's.
 func (d *decider) isWholeCopySafer(transfer Transfer, wholeTime time.Duration) bool {
 	vm, timeToStop := transfer.state, d.TimeToDeadline-StopMargin
 	isCongested := vm.Target.UnsharedRate > 0 && safetyFactor*vm.Target.UnsharedRate < d.getBestRate()
-	return isCongested && vm.Standby.IsHolder(vm.Target.Host) && computeLinkTime(transfer.Bytes, vm.Target.Rate) > timeToStop/safetyFactor &&
+	staleBytes := min(transfer.Bytes, vm.Standby.EstimateWireBytes(vm.Profile, d.LinkRate))
+	return isCongested && vm.Standby.IsHolder(vm.Target.Host) && computeLinkTime(staleBytes, vm.Target.UnsharedRate) > timeToStop/safetyFactor &&
 		d.Plan.Duration-computeLinkTime(transfer.Bytes, d.getBestRate())+wholeTime+d.setupTime < timeToStop
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/standby"
@@ -67,6 +68,8 @@ type Attempts struct {
 	AbandonedRate float64
 	// LacksOtherTarget is set if the latest search for another target found none.
 	LacksOtherTarget bool
+	// CongestedHolder is the standby holder that the VM has given up as its target. It will supply few pages to another one.
+	CongestedHolder ids.HostID
 	// WasCanceledAsLate is set from the cancellation for a suspension until that has begun. A VM without a migration
 	// is predicted on the best target, and would otherwise start again.
 	WasCanceledAsLate bool

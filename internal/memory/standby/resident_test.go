@@ -276,7 +276,7 @@ func TestLeavingHolderServesItsCopyUntilOwnerReplacesIt(t *testing.T) {
 		guest := c.bootGuest(1)
 		holder := guest.waitUntilFilled()
 		holder.startLeaving()
-		if status := guest.copy.GetStatus(); !status.IsHolderLeaving || status.CurrentBytes != 0 {
+		if status := guest.copy.GetStatus(); !status.IsHolderUnreliable || status.CurrentBytes != 0 {
 			t.Errorf("the status is %+v, expected a leaving holder without current bytes", status)
 		}
 		requireOnlyHotPagesSent(t, guest.migrateGuest(c.selectOtherHost(guest.host, holder)))

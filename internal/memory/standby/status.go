@@ -49,11 +49,16 @@ type Status struct {
 	// IsResident is set if the holder had the copy in memory at the last renewal. As the target it then
 	// adopts the copy, and LoadBytesPerSecond is the rate of the verification.
 	IsResident bool
-	// IsHolderLeaving is set if the holder supplies pages only with the link time that its own VMs leave.
+	// IsHolderUnreliable is set if the holder supplies pages only with the link time that its own VMs, or a congestion, leave.
 	// The byte counts are then zero, because no plan may depend on them.
-	IsHolderLeaving bool
+	IsHolderUnreliable bool
 	// IsFilling is set from the guest's arrival on this host until its first replica is filled or refused.
 	IsFilling bool
+}
+
+// NewUnreliableStatus returns the status of a replica whose holder has little link time for it.
+func NewUnreliableStatus(holder ids.HostID) Status {
+	return Status{Holder: holder, IsHolderIneligible: true, IsHolderUnreliable: true}
 }
 
 // IsHolder reports whether host, as the target, would use a replica of its own.
@@ -84,7 +89,7 @@ func (c *Copy) GetStatus() (status Status) {
 	switch {
 	case !slices.Contains(ranked, chosen):
 	case c.manager.isHolderLeaving(chosen.location.Holder):
-		status = Status{Holder: chosen.location.Holder, IsHolderIneligible: true, IsHolderLeaving: true}
+		status = NewUnreliableStatus(chosen.location.Holder)
 	default:
 		if status = chosen.getStatus(); c.delegationCount > 0 && c.omitsBases {
 			status.BaseBytes, status.SavedBytes = 0, 0

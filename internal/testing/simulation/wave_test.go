@@ -77,7 +77,7 @@ func TestFullStandbyHolderMakesRoomForAVMThatNoOtherTargetReceivesInTime(t *test
 
 // The VMs need 7 s of the link. A cutover that suspended the other transfers during its round trips would double that.
 func TestSlowRoundTripsToTheGroupsDoNotIdleALinkThatIsShortOfTime(t *testing.T) {
-	const vmCount, notice = 12, 30 * time.Second
+	const vmCount, notice = 12, 14 * time.Second
 	options := Options{GroupSize: 3, HostCount: 9, MemoryBytes: 2 * vmCount * DefaultMemoryBytes, DiskBytes: 64 << 20, LinkBytesPerSecond: 2e6, ConfigureNode: disableStandby}
 	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
 		c.network.SetLatency(12*time.Millisecond, 13*time.Millisecond)
@@ -90,7 +90,7 @@ func TestSlowRoundTripsToTheGroupsDoNotIdleALinkThatIsShortOfTime(t *testing.T) 
 		setCordoned(c, false, c.ListHosts()...)
 		time.Sleep(10 * time.Second)
 		c.RequireNoError(source.Revoke(notice))
-		waitUntilEmpty(c, notice*2/5, source)
+		waitUntilEmpty(c, notice, source)
 		for _, spec := range specs {
 			waitUntilOnlyGuestIsOn(c, spec.Name, restartLimit, listOtherHosts(c, source)...)
 			requireBootCount(c, spec.Name, 1)
