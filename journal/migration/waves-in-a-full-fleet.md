@@ -42,3 +42,58 @@ A host watches about 22 hosts of a zone, so a threshold of a fifth would miss a 
 | Moving VMs off endangered hosts before their notice | The other zones have no room for them, and four in ten of those hosts are spared |
 | Keeping room on each holder for the largest endangered VM | 4,000 GiB, which the VMs under notice need |
 | A catch-up that ignores the holder's loads | A scattered working set rewrites every block of a file. It therefore waits while a load reads the same disk |
+| Keeping the pages of a VM that has just arrived on its former source | That host ends within its notice, and its own VMs need its link. It would help only a VM whose target is revoked next, which the rule for endangered hosts makes rare |
+| Larger windows for hosts that lose CPU time | A burst after a stall would queue for as long as the window is, in front of every cutover. See the last section for what it might gain |
+
+## Runs on one machine
+
+Other work kept all 32 cores busy, at load averages of 100 to 300, so every run was marked as saturated. Each row is one run, and the builds are cumulative, so only the causes of single losses show what one rule gains.
+The fleets of 20 hosts are half of `zone-reclaim-tenth` at scale 1/256, with their data in tmpfs. Except in the last row, a tenth of the VMs has client load before the notices.
+
+| Build | Fleet and events | Live | Pause p99, ms | Lost VMs |
+|---|---|---|---|---|
+| ea3eb67f | `zone-reclaim-tenth` | Stopped early | | About a third of the VMs of each 30 s host was warned at once: the fills were half done |
+| The rules for fills, endangered hosts, the catch-up and reservations | The same at scale 1/512, first wave only | 100 of 105 | 829 | All on the 10 s host, whose link was half idle |
+| Also relocations and eight transfers | 20 hosts; three notices of 30 s and one of 10 s | 57 of 58 | 86 | Its holder moved a VM that had no copy, which took 9.7 s |
+| Relocations only if they take a third of the time | 20 hosts; two notices of each kind, a slow link and a pause | 61 of 64 | 100 | Two had their holder on the slow link. One was too large for another target, and its holder found no single VM to move |
+| Several VMs may move; a late VM is canceled once | The same | 56 of 58 | 169 | Both had their holder on the slow link |
+| A congested holder is given up while a whole copy fits | The same | 61 of 62 | 138 | 14 GiB with its holder on the slow link: no whole copy fits 10 s |
+| The same | 20 hosts under full load; a crash, three notices, replacements and a second wave | 73 of 73 | 58 | |
+
+The catch-up lowered the planned link time of the 10 s hosts to 1.4 and 1.7 s, from the 5 to 8 s of the hosts that were revoked first.
+
+**The slow link is useless at this scale.** It has 1.2 MB/s, of which the guests' disk writes and packets took 0.45 and Raft up to 0.6. The drill rounds those up, or cannot scale them.
+I first blamed the link estimator, and a trace of every interval showed that it was right.
+
+**A livelock.** A late migration was canceled for a suspension. Without a migration the VM was predicted on the best target, looked punctual, and started again: 25 times in 2 s, until it restarted.
+
+`TestScenarioFile` was meant to give these runs without noise. It needs over 12 GB and five CPU minutes for 40 hosts at scale 1/1024, and no run of it was completed.
+
+## The first run on 400 hosts
+
+`zone-reclaim` on 93 machines kept 1,190 of 1,301 VMs live (0.915), and 94% of the brokers. The fills were complete, and the median host planned 6.5 s. It needed 25.6 s.
+
+| Lost VMs, from the logs | Notice of 30 s | Notice of 10 s |
+|---|---|---|
+| The holder was on a slow link | 17 | 5 |
+| A prefetch over a third host's link was too slow | 18 | 20 |
+| The transfer to the holder did not end | 7 | 17 |
+| No prefetch ended, mostly while the holder made room | 5 | 23 |
+
+**More transfers gave less throughput.** With round trips under 20 ms, a host with one transfer moved 4.3 MB/s of its 6.1, and one with four or more 2.3 (medians of 34 and 224 samples of a second).
+A cutover whose round trip to the VM's group takes 20 ms [suspends the other transfers](../performance/cutover-contention.md) of both hosts for 0.5 s, and repeats that for up to 1.5 s. The rule assumes that they cause the delay.
+Here the machines did, and nearly every cutover had such a round trip. The run at scale 1/512 above had shown the same, and I had put it down to noise. A host now does neither
+unless half of the time to its goal leaves 2 s for each cutover.
+
+**The rule for congested holders fired on dips.** It judged by the measured rate, which those suspensions had lowered, and about twelve VMs gave up healthy holders whose estimates had dipped to a quarter.
+It now judges by the holder's offer alone. After such a change the plan also counted on the holder's pages for 4 s more; it now expects a whole copy.
+
+**What remains.** Five machines lost 42 to 62% of their CPU time. With round trips over 50 ms a single transfer moved 0.8 MB/s, because its window follows the path's lowest round trip.
+The hosts that appear most often in the pauses over 200 ms are those with that loss, or with a slow link.
+
+## Replicas and votes on short notices
+
+Their replacement [yields to migrations](../performance/wave-overload.md) for 25 to 40% of a notice. On 400 hosts the last votes had left 17.2 s after a notice and the disks were safe after 26.9 s at most, and the median
+host was released 0.1 s after its last VM. On 20 hosts, where the VMs left within 8 s, the release came after 12 to 13 s of 30, and the disks of a host with 10 s were safe after 4 to 7 s. No run left a Raft replica on a revoked host.
+The leaving replica serves until its replacement is complete, so the wait removes no copy and no vote
+before the deadline. It stays: the replacements' Raft traffic alone filled half of a slow link, and an earlier start would put it beside the migrations.
