@@ -34,6 +34,8 @@ Seeds 2001 to 2100 on links of 2 to 5 MB/s, whose bytes fit 80% of the notice. O
 | Before | 8: 2015, 2021, 2027, 2032, 2041, 2056, 2060, 2084 | 1.17, 1.27 |
 | Predictor and grants | 6: 2021, 2027, 2041, 2056, 2060, 2084 | 1.18, 1.26 |
 | Also an early post-copy | 3: 2015, 2027, 2084 | 1.15, 1.22 |
+| With the [rules for waves](waves-in-a-full-fleet.md) (752d47e2) | 2: 2015, 2084 | Not computed |
+| Also counting the pages that a leaving holder owes (62443cbe); only about 55 seeds | 2: 2015, 2047 | Not computed |
 
 The first two rows differ by no more than two runs of one build do.
 
