@@ -9,6 +9,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/control/evacuation/completion"
 	"evac/internal/control/supervisor"
+	"evac/internal/memory/migration"
 )
 
 // Forecast is what operators are told about an evacuation. A Plan covers only the local link, whose order
@@ -55,6 +56,8 @@ func (s *Snapshot) buildForecast(members []membership.Member, cpuRate float64, g
 	}
 	for _, vm := range s.Suspending {
 		forecast.VMsAtRisk = append(forecast.VMsAtRisk, vm.Record.Spec.Name)
+		// Duration is that of live moves. A VM is suspended only if its holder cannot run it, so it would need a whole copy.
+		forecast.Duration = max(forecast.Duration, EstimateDuration(migration.EstimateBytes(vm.Profile, s.LinkRate), s.getBestRate()))
 	}
 	return forecast
 }

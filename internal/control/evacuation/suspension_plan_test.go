@@ -74,3 +74,12 @@ func TestPreemptionSuspendsNoMoreVMsThanNeeded(t *testing.T) {
 		t.Errorf("%d VMs are selected, expected only that of priority 1", len(selected))
 	}
 }
+
+func TestForecastKeepsTheTimeOfAVMThatIsBeingSuspended(t *testing.T) {
+	const copyTime = 5 * time.Second
+	snapshot := newSnapshot(copyTime / 2)
+	snapshot.Suspending = []*VM{newVM(1, copyTime.Seconds())}
+	if forecast := snapshot.buildForecast(nil, 0, nil); len(forecast.VMsAtRisk) != 1 || forecast.Duration < copyTime {
+		t.Errorf("the forecast is %+v, expected one VM at risk and a duration of at least %v", forecast, copyTime)
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/health"
@@ -320,6 +322,10 @@ func TestHostThatCannotMeetItsExpectedNoticeIsAProblemAfterTheFirstFill(t *testi
 func TestSlackAllowsForACordonedStandbyHolder(t *testing.T) {
 	runCluster(t, simulation.Options{LinkBytesPerSecond: 200e3, Workload: simulation.Workload{Interval: 2 * time.Second, DirtyPageCount: 1}}, func(c *testCluster) {
 		const notice = 3 * time.Second
+		spec := c.getVM().Spec
+		spec.SuspendTimeout = durationpb.New(0) // The VM would otherwise be suspended to its holder, instead of being stopped.
+		_, err := simulation.CallAPI(c.owner, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: spec})
+		c.RequireNoError(err)
 		getStatus := func() hostcontrol.Status {
 			return c.owner.GetNode().Controller.GetStatus(hostcontrol.StatusRequest{Notice: notice})
 		}
