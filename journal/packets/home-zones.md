@@ -49,3 +49,21 @@ Eight moves after the evacuations loaded from another zone, which accounts for t
 A later run with [packing](packing.md) passed on a saturated machine. All 47 moves stayed in their zone, so no VM had to return. Hosts sent 1.8 kB a second and 0.15 MB per revocation to gateways of other zones.
 Times the scale, doubled for the other direction and at $0.02 per GB, that is **$0.80 per host and day**. All migration between zones, which would include any return, was 308 MB per revocation and 2.5 kB per quiet second,
 or $2.92 at three revocations a day. The scenario has no shortage at home, so it does not measure what returns cost after one.
+
+## What returns cost
+
+The drill `cost-returns` is the worst case: each notice is too short to stay at home, and the replacement joins later. Both runs had scale 256 and a saturated machine.
+
+The first passed, but only 2 of about 20 displaced VMs returned for their traffic. Hosts that had filled their reserve sent their smallest VM to the replacement, which was often a VM of their own zone, so the rebalancing displaced more VMs.
+**A host now first sends a VM that is away from home.** In the second run, 12 of 20 VMs were home 345 s after time 0, and no VM at home was displaced. That run was interrupted there, so it has no verdict.
+The other VMs probably waited for their first standby copy, which a busy machine fills slowly. That wait ends after 15 minutes.
+
+| Per host and day, at three revocations that each displace 12.5 VMs | Measured | Cost |
+|---|---|---|
+| Returns | 232 MB for 12, or 5.0 GB each at full size | $3.70 |
+| Gateway hop until 345 s, doubled for the other direction | 46 MB for two revocations | $0.70 |
+| The same for the other eight VMs, if they wait ten more minutes | Arithmetic, at their 22 kB/s | $0.80 |
+| **Hop and returns,** against a target of $8 | | **$5.20** |
+| The evacuations out of the zone, which the target omits | 294 MB for two revocations | $2.30 |
+
+The quiet hop of 1.8 kB/s is the same at the scales 128 and 256, so it is no traffic of guests, and multiplying it by the scale was wrong. It costs less than a cent a day.
