@@ -42,6 +42,8 @@ Each row is the estimate without that one change, less the estimate with all.
 | An evacuation reserve of 12% | $244 | None while the pool keeps 40 hosts of headroom, which are 13%. |
 | A relayed refresh waits for 8 MiB or a minute | Nothing in this fleet, which relays none | A copy in another zone is up to 8 MiB staler. |
 
+**The two settings in a wave.** One run of `cost-wave` revoked two of a zone's five hosts with those settings, and passed. All 35 VMs moved live, the last after 38 s of the 120, with a pause of 77 ms at p99.
+
 **Compression.** `TestDebianDatabaseWritesAreCompressed` runs PostgreSQL in a guest, with ten commits a second of 256 random bytes each. In three intervals the guest wrote 4.0 MB, and 0.75, 0.81 and 0.77 times as much crossed zones.
 A commit rewrites a whole page of the log, which is partly zero. The example keeps the design's assumption of a half, which gives 1.36 times. The test was not run without compression; the drill's 2.36 stands for that.
 
