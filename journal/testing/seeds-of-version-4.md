@@ -29,9 +29,9 @@ Each seed ran once, and none was dropped. A failed one was replayed only to trac
 | c847e393 | 2001699 | 395 |  |
 | 0daeb33b | 2002094 | 93 |  |
 | fea5d563 | 2002187 | 129 |  |
-| 58e7251d | 2002316 | 214 |  |
+| 58e7251d | 2002316 | 565 |  |
 
-That is 2529 seeds of the goal of 10,000.
+That is 2880 seeds of the goal of 10,000.
 
 ## Failures
 
