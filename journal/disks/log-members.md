@@ -36,7 +36,9 @@ Simulated time, one-way latency of 0.1 to 0.5 ms, one write every 50 ms, and the
 | The writer is partitioned for 3 s, runs once per 900 ms, or loses 10% of its packets | The record does not change in a minute. |
 | All members need 0.4 to 1.2 s per sync | The record does not change in a minute. |
 
-Nothing was measured on real hosts.
+On eight real agents in network namespaces, one client per VM wrote a block every 2 ms while a holder was paused with `SIGSTOP`, or lost its link and was killed. That holder
+led none of the disks' groups. In 8 faults at a load average of 30 to 65, the slowest write of 13 disks took 204 to 214 ms. In 8 faults at a load average above 100, it took up to
+300 ms for 9 of 14 disks, and 389 to 735 ms for the others.
 
 ## The leader of the disk's group
 

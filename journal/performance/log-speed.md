@@ -107,4 +107,15 @@ Sequential 1 MiB writes on ext4 were equal in the second VM: 493, 459, 460 and 4
 
 - **32 disks** send one message per write and member, with 228 allocations per write, and reach only 23,000 writes/s on tmpfs. `AppendMethod` accepts the entries of many disks in one request, but no writer sends that yet.
 - **A rebuild on tmpfs** needs 28% more CPU time than the release. It copies each byte twice on the source and once on the target, and syncs the journal once per 2 MiB.
-- `fio` in a Linux guest was not run.
+
+## In a Linux guest
+
+The image of `scripts/build-debian-image` ran under TCG with one CPU and 512 MiB, on one of three agents whose directories shared an ext4 volume. `fio` used `libaio` and `--direct=1` on
+a file of 512 MiB. The releases alternated while the machine's load average fell from 83 to 30, so only the first row of random writes shows a clear difference.
+
+| | 5e8de8cd | Now |
+|---|---|---|
+| Random 4 KiB writes per second at depth 32, for 8 s | 2,501; 2,871; 3,168 | 4,017; 4,841; 4,331 |
+| The same at depth 1, for 5 s | 240; 334; 505 | 371; 469; 354 |
+| Sequential 1 MiB writes at depth 16, MB/s | 299; 335; 309 | 296; 266; 300 |
+| Random 4 KiB reads per second at depth 32, for 5 s | 7,004; 7,453; 6,035 | 7,618; 6,713; 5,580 |
