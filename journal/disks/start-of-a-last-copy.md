@@ -38,4 +38,4 @@ In the last case the link scheduler takes the rise for a queue. The copies have 
 | Subtract a second from the notice at admission | Not built. It would still admit these disks. Admission leaves 10% of the link's time, which covers such a start from a notice of about 15 s on, and the shortest of the supported clouds is 30 s. |
 | Ignore a rise of the latency under a deadline | Not built. A link that has really collapsed would then delay the Raft commands that the copy needs. |
 
-**What remains.** With a notice of a few seconds, a disk near the admitted size is lost if its hosts lack CPU time.
+**What remains.** With a notice of a few seconds, a disk near the admitted size is lost if its hosts lack CPU time. A latency that rises to 20 to 30 ms does the same in 30 of 30 schedules, and is the marked test.

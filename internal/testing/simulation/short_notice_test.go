@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"bytes"
-	"fmt"
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -10,12 +10,29 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/testing/knownbug"
 )
 
-// Two disks share three hosts, and each needs two thirds of the notice on one link. The notices arrive one by one.
 func TestAdmittedDisksLeaveWithinAShortNotice(t *testing.T) {
-	const diskBytes, notice = 12 << 20, 5 * time.Second
 	t.Parallel()
+	if names := listDisksThatMissAShortNotice(t, func(*Cluster) {}); len(names) > 0 {
+		t.Errorf("the disks of %q have no complete replica on a host that stays", names)
+	}
+}
+
+func TestAdmittedDisksLeaveWithinAShortNoticeWhenTheLatencyRises(t *testing.T) {
+	t.Parallel()
+	names := listDisksThatMissAShortNotice(t, func(c *Cluster) { c.network.SetLatency(20*time.Millisecond, 30*time.Millisecond) })
+	knownbug.ExpectFailure(t, "last-copy-under-rising-latency", func(t testing.TB) {
+		if len(names) > 0 {
+			t.Errorf("the disks of %q have no complete replica on a host that stays", names)
+		}
+	})
+}
+
+// Two disks share three hosts, and each needs two thirds of the notice on one link. The notices arrive one by one, after injectFault.
+func listDisksThatMissAShortNotice(t *testing.T, injectFault func(c *Cluster)) (lateNames []string) {
+	const diskBytes, notice = 12 << 20, 5 * time.Second
 	options := Options{
 		Seed: getFirstSeed(t), HostCount: 3, DiskBytes: 8 * diskBytes, LinkBytesPerSecond: 3_750_000,
 		ConfigureMember: func(member *membership.Member) { member.ExpectedNotice = notice },
@@ -40,21 +57,22 @@ func TestAdmittedDisksLeaveWithinAShortNotice(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		random := c.NewRandom(1)
+		injectFault(c)
 		start := time.Now()
 		for _, host := range revoked {
 			c.RequireNoError(host.Revoke(notice))
 			time.Sleep(time.Duration(random.Int64N(int64(70 * time.Millisecond))))
 		}
 		staying := listOtherHosts(c, revoked...)
-		for _, name := range names {
-			disk := parseVMID(findListedVM(staying[0], name))
-			c.WaitUntil(notice-time.Since(start), func() error {
-				record, err := diskrecord.Type.Read(t.Context(), staying[0].GetNode().Groups, disk)
-				if err == nil && !slices.ContainsFunc(staying, func(host *Host) bool { return slices.Contains(record.ListCompleteHosts(), host.GetID()) }) {
-					err = fmt.Errorf("the disk of %s has no complete replica on a host that stays", name)
-				}
-				return err
-			})
+		isSaved := func(name string) bool {
+			ctx, cancel := context.WithDeadline(t.Context(), start.Add(notice))
+			defer cancel()
+			record, err := diskrecord.Type.Read(ctx, staying[0].GetNode().Groups, parseVMID(findListedVM(staying[0], name)))
+			return err == nil && slices.ContainsFunc(staying, func(host *Host) bool { return slices.Contains(record.ListCompleteHosts(), host.GetID()) })
+		}
+		for lateNames = slices.Clone(names); len(lateNames) > 0 && time.Since(start) < notice; time.Sleep(10 * time.Millisecond) {
+			lateNames = slices.DeleteFunc(lateNames, isSaved)
 		}
 	})
+	return lateNames
 }
