@@ -28,3 +28,9 @@ Without its 14 simulations it took 34 s in a separate run, so `make check` now s
 
 In that run, `TestPlantedFaultsAreDetected/connection_reset` failed: the final checks are missing, as after 15 s without an answer from the guest.
 371 repetitions under load passed, and the cause is unknown.
+
+## A second reader
+
+Another model, which had read nothing else, repeated the test after the rewording. The tutorial worked as written. Of ten new passages it followed five fully and five in part, against five, four in part and one not at all.
+Its explanations were right as far as they went. It missed what a failed hook causes, how to find a forked copy, whether clients reach VMs without a signing node, and what two passages of the verification refer to.
+Those five were rewritten, and no third reader has seen them. The rate suggests that other passages have such gaps too.
