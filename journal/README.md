@@ -550,6 +550,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An agent kept asking a frozen gateway for labels](testing/frozen-gateway-labels.md)
 - [The independent check of rollouts, host pools and relays](testing/independent-check-of-rollouts-and-pools.md)
 - [The independent check of suspension, packing and delta listings](testing/independent-check-of-suspension.md)
+- [The independent check of the confirmed handoff](testing/independent-check-of-the-confirmed-handoff.md)
 - [The independent check of version 4](testing/independent-check-of-version-4.md)
 - [The independent check on twelve small machines](testing/independent-check-on-small-machines.md)
 - [The independent check](testing/independent-check.md)
