@@ -311,8 +311,13 @@ func (c *testCluster) waitUntilReplicasAre(hosts ...*testHost) {
 	})
 }
 
+// makeBlock begins with value. Unless that is 0, the rest does not compress, so that a write loads the links between zones.
 func makeBlock(value uint64) []byte {
-	return bytes.Repeat(binary.LittleEndian.AppendUint64(nil, value), blockSize/8)
+	block := make([]byte, blockSize)
+	if binary.LittleEndian.PutUint64(block, value); value != 0 {
+		_, _ = rand.NewChaCha8([32]byte(block)).Read(block[8:]) // It never fails.
+	}
+	return block
 }
 
 // writeBlock returns the simulated time that the write took.

@@ -1,10 +1,15 @@
 package diskservice
 
 import (
+	"bytes"
 	"testing"
 
 	"evac/internal/network/linksched"
 )
+
+func makeCompressibleBlock(index int64) []byte {
+	return bytes.Repeat([]byte{byte(index + 1)}, blockSize)
+}
 
 func TestWritesAreCompressedOnlyBetweenZones(t *testing.T) {
 	const writeCount = 50
@@ -12,7 +17,7 @@ func TestWritesAreCompressedOnlyBetweenZones(t *testing.T) {
 		writer := c.hosts[3] // It shares its zone with the first replica.
 		device := c.attachDisk(writer, 1)
 		for index := range int64(writeCount) {
-			c.writeBlock(device, index, uint64(index+1))
+			c.requireSuccess(device.WriteAt(c.newContext(), makeCompressibleBlock(index), index*blockSize))
 		}
 		bytesByPeer := writer.config.Transport.GetScheduler().GetBytesByPeer()
 		for _, host := range c.hosts[:3] {
@@ -24,7 +29,10 @@ func TestWritesAreCompressedOnlyBetweenZones(t *testing.T) {
 		c.crashHost(c.hosts[0])
 		device = c.attachDisk(c.hosts[1], 2)
 		for index := range int64(writeCount) {
-			c.requireBlock(device, index, uint64(index+1))
+			data := make([]byte, blockSize)
+			if c.requireSuccess(device.ReadAt(c.newContext(), data, index*blockSize)); !bytes.Equal(data, makeCompressibleBlock(index)) {
+				c.Errorf("block %d differs from what was written", index)
+			}
 		}
 	})
 }

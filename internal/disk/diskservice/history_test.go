@@ -33,7 +33,7 @@ func decodeValue(data []byte) uint64 {
 	if len(data) == 0 {
 		return 0
 	}
-	if len(data) == blockSize && bytes.Equal(data[8:], data[:blockSize-8]) {
+	if len(data) == blockSize && bytes.Equal(data, makeBlock(binary.LittleEndian.Uint64(data))) {
 		return binary.LittleEndian.Uint64(data)
 	}
 	return math.MaxUint64
