@@ -12,6 +12,7 @@ One copy needs 3.5 s. The script was to pass three times in a row, and lost a di
 | ea3eb67f | About 220, with 2 GB of free memory | 6 | 0 of 6 |
 | c7227c3c, with a log of each fill | 140 to 200 | 3 | 9 of 9 |
 | 90f414d4 | 600 to 950 | 1, beside two drills | 0 of 3 |
+| 9005e8a7 | 4 to 60, of low priority | 1 | 3 of 3 |
 
 The second to fourth rows ran a variant of the script that keeps its logs, and the third and fourth waited less before the notice. Up to twelve further runs of the third row were deleted unread.
 

@@ -45,6 +45,7 @@ That verdict required no notice, no fallback and no particular size, and one req
 |---|---|---|---|---|---|---|
 | `host-pools` at ea3eb67f | 31 | 419 ms | 98 of 98 | 53 ms | 10, 5, 5 | Passed; every VM moved at least 12 times |
 | `host-pools` at 39a6b1be | 31 | 831 ms | 94 of 94 | **715 ms** | 9, 5, 5 | **Failed** the limit of the pause, and nothing else |
+| `host-pools` at 5ff9ffa5 | 30 | 852 ms | 95 of 95 | 69 ms | 9, 5, 5 | Passed, on a machine without idle time for half of the run |
 | `host-pools-wave` | 40 at once | 446 ms | 11 of 11 | 43 ms | 88, 0, 48 | **Failed:** the testbed erased one host twice at once, which is fixed |
 | The same at 5ff9ffa5 | 40 at once | 241 ms | 11 of 11 | | 88, 0, 48 | Passed |
 
