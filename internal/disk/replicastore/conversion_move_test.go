@@ -3,13 +3,17 @@ package replicastore
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/disk/coverage"
 )
 
-func TestMovedReplicaHasTheStateAndEveryKindOfBlock(t *testing.T) {
+// The clock is virtual, because the large batch can exceed stallTimeout on a busy machine.
+func TestMovedReplicaHasTheStateAndEveryKindOfBlock(t *testing.T) { synctest.Test(t, moveReplica) }
+
+func moveReplica(t *testing.T) {
 	const blockCount = (maxPartExtentCount+4)*ExtentBlockCount + 8
 	source, err := openEngine(t, vfs.NewMem()).createReplica(t.Context(), 1, blockCount*BlockSize, State{}, record{})
 	requireNoError(t, err)
