@@ -16,7 +16,7 @@ import (
 )
 
 // releasedVersion is the latest version that a release has shipped.
-const releasedVersion = version.V3
+const releasedVersion = version.V4
 
 const (
 	schemaPath = "schema.txt"

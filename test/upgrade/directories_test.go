@@ -314,6 +314,8 @@ func TestClustersOfVersion2OpenWithAllContents(t *testing.T) { checkRecordedClus
 
 func TestClustersOfVersion3OpenWithAllContents(t *testing.T) { checkRecordedClusters(t, "version3") }
 
+func TestClustersOfVersion4OpenWithAllContents(t *testing.T) { checkRecordedClusters(t, "version4") }
+
 func checkRecordedClusters(t *testing.T, directory string) {
 	for _, mode := range []string{"stopped", "recovered-stopped", "killed", "resyncing"} {
 		t.Run(mode, func(t *testing.T) {

@@ -75,8 +75,8 @@ func (c *cluster) serveHandshakes(number version.Number) {
 
 func TestNodesConvertNothingBesideAnEarlierRelease(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
-		c := extractCluster(t, "version3/stopped.tar.zst")
-		c.serveHandshakes(version.V3)
+		c := extractCluster(t, "version4/stopped.tar.zst")
+		c.serveHandshakes(version.V4)
 		c.requireRefusal(upgradeStepText, "evac", buildAgentArguments(1))
 		c.requireRefusal(upgradeStepText, "evac", buildGatewayArguments())
 	})

@@ -69,6 +69,10 @@ func TestSnapshotsAndImagesOfVersion3RestoreAfterTheUpgrade(t *testing.T) {
 	checkSnapshots(t, "version3")
 }
 
+func TestSnapshotsAndImagesOfVersion4RestoreAfterTheUpgrade(t *testing.T) {
+	checkSnapshots(t, "version4")
+}
+
 func checkSnapshots(t *testing.T, directory string) {
 	sandboxtest.RunTest(t, func() {
 		c := extractClusterWithStore(t, directory)
@@ -89,6 +93,8 @@ func checkSnapshots(t *testing.T, directory string) {
 func TestBucketOfVersion2RestoresIntoANewCluster(t *testing.T) { checkClusterRestore(t, "version2") }
 
 func TestBucketOfVersion3RestoresIntoANewCluster(t *testing.T) { checkClusterRestore(t, "version3") }
+
+func TestBucketOfVersion4RestoresIntoANewCluster(t *testing.T) { checkClusterRestore(t, "version4") }
 
 // checkClusterRestore expects the five VMs and images that were not deleted.
 func checkClusterRestore(t *testing.T, directory string) {

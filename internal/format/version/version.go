@@ -22,11 +22,13 @@ const (
 	V3
 	// V4 changes the disk and packet protocols, so its processes cannot be members beside those of earlier versions.
 	V4
+	// V5 changes the rules by which disks are kept and recovered, which hold only if every member follows them.
+	V5
 )
 
 // Supported holds the cluster versions at which this release can be a member. It also reads the stored data of every
 // earlier version.
-var Supported = Range{Min: V4, Max: V4}
+var Supported = Range{Min: V5, Max: V5}
 
 // Range holds the versions from Min to Max, both included.
 type Range struct {
