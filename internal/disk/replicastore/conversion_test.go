@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -114,65 +115,73 @@ func TestConversionSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 }
 
 func TestUnfinishedConversionIsNotServed(t *testing.T) {
-	replica := createLegacyReplica(t, vfs.NewMem(), State{})
-	writeBatches(t, replica, makeBatch(1, 0), makeBatch(2, 0))
-	started := &replicaConversion{replica: replica, plan: planPrefix(1)}
-	requireNoError(t, started.commitRecord(t.Context(), false))
-	for range 2 {
-		replica = reopenReplica(t, replica)
-		_, err := replica.engine.CreateCopy(t.Context(), 1, testSizeBytes)
-		requireError(t, err, ErrNotConverted)
-		if state, err := replica.GetUnconvertedState(); err != nil || state.Progress != makeStamp(2) || len(replica.engine.ListCopies()) > 0 {
-			t.Fatalf("the state is %+v, %v; expected the one before the conversion, and no copy", state, err)
+	synctest.Test(t, func(t *testing.T) {
+		replica := createLegacyReplica(t, vfs.NewMem(), State{})
+		writeBatches(t, replica, makeBatch(1, 0), makeBatch(2, 0))
+		started := &replicaConversion{replica: replica, plan: planPrefix(1)}
+		requireNoError(t, started.commitRecord(t.Context(), false))
+		for range 2 {
+			replica = reopenReplica(t, replica)
+			_, err := replica.engine.CreateCopy(t.Context(), 1, testSizeBytes)
+			requireError(t, err, ErrNotConverted)
+			if state, err := replica.GetUnconvertedState(); err != nil || state.Progress != makeStamp(2) || len(replica.engine.ListCopies()) > 0 {
+				t.Fatalf("the state is %+v, %v; expected the one before the conversion, and no copy", state, err)
+			}
 		}
-	}
-	requireBlocksAt(t, reopenCopy(t, convertReplica(t, replica, planPrefix(1))), 1, map[int64]string{0: "1"})
+		requireBlocksAt(t, reopenCopy(t, convertReplica(t, replica, planPrefix(1))), 1, map[int64]string{0: "1"})
+	})
 }
 
 func TestAbsentBlocksBecomeOneHole(t *testing.T) {
-	replica := createLegacyReplica(t, vfs.NewMem(), State{Rebuilding: true})
-	makeBlocksAbsent(t, replica, makeStamp(5))
-	writeBatches(t, replica, makeBatch(6, 3, 7, 200))
-	converted := convertReplica(t, replica, planPrefix(6))
-	expected := coverage.NewSet(0, testBlockCount, coverage.Interval{Through: makeStamp(5)})
-	if holes := getCopyStatus(t, converted).Coverage.Holes; len(holes) != 1 || len(expected.Subtract(holes))+len(holes.Subtract(expected)) > 0 {
-		t.Errorf("the holes are %v, expected %v", holes, expected)
-	}
-	requireBlocksAt(t, converted, 6, map[int64]string{0: "unavailable", 3: "6", 200: "6"})
-	source := openCopy(t, vfs.NewMem(), testSizeBytes)
-	commitEntries(t, source, makeEntry(1, 0), makeEntry(2), makeEntry(3, 3), makeEntry(4), makeEntry(5))
-	fillCopy(t, converted, source)
-	requireBlocksAt(t, converted, 6, map[int64]string{0: "1", 1: "zero at 0", 3: "6"})
+	synctest.Test(t, func(t *testing.T) {
+		replica := createLegacyReplica(t, vfs.NewMem(), State{Rebuilding: true})
+		makeBlocksAbsent(t, replica, makeStamp(5))
+		writeBatches(t, replica, makeBatch(6, 3, 7, 200))
+		converted := convertReplica(t, replica, planPrefix(6))
+		expected := coverage.NewSet(0, testBlockCount, coverage.Interval{Through: makeStamp(5)})
+		if holes := getCopyStatus(t, converted).Coverage.Holes; len(holes) != 1 || len(expected.Subtract(holes))+len(holes.Subtract(expected)) > 0 {
+			t.Errorf("the holes are %v, expected %v", holes, expected)
+		}
+		requireBlocksAt(t, converted, 6, map[int64]string{0: "unavailable", 3: "6", 200: "6"})
+		source := openCopy(t, vfs.NewMem(), testSizeBytes)
+		commitEntries(t, source, makeEntry(1, 0), makeEntry(2), makeEntry(3, 3), makeEntry(4), makeEntry(5))
+		fillCopy(t, converted, source)
+		requireBlocksAt(t, converted, 6, map[int64]string{0: "1", 1: "zero at 0", 3: "6"})
+	})
 }
 
 func TestResyncKeepsOnlyProvenBlocksOfItsGap(t *testing.T) {
-	// testBatch 2 is discarded, and the history continues with a batch of epoch 2 that the replica has missed.
-	later := testBatch{Stamp: diskrecord.Stamp{Epoch: 2, Sequence: 2}, Previous: diskrecord.Stamp{Epoch: 2, Sequence: 1}}
-	later.Blocks = []Block{makeBlock(2, later.Stamp)}
-	for _, hasUndoLog := range []bool{true, false} {
-		replica := createLegacyReplica(t, vfs.NewMem(), State{Rebuilding: true})
-		writeBatches(t, replica, makeBatch(1, 0, 1), makeBatch(2, 1), later)
-		expectedHole := coverage.Interval{After: makeStamp(1), Through: later.Previous}
-		if !hasUndoLog {
-			releaseUndoLog(replica)
-			expectedHole.After = diskrecord.Stamp{}
+	synctest.Test(t, func(t *testing.T) {
+		// testBatch 2 is discarded, and the history continues with a batch of epoch 2 that the replica has missed.
+		later := testBatch{Stamp: diskrecord.Stamp{Epoch: 2, Sequence: 2}, Previous: diskrecord.Stamp{Epoch: 2, Sequence: 1}}
+		later.Blocks = []Block{makeBlock(2, later.Stamp)}
+		for _, hasUndoLog := range []bool{true, false} {
+			replica := createLegacyReplica(t, vfs.NewMem(), State{Rebuilding: true})
+			writeBatches(t, replica, makeBatch(1, 0, 1), makeBatch(2, 1), later)
+			expectedHole := coverage.Interval{After: makeStamp(1), Through: later.Previous}
+			if !hasUndoLog {
+				releaseUndoLog(replica)
+				expectedHole.After = diskrecord.Stamp{}
+			}
+			converted := convertReplica(t, replica, ConversionPlan{PrefixEnd: makeStamp(1), Applied: later.Stamp})
+			requireBlocksAt(t, converted, 1, map[int64]string{0: "1", 1: map[bool]string{true: "1", false: "unavailable"}[hasUndoLog], 2: "2"})
+			if holes := getCopyStatus(t, converted).Coverage.Holes.GetStamps(1); !slices.Equal(holes, coverage.Intervals{expectedHole}) {
+				t.Errorf("block 1 has the holes %v, expected %v", holes, expectedHole)
+			}
 		}
-		converted := convertReplica(t, replica, ConversionPlan{PrefixEnd: makeStamp(1), Applied: later.Stamp})
-		requireBlocksAt(t, converted, 1, map[int64]string{0: "1", 1: map[bool]string{true: "1", false: "unavailable"}[hasUndoLog], 2: "2"})
-		if holes := getCopyStatus(t, converted).Coverage.Holes.GetStamps(1); !slices.Equal(holes, coverage.Intervals{expectedHole}) {
-			t.Errorf("block 1 has the holes %v, expected %v", holes, expectedHole)
-		}
-	}
+	})
 }
 
 func TestCorruptBlockStaysCorruptAndIsRepaired(t *testing.T) {
-	replica, source := createLegacyReplica(t, vfs.NewMem(), State{}), openCopy(t, vfs.NewMem(), testSizeBytes)
-	writeBatches(t, replica, makeBatch(1, 0, 1), makeBatch(2, 2))
-	commitEntries(t, source, makeEntry(1, 0, 1))
-	replica = reopenReplica(t, replica)
-	corruptBlock(t, replica, 0)
-	converted := convertReplica(t, replica, planPrefix(1))
-	requireBlocksAt(t, converted, 1, map[int64]string{0: "corrupt", 1: "1", 2: "zero at 0"})
-	fillCopy(t, converted, source)
-	requireBlocksAt(t, converted, 1, map[int64]string{0: "1"})
+	synctest.Test(t, func(t *testing.T) {
+		replica, source := createLegacyReplica(t, vfs.NewMem(), State{}), openCopy(t, vfs.NewMem(), testSizeBytes)
+		writeBatches(t, replica, makeBatch(1, 0, 1), makeBatch(2, 2))
+		commitEntries(t, source, makeEntry(1, 0, 1))
+		replica = reopenReplica(t, replica)
+		corruptBlock(t, replica, 0)
+		converted := convertReplica(t, replica, planPrefix(1))
+		requireBlocksAt(t, converted, 1, map[int64]string{0: "corrupt", 1: "1", 2: "zero at 0"})
+		fillCopy(t, converted, source)
+		requireBlocksAt(t, converted, 1, map[int64]string{0: "1"})
+	})
 }

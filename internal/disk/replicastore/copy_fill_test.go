@@ -22,85 +22,97 @@ func makeHole(first, end int64, after, through uint64) coverage.Set {
 }
 
 func TestPartialCopiesMergeInEitherOrder(t *testing.T) {
-	history := []LogEntry{makeEntry(1, listIndexes(0, 300)...), makeDiscardEntry(2, 100, 400), makeEntry(3, 1, 101)}
-	earlier, later := createTestCopy(t), createTestCopy(t)
-	commitEntries(t, earlier, history[0])
-	commitEntries(t, later, history[1:]...)
-	for _, sources := range [][]*Copy{{earlier, later}, {later, earlier}} {
-		target := createTestCopy(t)
-		requireNoError(t, target.Commit(t.Context(), makeStamp(3)))
-		fillCopy(t, target, sources[0])
-		requireBlocksAt(t, target, 3, map[int64]string{0: "unavailable"})
-		fillCopy(t, target, sources[1])
-		requireHoles(t, target, nil)
-		requireBlocksAt(t, target, 3, map[int64]string{0: "1", 1: "3", 100: "zero at 2", 101: "3", 299: "zero at 2", 600: "zero at 0"})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		history := []LogEntry{makeEntry(1, listIndexes(0, 300)...), makeDiscardEntry(2, 100, 400), makeEntry(3, 1, 101)}
+		earlier, later := createTestCopy(t), createTestCopy(t)
+		commitEntries(t, earlier, history[0])
+		commitEntries(t, later, history[1:]...)
+		for _, sources := range [][]*Copy{{earlier, later}, {later, earlier}} {
+			target := createTestCopy(t)
+			requireNoError(t, target.Commit(t.Context(), makeStamp(3)))
+			fillCopy(t, target, sources[0])
+			requireBlocksAt(t, target, 3, map[int64]string{0: "unavailable"})
+			fillCopy(t, target, sources[1])
+			requireHoles(t, target, nil)
+			requireBlocksAt(t, target, 3, map[int64]string{0: "1", 1: "3", 100: "zero at 2", 101: "3", 299: "zero at 2", 600: "zero at 0"})
+		}
+	})
 }
 
 func TestFillTransfersOnlyTheMissedBlocks(t *testing.T) {
-	history := []LogEntry{makeEntry(1, listIndexes(0, 300)...), makeEntry(2, 5, 6, 200), makeEntry(3, listIndexes(6, 100)...)}
-	source, target := createTestCopy(t), createTestCopy(t)
-	commitEntries(t, source, history...)
-	commitEntries(t, target, history[0], history[2])
-	if dataBytes := fillCopy(t, target, source); dataBytes != 2*BlockSize {
-		t.Errorf("the fill has transferred %d bytes, expected blocks 5 and 200", dataBytes)
-	}
-	requireBlocksAt(t, target, 3, map[int64]string{4: "1", 5: "2", 6: "3", 200: "2"})
+	synctest.Test(t, func(t *testing.T) {
+		history := []LogEntry{makeEntry(1, listIndexes(0, 300)...), makeEntry(2, 5, 6, 200), makeEntry(3, listIndexes(6, 100)...)}
+		source, target := createTestCopy(t), createTestCopy(t)
+		commitEntries(t, source, history...)
+		commitEntries(t, target, history[0], history[2])
+		if dataBytes := fillCopy(t, target, source); dataBytes != 2*BlockSize {
+			t.Errorf("the fill has transferred %d bytes, expected blocks 5 and 200", dataBytes)
+		}
+		requireBlocksAt(t, target, 3, map[int64]string{4: "1", 5: "2", 6: "3", 200: "2"})
+	})
 }
 
 func TestBlockOverwrittenAfterAHoleIsFilledWithItsLaterValue(t *testing.T) {
-	source, target := createTestCopy(t), createTestCopy(t)
-	commitEntries(t, source, makeEntry(1, 1), makeEntry(2, 1), makeEntry(3, 1))
-	commitEntries(t, target, makeEntry(1, 1))
-	requireNoError(t, target.Commit(t.Context(), makeStamp(2)))
-	fillCopy(t, target, source)
-	requireBlocksAt(t, target, 2, map[int64]string{1: "3"})
+	synctest.Test(t, func(t *testing.T) {
+		source, target := createTestCopy(t), createTestCopy(t)
+		commitEntries(t, source, makeEntry(1, 1), makeEntry(2, 1), makeEntry(3, 1))
+		commitEntries(t, target, makeEntry(1, 1))
+		requireNoError(t, target.Commit(t.Context(), makeStamp(2)))
+		fillCopy(t, target, source)
+		requireBlocksAt(t, target, 2, map[int64]string{1: "3"})
+	})
 }
 
 func TestCorruptBlockOfASourceLeavesAHoleOfOneBlock(t *testing.T) {
-	history := []LogEntry{makeEntry(1, listIndexes(0, ExtentBlockCount)...), makeEntry(2, 5, 6)}
-	source, target := createTestCopy(t), createTestCopy(t)
-	commitEntries(t, source, history...)
-	corruptBlock(t, source.replica, 5)
-	commitEntries(t, target, history[0])
-	requireNoError(t, target.Commit(t.Context(), makeStamp(2)))
-	fillCopy(t, target, source)
-	requireHoles(t, target, makeHole(5, 6, 1, 2))
-	requireBlocksAt(t, target, 2, map[int64]string{4: "1", 5: "unavailable", 6: "2"})
-	requireBlocksAt(t, target, 1, map[int64]string{5: "1"})
+	synctest.Test(t, func(t *testing.T) {
+		history := []LogEntry{makeEntry(1, listIndexes(0, ExtentBlockCount)...), makeEntry(2, 5, 6)}
+		source, target := createTestCopy(t), createTestCopy(t)
+		commitEntries(t, source, history...)
+		corruptBlock(t, source.replica, 5)
+		commitEntries(t, target, history[0])
+		requireNoError(t, target.Commit(t.Context(), makeStamp(2)))
+		fillCopy(t, target, source)
+		requireHoles(t, target, makeHole(5, 6, 1, 2))
+		requireBlocksAt(t, target, 2, map[int64]string{4: "1", 5: "unavailable", 6: "2"})
+		requireBlocksAt(t, target, 1, map[int64]string{5: "1"})
 
-	requireNoError(t, target.CloseOverwrittenHoles(t.Context()))
-	requireHoles(t, target, makeHole(5, 6, 1, 2))
-	commitEntries(t, target, makeEntry(3, 5))
-	requireNoError(t, target.CloseOverwrittenHoles(t.Context()))
-	requireHoles(t, target, nil)
+		requireNoError(t, target.CloseOverwrittenHoles(t.Context()))
+		requireHoles(t, target, makeHole(5, 6, 1, 2))
+		commitEntries(t, target, makeEntry(3, 5))
+		requireNoError(t, target.CloseOverwrittenHoles(t.Context()))
+		requireHoles(t, target, nil)
+	})
 }
 
 func TestLostEntryPageIsRepairedOnlyFromASourceThatReachesItsBound(t *testing.T) {
-	history := []LogEntry{makeEntry(1, 1, 2), makeEntry(2, 2), makeEntry(3, 3)}
-	target, outdated, current := createTestCopy(t), createTestCopy(t), createTestCopy(t)
-	commitEntries(t, outdated, history[0])
-	commitEntries(t, current, history...)
-	commitEntries(t, target, history...)
-	target = reopenCopy(t, target)
-	file, offset := target.replica.files.locatePage(target.replica.table.getRow(0))
-	requireNoError(t, file.writeRange([]byte("corrupt"), offset))
-	requireBlocksAt(t, target, 3, map[int64]string{0: "corrupt", 2: "corrupt"})
-	fillCopy(t, target, outdated)
-	requireBlocksAt(t, target, 3, map[int64]string{0: "corrupt", 1: "corrupt", 2: "corrupt"})
-	fillCopy(t, target, current)
-	requireBlocksAt(t, reopenCopy(t, target), 3, map[int64]string{0: "zero at 0", 1: "1", 2: "2", 3: "3"})
-	if count := target.replica.GetDamagedExtentCount(); count != 0 {
-		t.Errorf("%d extents are damaged after the repair", count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		history := []LogEntry{makeEntry(1, 1, 2), makeEntry(2, 2), makeEntry(3, 3)}
+		target, outdated, current := createTestCopy(t), createTestCopy(t), createTestCopy(t)
+		commitEntries(t, outdated, history[0])
+		commitEntries(t, current, history...)
+		commitEntries(t, target, history...)
+		target = reopenCopy(t, target)
+		file, offset := target.replica.files.locatePage(target.replica.table.getRow(0))
+		requireNoError(t, file.writeRange([]byte("corrupt"), offset))
+		requireBlocksAt(t, target, 3, map[int64]string{0: "corrupt", 2: "corrupt"})
+		fillCopy(t, target, outdated)
+		requireBlocksAt(t, target, 3, map[int64]string{0: "corrupt", 1: "corrupt", 2: "corrupt"})
+		fillCopy(t, target, current)
+		requireBlocksAt(t, reopenCopy(t, target), 3, map[int64]string{0: "zero at 0", 1: "1", 2: "2", 3: "3"})
+		if count := target.replica.GetDamagedExtentCount(); count != 0 {
+			t.Errorf("%d extents are damaged after the repair", count)
+		}
+	})
 }
 
 func TestFillGrowsACopyThatHasMissedAGrowth(t *testing.T) {
-	source, target := createTestCopy(t), openCopy(t, vfs.NewMem(), 10*BlockSize)
-	commitEntries(t, source, makeEntry(1, 1, copyBlockCount-1))
-	requireNoError(t, target.Commit(t.Context(), makeStamp(1)))
-	fillCopy(t, target, source)
-	requireBlocksAt(t, reopenCopy(t, target), 1, map[int64]string{1: "1", copyBlockCount - 1: "1"})
+	synctest.Test(t, func(t *testing.T) {
+		source, target := createTestCopy(t), openCopy(t, vfs.NewMem(), 10*BlockSize)
+		commitEntries(t, source, makeEntry(1, 1, copyBlockCount-1))
+		requireNoError(t, target.Commit(t.Context(), makeStamp(1)))
+		fillCopy(t, target, source)
+		requireBlocksAt(t, reopenCopy(t, target), 1, map[int64]string{1: "1", copyBlockCount - 1: "1"})
+	})
 }
 
 // The bubble's clock keeps the CPU time of the discard from counting as a stall of the storage.
@@ -127,17 +139,19 @@ func discardHugeDisk(t *testing.T) {
 }
 
 func TestManyHolesAreWidenedOnlyInTheDescription(t *testing.T) {
-	c := createTestCopy(t)
-	for sequence := uint64(2); sequence <= 200; sequence += 2 {
-		commitEntries(t, c, makeEntry(sequence, int64(sequence)))
-	}
-	c = reopenCopy(t, c)
-	described, err := c.replica.readLatestDescription()
-	requireNoError(t, err)
-	held := getCopyStatus(t, c).Coverage
-	if held.CountHoles() != 100 || described.Copy.Coverage.CountHoles() != 1 || !held.Includes(described.Copy.Coverage) {
-		t.Errorf("the copy has %d holes and its description has the coverage %v", held.CountHoles(), described.Copy.Coverage)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := createTestCopy(t)
+		for sequence := uint64(2); sequence <= 200; sequence += 2 {
+			commitEntries(t, c, makeEntry(sequence, int64(sequence)))
+		}
+		c = reopenCopy(t, c)
+		described, err := c.replica.readLatestDescription()
+		requireNoError(t, err)
+		held := getCopyStatus(t, c).Coverage
+		if held.CountHoles() != 100 || described.Copy.Coverage.CountHoles() != 1 || !held.Includes(described.Copy.Coverage) {
+			t.Errorf("the copy has %d holes and its description has the coverage %v", held.CountHoles(), described.Copy.Coverage)
+		}
+	})
 }
 
 // A peer's offer is either rejected, or leaves a copy that can be read after a replay.
@@ -149,27 +163,33 @@ func FuzzMergeOffer(f *testing.F) {
 		if offer.Blocks = blocks; err != nil || offer.SizeBytes > copySizeBytes {
 			return
 		}
-		c := openCopy(t, vfs.NewMem(), testSizeBytes)
-		requireNoError(t, c.Commit(t.Context(), makeStamp(2)))
-		if c.MergeOffer(t.Context(), c.RequestFill(getCopyStatus(t, c).Coverage.Holes, MaxOfferBytes), offer) == nil {
-			_, err := reopenCopy(t, c).ReadBlocks(makeStamp(2), 0, testBlockCount)
-			requireNoError(t, err)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			c := openCopy(t, vfs.NewMem(), testSizeBytes)
+			requireNoError(t, c.Commit(t.Context(), makeStamp(2)))
+			if c.MergeOffer(t.Context(), c.RequestFill(getCopyStatus(t, c).Coverage.Holes, MaxOfferBytes), offer) == nil {
+				_, err := reopenCopy(t, c).ReadBlocks(makeStamp(2), 0, testBlockCount)
+				requireNoError(t, err)
+			}
+		})
 	})
 }
 
 // A source answers every valid request with an offer that the receiver accepts.
 func FuzzReadOffer(f *testing.F) {
 	f.Add(wire.Encode(FillRequest{Missing: makeHole(3, 400, 1, 9), CommitPoint: makeStamp(3), MaxBytes: BlockSize}))
-	source := createTestCopy(f)
-	commitEntries(f, source, makeEntry(1, listIndexes(0, 200)...), makeDiscardEntry(2, 100, 1000))
-	appendEntries(f, source, makeEntry(3, 7, 300))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if request, err := wire.Decode[FillRequest](encoded); err == nil && request.Validate() == nil {
+		request, err := wire.Decode[FillRequest](encoded)
+		if err != nil || request.Validate() != nil {
+			return
+		}
+		synctest.Test(t, func(t *testing.T) {
+			source := createTestCopy(t)
+			commitEntries(t, source, makeEntry(1, listIndexes(0, 200)...), makeDiscardEntry(2, 100, 1000))
+			appendEntries(t, source, makeEntry(3, 7, 300))
 			offer, err := source.ReadOffer(request)
 			requireNoError(t, err)
 			requireNoError(t, request.validateOffer(offer))
-		}
+		})
 	})
 }
 
@@ -190,50 +210,56 @@ func FuzzReplayCopyRecord(f *testing.F) {
 				return // The file system of the test has no sparse files.
 			}
 		}
-		c := openCopy(t, vfs.NewMem(), testSizeBytes)
-		if _, err := c.replica.replayRecords([]*record{decoded}); err == nil {
-			requireNoError(t, getCopyStatus(t, c).Coverage.Validate())
-			_, err = c.replica.storeTable()
-			requireNoError(t, err)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			c := openCopy(t, vfs.NewMem(), testSizeBytes)
+			if _, err := c.replica.replayRecords([]*record{decoded}); err == nil {
+				requireNoError(t, getCopyStatus(t, c).Coverage.Validate())
+				_, err = c.replica.storeTable()
+				requireNoError(t, err)
+			}
+		})
 	})
 }
 
 func TestLostTableChunkIsRepairedOnlyFromACurrentSource(t *testing.T) {
-	history := []LogEntry{makeEntry(1, 1, 200), makeEntry(2, 1)}
-	target, outdated, current := createTestCopy(t), createTestCopy(t), createTestCopy(t)
-	commitEntries(t, outdated, history[0])
-	commitEntries(t, current, history...)
-	commitEntries(t, target, history...)
-	target = reopenCopy(t, target)
-	file, offset := target.replica.files.locateChunk(target.replica.table.chunks[0].reference)
-	requireNoError(t, file.writeRange([]byte("corrupt"), offset))
-	target = reopenCopy(t, target)
-	fillCopy(t, target, outdated)
-	requireBlocksAt(t, target, 2, map[int64]string{1: "corrupt", 200: "corrupt", chunkRowCount * ExtentBlockCount: "zero at 0"})
-	fillCopy(t, target, current)
-	requireBlocksAt(t, target, 2, map[int64]string{1: "2", 200: "1", 1000: "zero at 0"})
-	if count := target.replica.GetDamagedExtentCount(); count != 0 {
-		t.Errorf("%d extents are damaged after the repair", count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		history := []LogEntry{makeEntry(1, 1, 200), makeEntry(2, 1)}
+		target, outdated, current := createTestCopy(t), createTestCopy(t), createTestCopy(t)
+		commitEntries(t, outdated, history[0])
+		commitEntries(t, current, history...)
+		commitEntries(t, target, history...)
+		target = reopenCopy(t, target)
+		file, offset := target.replica.files.locateChunk(target.replica.table.chunks[0].reference)
+		requireNoError(t, file.writeRange([]byte("corrupt"), offset))
+		target = reopenCopy(t, target)
+		fillCopy(t, target, outdated)
+		requireBlocksAt(t, target, 2, map[int64]string{1: "corrupt", 200: "corrupt", chunkRowCount * ExtentBlockCount: "zero at 0"})
+		fillCopy(t, target, current)
+		requireBlocksAt(t, target, 2, map[int64]string{1: "2", 200: "1", 1000: "zero at 0"})
+		if count := target.replica.GetDamagedExtentCount(); count != 0 {
+			t.Errorf("%d extents are damaged after the repair", count)
+		}
+	})
 }
 
 // Only a real file system has direct I/O, whose transfers must be aligned.
 func TestCopiesOnARealFileSystem(t *testing.T) {
-	open := func() *Copy {
-		config := newCopyConfig(vfs.Default)
-		config.Directory = t.TempDir()
-		return openCopyWithConfig(t, config, copySizeBytes)
-	}
-	source, target := open(), open()
-	history := []LogEntry{makeEntry(1, listIndexes(0, 700)...), makeEntry(2, listIndexes(100, 300)...), makeDiscardEntry(3, 500, 5000), makeEntry(4, 130)}
-	commitEntries(t, source, history...)
-	commitEntries(t, target, history[3])
-	commitEntries(t, target, history[1])
-	fillCopy(t, target, source)
-	for _, c := range []*Copy{source, target} {
-		if unservedCount := modelHistory(history).requireTrueProofs(t, reopenCopy(t, c), makeStamp(4)); unservedCount > 0 {
-			t.Errorf("%d blocks are not served", unservedCount)
+	synctest.Test(t, func(t *testing.T) {
+		open := func() *Copy {
+			config := newCopyConfig(vfs.Default)
+			config.Directory = t.TempDir()
+			return openCopyWithConfig(t, config, copySizeBytes)
 		}
-	}
+		source, target := open(), open()
+		history := []LogEntry{makeEntry(1, listIndexes(0, 700)...), makeEntry(2, listIndexes(100, 300)...), makeDiscardEntry(3, 500, 5000), makeEntry(4, 130)}
+		commitEntries(t, source, history...)
+		commitEntries(t, target, history[3])
+		commitEntries(t, target, history[1])
+		fillCopy(t, target, source)
+		for _, c := range []*Copy{source, target} {
+			if unservedCount := modelHistory(history).requireTrueProofs(t, reopenCopy(t, c), makeStamp(4)); unservedCount > 0 {
+				t.Errorf("%d blocks are not served", unservedCount)
+			}
+		}
+	})
 }

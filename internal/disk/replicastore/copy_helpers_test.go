@@ -30,10 +30,7 @@ func openCopy(t testing.TB, fileSystem vfs.FS, sizeBytes int64) *Copy {
 
 func openCopyWithConfig(t testing.TB, config Config, sizeBytes int64) *Copy {
 	t.Helper()
-	engine, err := Open(config)
-	requireNoError(t, err)
-	t.Cleanup(engine.Close)
-	c, err := engine.CreateCopy(t.Context(), 1, sizeBytes)
+	c, err := openEngineWithConfig(t, config).CreateCopy(t.Context(), 1, sizeBytes)
 	requireNoError(t, err)
 	return c
 }

@@ -24,52 +24,58 @@ func makeClosedRecord(end uint64) diskrecord.Record {
 }
 
 func TestDroppedEntriesChangeNoBlock(t *testing.T) {
-	c := createTestCopy(t)
-	commitEntries(t, c, makeEntry(1, listIndexes(0, 2*ExtentBlockCount)...))
-	appendEntries(t, c, makeEntry(2, 3), makeEntry(3, listIndexes(0, ExtentBlockCount)...), makeDiscardEntry(4, 0, copyBlockCount))
-	requireBlocksAt(t, c, 1, map[int64]string{3: "1", 200: "1"})
-	requireBlocksAt(t, c, 2, map[int64]string{3: "2", 4: "1"})
-	requireBlocksAt(t, c, 3, map[int64]string{3: "3", 200: "1"})
-	requireBlocksAt(t, c, 4, map[int64]string{3: "zero at 4", copyBlockCount - 1: "zero at 4"})
-	requireBlocksAt(t, c, 5, map[int64]string{3: "unavailable"})
+	synctest.Test(t, func(t *testing.T) {
+		c := createTestCopy(t)
+		commitEntries(t, c, makeEntry(1, listIndexes(0, 2*ExtentBlockCount)...))
+		appendEntries(t, c, makeEntry(2, 3), makeEntry(3, listIndexes(0, ExtentBlockCount)...), makeDiscardEntry(4, 0, copyBlockCount))
+		requireBlocksAt(t, c, 1, map[int64]string{3: "1", 200: "1"})
+		requireBlocksAt(t, c, 2, map[int64]string{3: "2", 4: "1"})
+		requireBlocksAt(t, c, 3, map[int64]string{3: "3", 200: "1"})
+		requireBlocksAt(t, c, 4, map[int64]string{3: "zero at 4", copyBlockCount - 1: "zero at 4"})
+		requireBlocksAt(t, c, 5, map[int64]string{3: "unavailable"})
 
-	requireNoError(t, c.ApplyRecord(t.Context(), makeClosedRecord(2)))
-	c = reopenCopy(t, c)
-	requireBlocksAt(t, c, 2, map[int64]string{3: "2", 4: "1", 200: "1", copyBlockCount - 1: "zero at 0"})
-	if status := getCopyStatus(t, c); len(status.Pending) > 0 || status.Coverage.Applied != makeStamp(2) || len(status.Coverage.Holes) > 0 {
-		t.Errorf("status is %+v, expected entry 2 applied and nothing pending", status)
-	}
+		requireNoError(t, c.ApplyRecord(t.Context(), makeClosedRecord(2)))
+		c = reopenCopy(t, c)
+		requireBlocksAt(t, c, 2, map[int64]string{3: "2", 4: "1", 200: "1", copyBlockCount - 1: "zero at 0"})
+		if status := getCopyStatus(t, c); len(status.Pending) > 0 || status.Coverage.Applied != makeStamp(2) || len(status.Coverage.Holes) > 0 {
+			t.Errorf("status is %+v, expected entry 2 applied and nothing pending", status)
+		}
+	})
 }
 
 func TestUndecidedEntriesOutlastALaterWriter(t *testing.T) {
-	c, later := createTestCopy(t), diskrecord.Writer{Epoch: 2}
-	appendEntries(t, c, makeEntry(1, 1), makeEntry(2, 2))
-	open := diskrecord.Record{Log: diskrecord.Log{Writer: testWriter, Members: []diskrecord.Member{{Host: 1}}}}
-	requireNoError(t, c.ApplyRecord(t.Context(), open))
-	requireNoError(t, c.Commit(t.Context(), diskrecord.Stamp{Epoch: 2, Sequence: 5}))
-	if status := getCopyStatus(t, c); len(status.Pending) != 2 || status.StoredBytes != 0 {
-		t.Fatalf("status is %+v, expected that a commit point of another writer applies and drops nothing", status)
-	}
-	// The first entry of the later writer names the end of the earlier log.
-	requireNoError(t, c.Append(t.Context(), later, diskrecord.Stamp{}, LogEntry{Stamp: later.GetStampAfter(makeStamp(1)), Previous: makeStamp(1)}))
-	if status := getCopyStatus(t, c); !status.Coverage.HasAllThrough(makeStamp(1)) || status.StoredBytes != BlockSize {
-		t.Errorf("status is %+v, expected only entry 1 of the earlier writer applied", status)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, later := createTestCopy(t), diskrecord.Writer{Epoch: 2}
+		appendEntries(t, c, makeEntry(1, 1), makeEntry(2, 2))
+		open := diskrecord.Record{Log: diskrecord.Log{Writer: testWriter, Members: []diskrecord.Member{{Host: 1}}}}
+		requireNoError(t, c.ApplyRecord(t.Context(), open))
+		requireNoError(t, c.Commit(t.Context(), diskrecord.Stamp{Epoch: 2, Sequence: 5}))
+		if status := getCopyStatus(t, c); len(status.Pending) != 2 || status.StoredBytes != 0 {
+			t.Fatalf("status is %+v, expected that a commit point of another writer applies and drops nothing", status)
+		}
+		// The first entry of the later writer names the end of the earlier log.
+		requireNoError(t, c.Append(t.Context(), later, diskrecord.Stamp{}, LogEntry{Stamp: later.GetStampAfter(makeStamp(1)), Previous: makeStamp(1)}))
+		if status := getCopyStatus(t, c); !status.Coverage.HasAllThrough(makeStamp(1)) || status.StoredBytes != BlockSize {
+			t.Errorf("status is %+v, expected only entry 1 of the earlier writer applied", status)
+		}
+	})
 }
 
 func TestSealRejectsEarlierWritersUntilTheIncarnationEnds(t *testing.T) {
-	c := createTestCopy(t)
-	appendEntries(t, c, makeEntry(1, 1))
-	sealed, err := c.Seal(t.Context(), diskrecord.Writer{Epoch: 2})
-	requireNoError(t, err)
-	if !slices.Equal(sealed.Pending, []coverage.Interval{{Through: makeStamp(1)}}) {
-		t.Errorf("pending entries are %v, expected entry 1", sealed.Pending)
-	}
-	requireError(t, c.Append(t.Context(), testWriter, makeStamp(1), makeEntry(2, 1)), diskrecord.ErrStaleEpoch)
-	requireError(t, c.Probe(testWriter, makeStamp(1)), diskrecord.ErrStaleEpoch)
-	if reopened := reopenCopy(t, c); reopened.GetIncarnation() == sealed.Incarnation {
-		t.Error("the incarnation has outlasted the fence")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := createTestCopy(t)
+		appendEntries(t, c, makeEntry(1, 1))
+		sealed, err := c.Seal(t.Context(), diskrecord.Writer{Epoch: 2})
+		requireNoError(t, err)
+		if !slices.Equal(sealed.Pending, []coverage.Interval{{Through: makeStamp(1)}}) {
+			t.Errorf("pending entries are %v, expected entry 1", sealed.Pending)
+		}
+		requireError(t, c.Append(t.Context(), testWriter, makeStamp(1), makeEntry(2, 1)), diskrecord.ErrStaleEpoch)
+		requireError(t, c.Probe(testWriter, makeStamp(1)), diskrecord.ErrStaleEpoch)
+		if reopened := reopenCopy(t, c); reopened.GetIncarnation() == sealed.Incarnation {
+			t.Error("the incarnation has outlasted the fence")
+		}
+	})
 }
 
 // The entry passes the first check of the fence, and is then delayed by the sync of its slot.
@@ -126,15 +132,17 @@ func TestPendingEntriesOutlastTheJournalWithoutPlaintext(t *testing.T) {
 }
 
 func TestDamagedPendingEntryIsNotServedAndCanBeStoredAgain(t *testing.T) {
-	c, entry := createTestCopy(t), makeEntry(1, listIndexes(0, ExtentBlockCount)...)
-	appendEntries(t, c, entry)
-	file, offset := c.replica.files.locateSlot(c.pending[0].Rows[0].Row.Slot)
-	requireNoError(t, file.writeRange([]byte("corrupt"), offset+getOffsetInSlot(7)))
-	_, err := c.ReadEntry(entry.Stamp)
-	requireError(t, err, ErrIncomplete)
-	requireBlocksAt(t, c, 1, map[int64]string{6: "1", 7: "corrupt"})
-	commitEntries(t, c, entry)
-	requireBlocksAt(t, c, 1, map[int64]string{7: "1"})
+	synctest.Test(t, func(t *testing.T) {
+		c, entry := createTestCopy(t), makeEntry(1, listIndexes(0, ExtentBlockCount)...)
+		appendEntries(t, c, entry)
+		file, offset := c.replica.files.locateSlot(c.pending[0].Rows[0].Row.Slot)
+		requireNoError(t, file.writeRange([]byte("corrupt"), offset+getOffsetInSlot(7)))
+		_, err := c.ReadEntry(entry.Stamp)
+		requireError(t, err, ErrIncomplete)
+		requireBlocksAt(t, c, 1, map[int64]string{6: "1", 7: "corrupt"})
+		commitEntries(t, c, entry)
+		requireBlocksAt(t, c, 1, map[int64]string{7: "1"})
+	})
 }
 
 func TestFullVolumeIsSealedReadAndCopiedWithItsPendingEntries(t *testing.T) {
@@ -166,49 +174,53 @@ func TestFullVolumeIsSealedReadAndCopiedWithItsPendingEntries(t *testing.T) {
 }
 
 func TestLostJournalRecordLeavesAnOlderCopyThatCannotDenyEntries(t *testing.T) {
-	c := createTestCopy(t)
-	for sequence := range uint64(4) {
-		commitEntries(t, c, makeEntry(sequence+1, int64(sequence)))
-	}
-	engine := c.replica.engine
-	engine.Close()
-	content, err := engine.directory.readFile(getJournalName(0))
-	requireNoError(t, err)
-	content[3*BlockSize]++ // It is in the data of entry 3.
-	requireNoError(t, engine.directory.replaceFile(getJournalName(0), content))
-	c = reopenCopy(t, reopenCopy(t, c))
-	c.ExposeRollback()
-	if status := getCopyStatus(t, c); !status.MayLackEntries || status.IsRolledBack || status.Coverage.Applied != makeStamp(2) {
-		t.Fatalf("status is %+v, expected MayLackEntries without a rollback at entry 2", status)
-	}
-	requireBlocksAt(t, c, 4, map[int64]string{0: "unavailable", 3: "unavailable"})
-	joined := diskrecord.Record{Log: diskrecord.Log{Writer: testWriter, Members: []diskrecord.Member{{Host: 1, Incarnation: c.GetIncarnation()}}}}
-	requireNoError(t, c.ApplyRecord(t.Context(), joined))
-	if getCopyStatus(t, c).MayLackEntries {
-		t.Error("MayLackEntries is still set after the copy has joined the log")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := createTestCopy(t)
+		for sequence := range uint64(4) {
+			commitEntries(t, c, makeEntry(sequence+1, int64(sequence)))
+		}
+		engine := c.replica.engine
+		engine.Close()
+		content, err := engine.directory.readFile(getJournalName(0))
+		requireNoError(t, err)
+		content[3*BlockSize]++ // It is in the data of entry 3.
+		requireNoError(t, engine.directory.replaceFile(getJournalName(0), content))
+		c = reopenCopy(t, reopenCopy(t, c))
+		c.ExposeRollback()
+		if status := getCopyStatus(t, c); !status.MayLackEntries || status.IsRolledBack || status.Coverage.Applied != makeStamp(2) {
+			t.Fatalf("status is %+v, expected MayLackEntries without a rollback at entry 2", status)
+		}
+		requireBlocksAt(t, c, 4, map[int64]string{0: "unavailable", 3: "unavailable"})
+		joined := diskrecord.Record{Log: diskrecord.Log{Writer: testWriter, Members: []diskrecord.Member{{Host: 1, Incarnation: c.GetIncarnation()}}}}
+		requireNoError(t, c.ApplyRecord(t.Context(), joined))
+		if getCopyStatus(t, c).MayLackEntries {
+			t.Error("MayLackEntries is still set after the copy has joined the log")
+		}
+	})
 }
 
 func TestOnlyAFormerMemberHasOlderFilesUntilItJoinsTheLog(t *testing.T) {
-	joinLog := func(c *Copy, setVersion uint64) {
-		members := []diskrecord.Member{{Host: 1, Incarnation: c.GetIncarnation()}}
-		requireNoError(t, c.ApplyRecord(t.Context(), diskrecord.Record{SetVersion: setVersion, Log: diskrecord.Log{Writer: testWriter, Members: members}}))
-	}
-	for _, wasMember := range []bool{false, true} {
-		c := createTestCopy(t)
-		if wasMember {
-			joinLog(c, 1)
+	synctest.Test(t, func(t *testing.T) {
+		joinLog := func(c *Copy, setVersion uint64) {
+			members := []diskrecord.Member{{Host: 1, Incarnation: c.GetIncarnation()}}
+			requireNoError(t, c.ApplyRecord(t.Context(), diskrecord.Record{SetVersion: setVersion, Log: diskrecord.Log{Writer: testWriter, Members: members}}))
 		}
-		c.ExposeRollback()
-		commitEntries(t, c, makeEntry(1, 1))
-		c = reopenCopy(t, reopenCopy(t, c)) // The second start reads the manifest.
-		if status := getCopyStatus(t, c); !status.MayLackEntries || !status.IsRolledBack || status.HasOlderFiles() != wasMember {
-			t.Errorf("status is %+v, expected a rollback with HasOlderFiles %t", status, wasMember)
+		for _, wasMember := range []bool{false, true} {
+			c := createTestCopy(t)
+			if wasMember {
+				joinLog(c, 1)
+			}
+			c.ExposeRollback()
+			commitEntries(t, c, makeEntry(1, 1))
+			c = reopenCopy(t, reopenCopy(t, c)) // The second start reads the manifest.
+			if status := getCopyStatus(t, c); !status.MayLackEntries || !status.IsRolledBack || status.HasOlderFiles() != wasMember {
+				t.Errorf("status is %+v, expected a rollback with HasOlderFiles %t", status, wasMember)
+			}
+			if joinLog(c, 2); getCopyStatus(t, c).IsRolledBack {
+				t.Error("IsRolledBack is still set after the copy has joined the log")
+			}
 		}
-		if joinLog(c, 2); getCopyStatus(t, c).IsRolledBack {
-			t.Error("IsRolledBack is still set after the copy has joined the log")
-		}
-	}
+	})
 }
 
 func TestSalvageKeepsEntryWhoseRecordIsOverwritten(t *testing.T) {
@@ -246,7 +258,6 @@ func TestSalvageKeepsEntryWhoseRecordIsOverwritten(t *testing.T) {
 }
 
 func TestInvalidEntriesAreRejected(t *testing.T) {
-	c := createTestCopy(t)
 	for name, modify := range map[string]func(*LogEntry){
 		"stamp before its predecessor": func(e *LogEntry) { e.Previous = makeStamp(9) },
 		"stamp of a later writer":      func(e *LogEntry) { e.Stamp.Epoch, e.Blocks = 2, nil },
@@ -258,37 +269,44 @@ func TestInvalidEntriesAreRejected(t *testing.T) {
 		"discard of another stamp":     func(e *LogEntry) { e.Discards = []BlockRange{{Count: 1}} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			entry := makeEntry(2, 1, 2)
-			modify(&entry)
-			requireError(t, c.Append(t.Context(), testWriter, diskrecord.Stamp{}, entry), ErrInvalidArgument)
+			synctest.Test(t, func(t *testing.T) {
+				entry := makeEntry(2, 1, 2)
+				modify(&entry)
+				requireError(t, createTestCopy(t).Append(t.Context(), testWriter, diskrecord.Stamp{}, entry), ErrInvalidArgument)
+			})
 		})
 	}
-	for sequence := range uint64(maxPendingEntryCount) {
-		appendEntries(t, c, makeEntry(sequence+1))
-	}
-	requireError(t, c.Append(t.Context(), testWriter, diskrecord.Stamp{}, makeEntry(maxPendingEntryCount+1)), ErrNoCapacity)
+	synctest.Test(t, func(t *testing.T) {
+		c := createTestCopy(t)
+		for sequence := range uint64(maxPendingEntryCount) {
+			appendEntries(t, c, makeEntry(sequence+1))
+		}
+		requireError(t, c.Append(t.Context(), testWriter, diskrecord.Stamp{}, makeEntry(maxPendingEntryCount+1)), ErrNoCapacity)
+	})
 }
 
 func TestAllocatedExtentsIncludePendingEntriesAndHoles(t *testing.T) {
-	c := createTestCopy(t)
-	commitEntries(t, c, makeEntry(1, 0, 3*ExtentBlockCount, 130*ExtentBlockCount), makeDiscardEntry(2, 3*ExtentBlockCount, 1))
-	appendEntries(t, c, makeEntry(3, 7*ExtentBlockCount))
-	for _, test := range []struct {
-		commitPoint             uint64
-		first, end, expectedEnd int64
-		maxCount                int
-		expected                []int64
-	}{
-		{2, 0, 138, 138, 9, []int64{0, 130}},
-		{3, 0, 138, 138, 9, []int64{0, 7, 130}},
-		{3, 0, 138, 130, 2, []int64{0, 7}},
-		{4, 4, 7, 7, 9, []int64{4, 5, 6}},
-	} {
-		extents, end, err := c.ListAllocatedExtents(makeStamp(test.commitPoint), test.first, test.end, test.maxCount)
-		if err != nil || end != test.expectedEnd || !slices.Equal(extents, test.expected) {
-			t.Errorf("%+v: extents are %v up to %d (%v)", test, extents, end, err)
+	synctest.Test(t, func(t *testing.T) {
+		c := createTestCopy(t)
+		commitEntries(t, c, makeEntry(1, 0, 3*ExtentBlockCount, 130*ExtentBlockCount), makeDiscardEntry(2, 3*ExtentBlockCount, 1))
+		appendEntries(t, c, makeEntry(3, 7*ExtentBlockCount))
+		for _, test := range []struct {
+			commitPoint             uint64
+			first, end, expectedEnd int64
+			maxCount                int
+			expected                []int64
+		}{
+			{2, 0, 138, 138, 9, []int64{0, 130}},
+			{3, 0, 138, 138, 9, []int64{0, 7, 130}},
+			{3, 0, 138, 130, 2, []int64{0, 7}},
+			{4, 4, 7, 7, 9, []int64{4, 5, 6}},
+		} {
+			extents, end, err := c.ListAllocatedExtents(makeStamp(test.commitPoint), test.first, test.end, test.maxCount)
+			if err != nil || end != test.expectedEnd || !slices.Equal(extents, test.expected) {
+				t.Errorf("%+v: extents are %v up to %d (%v)", test, extents, end, err)
+			}
 		}
-	}
+	})
 }
 
 // Until the next manifest, a replay stores the entry again and drops it again.

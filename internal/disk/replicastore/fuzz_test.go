@@ -3,6 +3,7 @@ package replicastore
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 
 	"evac/internal/format/wire"
 )
@@ -52,15 +53,17 @@ func FuzzAppend(f *testing.F) {
 		if err != nil {
 			return
 		}
-		replica := createTestReplica(t)
-		if writeBatch(t.Context(), replica, testBatch{Stamp: entry.Stamp, Previous: entry.Previous, Ranges: entry.Discards, Blocks: blocks}) != nil {
-			return
-		}
-		stored := readAllBlocks(t, reopenReplica(t, replica))
-		for _, block := range blocks {
-			if !isSameBlock(stored[block.Index], block) {
-				t.Fatalf("block %d differs from the written value", block.Index)
+		synctest.Test(t, func(t *testing.T) {
+			replica := createTestReplica(t)
+			if writeBatch(t.Context(), replica, testBatch{Stamp: entry.Stamp, Previous: entry.Previous, Ranges: entry.Discards, Blocks: blocks}) != nil {
+				return
 			}
-		}
+			stored := readAllBlocks(t, reopenReplica(t, replica))
+			for _, block := range blocks {
+				if !isSameBlock(stored[block.Index], block) {
+					t.Fatalf("block %d differs from the written value", block.Index)
+				}
+			}
+		})
 	})
 }

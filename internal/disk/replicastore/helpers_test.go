@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,10 +41,17 @@ func newTestConfig(fileSystem vfs.FS) Config {
 	return Config{FS: fileSystem, Directory: testDirectory, CapacityBytes: 16 * testSizeBytes, SegmentBytes: 16 * BlockSize}
 }
 
-// openEngine returns an engine that is closed at the end of the test at the latest.
 func openEngine(t testing.TB, fileSystem vfs.FS) *Engine {
 	t.Helper()
-	engine, err := Open(newTestConfig(fileSystem))
+	return openEngineWithConfig(t, newTestConfig(fileSystem))
+}
+
+// openEngineWithConfig returns an engine that is closed at the end of the test at the latest. It panics outside a synctest bubble,
+// because in real time a busy machine exceeds stallTimeout.
+func openEngineWithConfig(t testing.TB, config Config) *Engine {
+	t.Helper()
+	synctest.Wait()
+	engine, err := Open(config)
 	requireNoError(t, err)
 	t.Cleanup(engine.Close)
 	return engine
@@ -73,10 +81,7 @@ func createTestReplica(t testing.TB) *Replica {
 func reopenReplica(t testing.TB, replica *Replica) *Replica {
 	t.Helper()
 	replica.engine.Close()
-	engine, err := Open(replica.engine.config)
-	requireNoError(t, err)
-	t.Cleanup(engine.Close)
-	reopened, err := engine.GetReplica(replica.GetDisk())
+	reopened, err := openEngineWithConfig(t, replica.engine.config).GetReplica(replica.GetDisk())
 	requireNoError(t, err)
 	return reopened
 }

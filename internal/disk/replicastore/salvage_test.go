@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,26 +52,30 @@ func TestSalvageAfterLossOfManifestKeepsAcknowledgedBatches(t *testing.T) {
 }
 
 func TestDescriptionIsDurableAtCreation(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	replica := createReplica(t, openEngine(t, memory), 1)
-	writeBatches(t, replica, makeBatch(1, 0))
-	crashed, d := memory.CrashClone(vfs.CrashCloneCfg{}), replica.engine.directory
-	requireNoError(t, crashed.Rename(d.getPath(manifestName), d.getPath(lostManifestName)))
-	if status, err := openEngine(t, crashed).SalvageReplica(t.Context(), 1, testSizeBytes, true); err != nil || status.Progress != makeStamp(1) {
-		t.Fatalf("the salvage returned %+v and %v, expected batch 1", status, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewCrashableMem()
+		replica := createReplica(t, openEngine(t, memory), 1)
+		writeBatches(t, replica, makeBatch(1, 0))
+		crashed, d := memory.CrashClone(vfs.CrashCloneCfg{}), replica.engine.directory
+		requireNoError(t, crashed.Rename(d.getPath(manifestName), d.getPath(lostManifestName)))
+		if status, err := openEngine(t, crashed).SalvageReplica(t.Context(), 1, testSizeBytes, true); err != nil || status.Progress != makeStamp(1) {
+			t.Fatalf("the salvage returned %+v and %v, expected batch 1", status, err)
+		}
+	})
 }
 
 func TestDescriptionFitsItsBlocks(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	for _, chunkCount := range []int64{1, (BlockSize - descriptionBaseBytes) / descriptionChunkBytes, MaxSizeBytes / ExtentBytes / chunkRowCount} {
-		description := manifestReplica{FileLengths: slices.Repeat([]int64{math.MaxInt64}, maxDataFileCount+1)}
-		for index := range chunkCount {
-			description.Chunks = append(description.Chunks, chunkReference{Index: index, Digest: random.Uint64()})
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 0))
+		for _, chunkCount := range []int64{1, (BlockSize - descriptionBaseBytes) / descriptionChunkBytes, MaxSizeBytes / ExtentBytes / chunkRowCount} {
+			description := manifestReplica{FileLengths: slices.Repeat([]int64{math.MaxInt64}, maxDataFileCount+1)}
+			for index := range chunkCount {
+				description.Chunks = append(description.Chunks, chunkReference{Index: index, Digest: random.Uint64()})
+			}
+			_, limit := (&replicaFiles{chunkCount: chunkCount}).locateDescription()
+			if length := descriptionLengthSize + len(encodeManifest(manifest{Replicas: []manifestReplica{description}})); int64(length) > limit {
+				t.Errorf("the description of %d chunks has %d bytes, expected at most %d", chunkCount, length, limit)
+			}
 		}
-		_, limit := (&replicaFiles{chunkCount: chunkCount}).locateDescription()
-		if length := descriptionLengthSize + len(encodeManifest(manifest{Replicas: []manifestReplica{description}})); int64(length) > limit {
-			t.Errorf("the description of %d chunks has %d bytes, expected at most %d", chunkCount, length, limit)
-		}
-	}
+	})
 }
