@@ -53,6 +53,8 @@ type Config struct {
 	HighWaterMarks map[ids.VMID]replicastore.Witness
 	// TrackReplica is called for each unconverted replica at the start, and again after its conversion.
 	TrackReplica func(ids.VMID)
+	// Salvaged is notified when an orphan has become a replica of Engine.
+	Salvaged workqueue.Signal
 	// RankHosts returns usable hosts, best first, for one more replica of a disk.
 	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
 }
@@ -79,12 +81,12 @@ func Start(config Config) *Converter {
 	c := &Converter{config: config, slots: semaphore.NewWeighted(maxConcurrentCount), ledDisks: map[ids.VMID]bool{}, heldDisks: map[ids.VMID]bool{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	reportMethod.Handle(config.Node.Transport, c.handleReport)
-	for _, replica := range config.Engine.ListReplicas() {
-		if disk := replica.GetDisk(); replica.NeedsConversion() {
-			config.TrackReplica(disk)
-			c.startReplicaConversion(disk, func() {})
+	c.startReplicaConversions()
+	c.goroutines.Go(func() {
+		for config.Salvaged.Wait(c.ctx, 0) {
+			c.startReplicaConversions()
 		}
-	}
+	})
 	partMethod.Handle(config.Node.Transport, c.handlePart)
 	moveMethod.Handle(config.Node.Transport, c.handleMove)
 	c.unsubscribe = config.Node.Groups.OnChange(ids.KindDisk, c.handleGroupChange)
@@ -94,6 +96,16 @@ func Start(config Config) *Converter {
 		}
 	}
 	return c
+}
+
+// startReplicaConversions covers every unconverted replica of the engine.
+func (c *Converter) startReplicaConversions() {
+	for _, replica := range c.config.Engine.ListReplicas() {
+		if disk := replica.GetDisk(); replica.NeedsConversion() {
+			c.config.TrackReplica(disk)
+			c.startReplicaConversion(disk, func() {})
+		}
+	}
 }
 
 // Close stops all goroutines.

@@ -181,6 +181,9 @@ func (d *Device) planOpening(record diskrecord.Record, shortageCount *int) (disk
 		isLimited := len(record.Replicas) > len(result.Members) && needsCommitLimit(len(result.Members), 0)
 		return diskrecord.OpenLog(record.GetVersion(), result.End, result.Members).WithCommitLimit(isLimited), err
 	}
+	if len(result.Answers) > 0 {
+		return diskrecord.AddAnswers(record.GetVersion(), result.Answers), nil
+	}
 	if *shortageCount++; *shortageCount <= spareReadCount {
 		return diskrecord.Command{}, err
 	}

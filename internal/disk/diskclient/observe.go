@@ -11,6 +11,7 @@ import (
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicalag"
+	"evac/internal/disk/replicastore"
 	"evac/internal/network/transport"
 )
 
@@ -84,11 +85,13 @@ func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o l
 		return o, false
 	}
 	// A slow host loses its connections to healthy ones, so a lost connection counts only like a missing answer.
-	hasRefused := state.err != nil && !errors.Is(state.err, transport.ErrUnreachable) && !errors.Is(state.err, transport.ErrConnectionLost)
+	isConnectionLost := errors.Is(state.err, transport.ErrUnreachable) || errors.Is(state.err, transport.ErrConnectionLost)
+	isStorageSlow := errors.Is(state.err, replicastore.ErrStorageSlow)
+	hasRefused := state.err != nil && !isConnectionLost && !isStorageSlow
 	monitor, replica := m.node.Hosts.Liveness, m.replicas[member.Host]
 	o = lagObservation{
-		hasFailed: hasRefused || monitor.IsSilent(member.Host),
-		waits:     oldest.waits, commonDelay: monitor.GetCommonDelay(), localFactor: monitor.GetTimeoutFactor(),
+		hasFailed: hasRefused || monitor.IsSilent(member.Host), isStorageSlow: isStorageSlow,
+		waits: oldest.waits, commonDelay: monitor.GetCommonDelay(), localFactor: monitor.GetTimeoutFactor(),
 		hostSilence:     monitor.GetStatus(member.Host).Silence,
 		hasLaggedBefore: min(time.Since(replica.slowTime), time.Since(replica.returnDelay.EndTime)) < diskpeers.MaxBackoff,
 		lagAfterFirst:   time.Duration(state.lagTickCounts[0]) * tickInterval, lagAfterSecond: time.Duration(state.lagTickCounts[1]) * tickInterval,

@@ -18,6 +18,8 @@ const (
 	minResponsiveLagTimeout = time.Second
 	// minSilenceTimeout is how long a member may lack a round that any other member has.
 	minSilenceTimeout = 10 * time.Second
+	// minSlowStorageTimeout replaces it once the member has blamed its storage.
+	minSlowStorageTimeout = time.Second
 
 	// These durations are counted in successful reads of the record, one per refreshInterval. Time during which the
 	// writer is frozen or partitioned from the group thus counts against no replica, and time in a congested network counts less.
@@ -34,6 +36,8 @@ const (
 type lagObservation struct {
 	// hasFailed means that it has answered with an error, or that its host is silent.
 	hasFailed bool
+	// isStorageSlow means that it has answered that it needs more time. That counts only beside a faster member.
+	isStorageSlow bool
 	// hostSilence is the time since its host has last answered a heartbeat or a probe.
 	hostSilence time.Duration
 	// hasLaggedBefore means that it has lately been removed, or has been far behind on many writes.
@@ -52,7 +56,11 @@ type lagObservation struct {
 
 // isSilent reports whether the member needs a replacement even if the log cannot continue without it.
 func (o lagObservation) isSilent() bool {
-	return o.hasFailed || o.lagAfterFirst >= replicalag.ExtendTimeout(minSilenceTimeout, max(o.waits[0], o.commonDelay), o.localFactor)
+	timeout := minSilenceTimeout
+	if o.isStorageSlow {
+		timeout = minSlowStorageTimeout
+	}
+	return o.hasFailed || o.lagAfterFirst >= replicalag.ExtendTimeout(timeout, max(o.waits[0], o.commonDelay), o.localFactor)
 }
 
 // isRemovable reports whether the member should leave the log. It is always compared with two members that have done the same

@@ -323,7 +323,7 @@ func (c *controller) closeLog(ctx context.Context, record diskrecord.Record) boo
 	result, err := takeover.RecoverLog(ctx, c.node, c.disk, record)
 	if err != nil {
 		c.node.Logger.Debug("the log of a disk cannot be closed yet", "disk", c.disk, "error", err)
-		return false
+		return len(result.Answers) > 0 && c.proposeChange(ctx, diskrecord.AddAnswers(record.GetVersion(), result.Answers))
 	}
 	return c.proposeChange(ctx, diskrecord.CloseLog(record.GetVersion(), result.End))
 }

@@ -81,6 +81,8 @@ type scenarioHost struct {
 	isStalled, isHung, isFull, isUnreadable atomic.Bool
 	// badSectorOffset, unless it is zero, fails the reads of a data file that begin there.
 	badSectorOffset atomic.Int64
+	// syncTime is added to each sync, in nanoseconds.
+	syncTime atomic.Int64
 
 	service      *diskservice.Service
 	config       diskservice.Config
@@ -257,12 +259,16 @@ func (h *scenarioHost) repairStorage() {
 	for _, fault := range []*atomic.Bool{&h.isStalled, &h.isHung, &h.isFull, &h.isUnreadable} {
 		fault.Store(false)
 	}
+	h.syncTime.Store(0)
 }
 
 func (h *scenarioHost) injectFault(operation errorfs.Op) error {
 	isRead, isSync := operation.Kind == errorfs.OpFileReadAt, operation.Kind == errorfs.OpFileSyncData
 	for isSync && h.isStalled.Load() || (isSync || isRead) && h.isHung.Load() {
 		time.Sleep(10 * time.Millisecond)
+	}
+	if isSync {
+		time.Sleep(time.Duration(h.syncTime.Load()))
 	}
 	isBadSector := operation.Offset > 0 && operation.Offset == h.badSectorOffset.Load() && strings.Contains(operation.Path, "replica-")
 	switch {

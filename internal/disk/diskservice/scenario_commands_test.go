@@ -132,6 +132,10 @@ func (r *scenarioRun) runClusterCommand(name string, arguments []string) bool {
 			path, offset := r.findStoredBlock(host, r.parseNumber(arguments[0]))
 			r.overwriteFile(host, path, []byte("corrupt"), offset)
 		}
+	case "slow-syncs": // DURATION HOST...; until "repair" or a crash
+		for _, host := range r.getHosts(arguments[1:]...) {
+			host.syncTime.Store(int64(r.parseDuration(arguments[0])))
+		}
 	case "bad-sector": // BLOCK HOST
 		_, offset := r.findStoredBlock(r.hosts[arguments[1]], r.parseNumber(arguments[0]))
 		r.hosts[arguments[1]].badSectorOffset.Store(offset)

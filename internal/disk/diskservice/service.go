@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpointer"
@@ -38,10 +39,12 @@ func Open(config Config) (*Service, error) {
 		Transport: config.Transport, Groups: config.Groups, Logger: config.Logger,
 		Hosts: hoststate.View{Members: config.Members, Liveness: config.Liveness},
 	}
+	salvaged := workqueue.NewSignal()
 	server, err := replicaserver.Open(replicaserver.Config{
 		Node: node, FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes, ReserveFraction: config.ReserveFraction,
 		Removals: config.Removals, JournalSegmentBytes: config.JournalSegmentBytes, ScrubInterval: config.ScrubInterval, ReportDamage: config.ReportDamage,
 		GetObjectStore: config.GetObjectStore, CheckpointInterval: config.CheckpointInterval, Failpoints: config.Failpoints, HighWaterMarkPath: config.WitnessPath,
+		Salvaged: salvaged,
 	})
 	if err != nil {
 		return nil, err
@@ -53,7 +56,7 @@ func Open(config Config) (*Service, error) {
 	s.leader = diskleader.Start(diskleader.Config{Node: node, RankHosts: config.RankHosts, HasObjectStore: s.HasObjectStore})
 	s.converter = conversion.Start(conversion.Config{
 		Node: node, Engine: server.GetEngine(), Removals: config.Removals, HighWaterMarks: server.GetInitialHighWaterMarks(), TrackReplica: server.TrackReplica,
-		RankHosts: config.RankHosts,
+		RankHosts: config.RankHosts, Salvaged: salvaged,
 	})
 	return s, nil
 }

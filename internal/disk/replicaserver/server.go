@@ -48,6 +48,8 @@ type Config struct {
 	Failpoints *failpoint.Set
 	// ReportDamage, if set, is called when a replica has damaged extents, at most once per damageReportInterval and disk.
 	ReportDamage func(ctx context.Context, disk ids.VMID, extentCount int64)
+	// Salvaged, if set, is notified when an orphan has become a replica.
+	Salvaged workqueue.Signal
 }
 
 // Usage describes the capacity and the counters of a Server.

@@ -21,7 +21,7 @@ type storageBackoff struct {
 
 // observeError takes the result of any use of the storage.
 func (s *storageBackoff) observeError(err error) {
-	if !errors.Is(err, replicastore.ErrStorageFailed) {
+	if !errors.Is(err, replicastore.ErrStorageFailed) || errors.Is(err, replicastore.ErrStorageSlow) {
 		return
 	}
 	s.mu.Lock()

@@ -71,6 +71,7 @@ func (r *replicaSet) salvageCopy(ctx context.Context, disk ids.VMID, sizeBytes i
 	status, err := r.engine.SalvageReplica(ctx, disk, sizeBytes, false)
 	if err == nil {
 		r.config.Node.Logger.Warn("salvaged a disk replica, which may lack acknowledged writes", "disk", disk, "progress", status.Progress)
+		r.config.Salvaged.Notify()
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.startTrackerLocked(disk).recordWake.Notify()

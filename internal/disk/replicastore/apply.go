@@ -112,9 +112,9 @@ func (r *Replica) applyRangeLocked(change rangeChange, undo *undoBatch) error {
 
 // retireSlotLocked takes a slot that extent no longer has.
 func (r *Replica) retireSlotLocked(extent int64, slot slotID) {
-	previous := retiredSlot{slot: slot, returnsSpace: r.table.getRow(extent).Slot == noSlot || !r.slots.canReuseSlot(slot, extent)}
-	if !r.pin.retainSlot(extent, previous) {
-		r.retiredSlots = append(r.retiredSlots, previous)
+	if !r.pin.retainSlot(extent, slot) {
+		returnsSpace := r.table.getRow(extent).Slot == noSlot || !r.slots.canReuseSlot(slot, extent)
+		r.retiredSlots = append(r.retiredSlots, retiredSlot{slot: slot, returnsSpace: returnsSpace})
 	}
 }
 

@@ -12,14 +12,18 @@ import (
 	"evac/internal/base/runtimetune"
 )
 
-var errStalled = fmt.Errorf("change is not durable after its timeout: %w", ErrStorageFailed)
+var (
+	errStalled = fmt.Errorf("change is not durable after its timeout: %w", ErrStorageFailed)
+	errSlow    = fmt.Errorf("%w: %w", ErrStorageSlow, errStalled)
+)
 
 // change is a record on its way through the journal. Several changes of a replica can be in flight.
 // Each is validated against the status after its predecessors, and they are applied in order.
 type change struct {
 	record record
 	// timeout is the time after which the caller stops waiting.
-	timeout time.Duration
+	timeout   time.Duration
+	startTime time.Time
 	// permit is that of a deletion.
 	permit removal.Permit
 	// isEnqueued is set once the record owns the slots that it names.
@@ -32,7 +36,13 @@ type change struct {
 }
 
 func newChange(content record) *change {
-	return &change{record: content, timeout: stallTimeout, done: make(chan struct{})}
+	return &change{record: content, timeout: stallTimeout, startTime: time.Now(), done: make(chan struct{})}
+}
+
+// finishChange ends a change that was not enqueued.
+func (c *change) finishChange(err error) {
+	c.err = err
+	close(c.done)
 }
 
 // prepareFunc may modify status, and reports whether the change needs its record.
@@ -47,7 +57,7 @@ func (r *Replica) commitChange(ctx context.Context, c *change, prepare prepareFu
 	if err != nil {
 		return err
 	}
-	return last.waitUntilApplied(ctx, timer.C)
+	return r.waitUntilApplied(ctx, last, timer.C)
 }
 
 // changeState is commitChange for a change without blocks.
@@ -100,7 +110,7 @@ func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
 }
 
 // waitUntilApplied accepts a nil change.
-func (c *change) waitUntilApplied(ctx context.Context, expired <-chan time.Time) error {
+func (r *Replica) waitUntilApplied(ctx context.Context, c *change, expired <-chan time.Time) error {
 	if c == nil {
 		return nil
 	}
@@ -108,6 +118,9 @@ func (c *change) waitUntilApplied(ctx context.Context, expired <-chan time.Time)
 	case <-c.done:
 		return c.err
 	case <-expired:
+		if max(time.Since(c.startTime), r.engine.GetSyncLatency()) < failureTimeout {
+			return errSlow
+		}
 		return errStalled
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -122,7 +135,7 @@ func (r *Replica) waitUntilCreated(ctx context.Context) error {
 	case isClosed(r.creation.done):
 		return r.creation.err
 	}
-	return r.creation.waitUntilApplied(ctx, time.After(stallTimeout))
+	return r.waitUntilApplied(ctx, r.creation, time.After(stallTimeout))
 }
 
 // applyChanges runs until r.durableChanges, whose first element is c, is empty.
@@ -177,6 +190,7 @@ func (r *Replica) applyChange(c *change) (err error) {
 		r.setError(r.describeStorageFailure(err)) // Readers must not see the partial change.
 		return err
 	}
+	r.pin.enforceSpaceLimit()
 	r.requestCommitIfNeededLocked()
 	return nil
 }

@@ -80,7 +80,7 @@ func (r *Replica) StorePart(ctx context.Context, part ReplicaPart) error {
 	}
 	c.timeout = bulkTimeout
 	images := r.splitChanges(&c.record, nil, part.Blocks)
-	rows, err := r.storeImages(ctx, images)
+	rows, err := r.storeImages(images)
 	c.record.Rows = rows
 	c.record.encryptData(r.files)
 	if err = cmp.Or(err, r.cachePages(&c.record)); err != nil {

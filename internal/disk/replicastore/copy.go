@@ -29,6 +29,8 @@ type Copy struct {
 	isConverting atomic.Bool
 	// branchID repeats that of the lineage in the replica's State.
 	branchID atomic.Uint64
+	// summary is published before isConverting and branchID change.
+	summary atomic.Pointer[copySummary]
 
 	// The replica's submitMu guards these fields, which last only as long as the incarnation.
 	fence diskrecord.Writer
@@ -36,6 +38,8 @@ type Copy struct {
 	submittedCommitPoint diskrecord.Stamp
 	// isLeavingBranch rejects offers and records during EnterBranch.
 	isLeavingBranch bool
+	// deliveries includes every unfinished one.
+	deliveries []delivery
 
 	// The replica's mu guards the remaining fields. The slices are replaced, but never modified.
 	coverage coverage.Coverage
@@ -46,6 +50,8 @@ type Copy struct {
 	// markedVersion is the version of the disk's record from which Lineage.IsImporting comes.
 	markedVersion diskrecord.Version
 	lastMember    ids.Incarnation
+	// unrecordedCommits are committed stamps that may be in no record. Only reads use them, because a replay lacks them.
+	unrecordedCommits []diskrecord.Stamp
 }
 
 // CreateCopy returns the copy of disk, which it creates empty if there is none, and grows to at least sizeBytes.
@@ -117,7 +123,7 @@ func (r *Replica) enableCopy(isConverting bool) *Copy {
 func (c *Copy) inheritIncarnation(previous *Copy) {
 	status, _ := previous.GetStatus() // The error is the one that caused the replay.
 	isLost := func(entry coverage.Interval) bool {
-		_, isPending := c.findPendingLocked(entry.Through)
+		_, isPending := findPending(c.pending, entry.Through)
 		return !isPending && c.coverage.Applied.IsBefore(entry.Through)
 	}
 	if c.coverage.Applied.IsBefore(status.Coverage.Applied) || slices.ContainsFunc(status.Pending, isLost) {
@@ -140,22 +146,6 @@ func (c *Copy) GetSizeBytes() int64 { return c.replica.GetSizeBytes() }
 // Grow raises the size to sizeBytes, which the disk's record has had, whatever the free capacity. It writes nothing.
 func (c *Copy) Grow(sizeBytes int64) { c.replica.Grow(sizeBytes) }
 
-// GetStatus returns the status after the durable changes.
-func (c *Copy) GetStatus() (CopyStatus, error) {
-	r := c.replica
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	status := CopyStatus{
-		Incarnation: c.incarnation, Coverage: c.coverage, SizeBytes: r.GetSizeBytes(), StoredBytes: r.table.dataBlockCount * BlockSize,
-		DamagedExtentCount: r.GetDamagedExtentCount(), IsReadOnly: r.journal.isReadOnly, MayLackEntries: c.mayLackEntries,
-		Lineage: r.state.Lineage, LastValue: r.table.latestStamp, LastMember: c.lastMember, IsRolledBack: c.isRolledBack,
-	}
-	for _, pending := range c.pending {
-		status.Pending = append(status.Pending, pending.Interval)
-	}
-	return status, r.getError()
-}
-
 // Delete deletes the copy under a permit for a disk replica.
 func (c *Copy) Delete(ctx context.Context, permit removal.Permit) error {
 	return c.replica.Delete(ctx, func(Status) (removal.Permit, error) { return permit, nil })
@@ -167,7 +157,7 @@ func (c *Copy) GetPendingDeletion() (waitForDeletion func(context.Context) error
 	c.replica.submitMu.Lock()
 	defer c.replica.submitMu.Unlock()
 	if last := c.replica.lastChange; last != nil && last.record.Deleted != nil {
-		return func(ctx context.Context) error { return last.waitUntilApplied(ctx, nil) }
+		return func(ctx context.Context) error { return c.replica.waitUntilApplied(ctx, last, nil) }
 	}
 	return nil
 }

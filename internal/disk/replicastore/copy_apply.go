@@ -74,19 +74,20 @@ func (c *Copy) applyRecordLocked(content *record) error {
 // updateStateLocked sets State.Progress, which is the bound of the blocks of a lost table chunk, and keeps State.Lineage.
 func (c *Copy) updateStateLocked() {
 	c.replica.state = State{Progress: GetLaterStamp(c.coverage.Applied, c.replica.table.latestStamp), Lineage: c.replica.state.Lineage}
+	c.publishSummaryLocked()
 	c.branchID.Store(c.replica.state.Lineage.BranchID)
 }
 
 // addPendingLocked replaces an earlier delivery of the entry, whose slots may be damaged.
 func (c *Copy) addPendingLocked(added *pendingEntry) {
 	c.dropPendingLocked(added.Interval.Through)
-	position, _ := c.findPendingLocked(added.Interval.Through)
+	position, _ := findPending(c.pending, added.Interval.Through)
 	c.pending = slices.Insert(slices.Clip(c.pending), position, added)
 }
 
 // removePendingLocked returns nil if no entry with stamp is pending. The slots of the result belong to the caller.
 func (c *Copy) removePendingLocked(stamp diskrecord.Stamp) (removed *pendingEntry) {
-	if position, isFound := c.findPendingLocked(stamp); isFound {
+	if position, isFound := findPending(c.pending, stamp); isFound {
 		removed, c.pending = c.pending[position], slices.Concat(c.pending[:position], c.pending[position+1:])
 	}
 	return removed

@@ -166,6 +166,7 @@ func (c *Copy) applyBranchLocked(entered branchChange) {
 	applied := GetEarlierStamp(c.coverage.Applied, entered.Common)
 	c.coverage = coverage.Coverage{Applied: applied, Holes: c.coverage.GetMissing(applied).Subtract(coverage.NewDiskSet(entered.Abandoned))}
 	c.replica.state.Lineage, c.replica.tail, c.markedVersion = entered.Lineage, tailMeter{}, diskrecord.Version{}
+	c.unrecordedCommits = nil
 	c.mayLackEntries, c.isRolledBack = false, false // The copy has not been a member in the new branch.
 }
 

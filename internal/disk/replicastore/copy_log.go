@@ -9,9 +9,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
-// maxPendingEntryCount bounds the memory of a copy. A writer stays far below it, and the record decides those of earlier writers.
-const maxPendingEntryCount = 64
-
 // raiseFenceLocked requires the replica's submitMu.
 func (c *Copy) raiseFenceLocked(writer diskrecord.Writer) error {
 	if writer.Compare(c.fence) < 0 {
@@ -52,63 +49,6 @@ func (c *Copy) raiseCommitPointLocked(commitPoint diskrecord.Stamp) bool {
 	isLater := c.submittedCommitPoint.IsBefore(commitPoint)
 	c.submittedCommitPoint = GetLaterStamp(c.submittedCommitPoint, commitPoint)
 	return isLater
-}
-
-// Append makes entry durable for writer, and applies the pending entries that commitPoint covers. Entries may arrive in any
-// order and more than once, and may be those of an earlier writer. Append does not retain entry.
-func (c *Copy) Append(ctx context.Context, writer diskrecord.Writer, commitPoint diskrecord.Stamp, entry LogEntry) error {
-	r := c.replica
-	if err := c.validateEntry(writer, entry); err != nil {
-		return err
-	}
-	r.mu.RLock()
-	isApplied, pendingCount := c.coverage.HasInterval(entry.GetInterval()), len(c.pending)
-	r.mu.RUnlock()
-	switch {
-	case isApplied:
-		return c.Probe(writer, commitPoint)
-	case pendingCount >= maxPendingEntryCount:
-		return cmp.Or(c.Probe(writer, commitPoint), fmt.Errorf("disk %s has %d pending entries: %w", c.GetDisk(), pendingCount, ErrNoCapacity))
-	}
-	// The first check of the fence spares a rejected entry the writes to its slots.
-	if err := cmp.Or(c.Probe(writer, diskrecord.Stamp{}), r.journal.getError()); err != nil {
-		return err
-	}
-	r.engine.copyWrites.recordGuestWrite()
-	stored := newChange(record{Copy: &copyChange{Entry: entry.GetInterval(), CommitPoints: []diskrecord.Stamp{commitPoint}}})
-	if entry.Previous.GetWriter() != entry.Stamp.GetWriter() {
-		// A writer issues its first entry only after the record has committed the end of the log before it.
-		stored.record.Copy.CommitPoints = append(stored.record.Copy.CommitPoints, entry.Previous)
-	}
-	if err := c.stageEntry(ctx, &stored.record, entry); err != nil {
-		return err
-	}
-	rows := stored.record.Rows
-	err := r.commitChange(ctx, stored, func(*Status) (bool, error) {
-		if err := c.raiseFenceLocked(writer); err != nil {
-			return false, err
-		}
-		c.raiseCommitPointLocked(commitPoint)
-		return true, nil
-	})
-	if !stored.isEnqueued {
-		r.freeSlots(rows)
-	}
-	return err
-}
-
-// stageEntry makes the whole extents of entry durable in free slots, and copies its other changes to content.
-func (c *Copy) stageEntry(ctx context.Context, content *record, entry LogEntry) (err error) {
-	r := c.replica
-	images := r.splitChanges(content, entry.Discards, entry.Blocks)
-	for index := range content.Blocks {
-		content.Blocks[index].ExpectedStamp = entry.Stamp
-	}
-	content.encryptData(r.files)
-	if err = r.cachePages(content); err == nil && len(images) > 0 {
-		content.Rows, err = r.storeImages(ctx, images)
-	}
-	return err
 }
 
 func (c *Copy) validateEntry(writer diskrecord.Writer, entry LogEntry) error {
@@ -166,7 +106,18 @@ func (c *Copy) ApplyRecord(ctx context.Context, diskRecord diskrecord.Record) er
 	if len(decided.CommitPoints)+len(decided.Dropped) == 0 && !decided.HasJoinedLog && decided.Mark == nil {
 		return nil
 	}
+	c.rememberCommits(diskRecord.GetBranchID(), decided.CommitPoints)
 	return c.commitInBranch(ctx, newChange(record{Copy: &decided}), diskRecord.GetBranchID())
+}
+
+// rememberCommits makes the copy serve the pending entries that commitPoints of branchID cover, even if it can store no record.
+// Readers know only the commit point of the latest writer, which proves nothing about the entries of earlier ones.
+func (c *Copy) rememberCommits(branchID uint64, commitPoints []diskrecord.Stamp) {
+	c.replica.mu.Lock()
+	defer c.replica.mu.Unlock()
+	if c.ValidateBranch(branchID) == nil {
+		c.unrecordedCommits = commitPoints
+	}
 }
 
 // Commit durably applies the pending entries that the committed stamp commitPoint covers, and advances to it.
@@ -192,7 +143,7 @@ func (c *Copy) ReadEntry(stamp diskrecord.Stamp) (LogEntry, error) {
 	}
 	defer r.users.Done()
 	r.mu.RLock()
-	position, isFound := c.findPendingLocked(stamp)
+	position, isFound := findPending(c.pending, stamp)
 	entries := c.pending
 	r.mu.RUnlock()
 	if !isFound {

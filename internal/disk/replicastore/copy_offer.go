@@ -168,11 +168,6 @@ func (r FillRequest) mayNeedExtent(extent int64, value row) bool {
 	return len(missing) > 0 && missing.GetBounds().After.IsBefore(value.Stamp)
 }
 
-// EstimateBytesAfter returns roughly an upper bound on the data that was written after stamp. It reads no file.
-func (c *Copy) EstimateBytesAfter(stamp diskrecord.Stamp) int64 {
-	return c.replica.EstimateTailBytes(stamp)
-}
-
 // validateOffer checks a source's answer to request.
 func (r FillRequest) validateOffer(offer Offer) error {
 	if err := cmp.Or(ValidateSize(offer.SizeBytes), offer.Covered.Validate()); err != nil {

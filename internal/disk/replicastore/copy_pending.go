@@ -114,8 +114,8 @@ func (c *Copy) ListPendingBlocks() (written coverage.Set) {
 	return written
 }
 
-func (c *Copy) findPendingLocked(stamp diskrecord.Stamp) (position int, isFound bool) {
-	return slices.BinarySearchFunc(c.pending, stamp, func(pending *pendingEntry, stamp diskrecord.Stamp) int {
+func findPending(entries []*pendingEntry, stamp diskrecord.Stamp) (position int, isFound bool) {
+	return slices.BinarySearchFunc(entries, stamp, func(pending *pendingEntry, stamp diskrecord.Stamp) int {
 		return pending.Interval.Through.Compare(stamp)
 	})
 }
@@ -212,4 +212,5 @@ func (c *Copy) reportReplay(hasLostRecords bool) {
 		c.replica.engine.config.Logger.Error("replica may have lost journal records", "disk", c.GetDisk(), "applied", c.coverage.Applied)
 		c.mayLackEntries = true
 	}
+	c.publishSummaryLocked()
 }

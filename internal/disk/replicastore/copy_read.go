@@ -20,7 +20,7 @@ type committedView struct {
 func (c *Copy) getCommittedView(commitPoint diskrecord.Stamp) committedView {
 	c.replica.mu.RLock()
 	defer c.replica.mu.RUnlock()
-	view := committedView{replica: c.replica, coverage: c.coverage, entries: c.listCommittedEntriesLocked(commitPoint)}
+	view := committedView{replica: c.replica, coverage: c.coverage, entries: c.listCommittedEntriesLocked(append(slices.Clip(c.unrecordedCommits), commitPoint)...)}
 	for _, pending := range view.entries {
 		view.coverage = view.coverage.AddEntry(pending.Interval)
 	}

@@ -47,5 +47,5 @@
 // A replica uses 2 to 9 file descriptors and up to 8 more during bulk transfers, and 32 bytes of memory
 // per extent of the used parts of its disk. journal/disks/replica-format.md has the reasons for the design.
 //
-// A discard frees whole extents of 512 KiB. Overwrites take up to 512 MiB of spare space per disk.
+// A discard frees whole extents of 512 KiB. Overwrites and pins take spare space: usually an eighth of the disk, and at most 5/16 of it or 1.25 GiB.
 package replicastore

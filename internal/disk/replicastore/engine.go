@@ -21,8 +21,10 @@ import (
 
 const (
 	defaultSegmentBytes = 32 << 20
-	// stallTimeout is the time after which a change that is not durable reports ErrStorageFailed.
+	// stallTimeout is the time for which a caller waits for a change.
 	stallTimeout = 2 * time.Second
+	// failureTimeout is the age of a change or a sync from which a timeout no longer reports ErrStorageSlow.
+	failureTimeout = 20 * time.Second
 	// recoveryInterval is the time between replays after an I/O error.
 	recoveryInterval = 5 * time.Second
 )

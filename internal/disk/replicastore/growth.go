@@ -27,9 +27,7 @@ func (r *Replica) Grow(sizeBytes int64) {
 
 func (r *Replica) growLocked(sizeBytes int64) {
 	if sizeBytes > r.GetSizeBytes() {
-		grown := newTable(countExtents(sizeBytes / BlockSize))
-		copy(grown.chunks, r.table.chunks)
-		r.table.chunks, r.table.extentCount = grown.chunks, grown.extentCount
+		r.table.growTable(countExtents(sizeBytes / BlockSize))
 		r.sizeBytes.Store(sizeBytes)
 	}
 }

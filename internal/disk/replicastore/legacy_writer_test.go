@@ -25,7 +25,7 @@ func (r *Replica) appendLegacyBatch(ctx context.Context, batch testBatch) error 
 	err := r.cachePages(&c.record)
 	r.stageUndoData(&c.record)
 	if c.record.encryptData(r.files); err == nil && len(images) > 0 {
-		c.record.Rows, err = r.storeImages(ctx, images)
+		c.record.Rows, err = r.storeImages(images)
 	}
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func resyncLegacyBlocks(t testing.TB, replica *Replica, blocks []Block) {
 	t.Helper()
 	c, local := newChange(record{IsConditional: true}), readStoredBlocks(t, replica, 0)
 	if images := replica.splitChanges(&c.record, nil, blocks); len(images) > 0 {
-		rows, err := replica.storeImages(t.Context(), images)
+		rows, err := replica.storeImages(images)
 		requireNoError(t, err)
 		c.record.Rows, rows[0].ExpectedDigest = rows, replica.table.getRow(0).Digest
 	}

@@ -1,6 +1,7 @@
 package replicastore
 
 import (
+	"maps"
 	"slices"
 
 	"evac/internal/cluster/ownership/diskrecord"
@@ -9,6 +10,9 @@ import (
 
 // maxSavedBlockCount bounds the overwritten blocks and entry pages that a pin keeps in memory.
 const maxSavedBlockCount = (64 << 20) / BlockSize
+
+// minRetainedSlotLimit is the number of replaced slots that a pin may keep however small and full the disk is.
+const minRetainedSlotLimit = 8
 
 // Pin keeps the blocks that changed between two batches readable while writes continue, for the upload of a
 // checkpoint. If it cannot keep an overwritten block, it ends, and from then on omits such blocks. They belong to the
@@ -26,9 +30,10 @@ type Pin struct {
 	lost coverage.Set
 
 	// extents has those that have not been read.
-	extents       map[int64]*pinnedExtent
-	savedCount    int
-	retainedSlots []retiredSlot
+	extents    map[int64]*pinnedExtent
+	savedCount int
+	// retainedSlots has the replaced slot of each of extents that has one.
+	retainedSlots map[int64]slotID
 }
 
 type pinnedExtent struct {
@@ -42,7 +47,7 @@ type pinnedExtent struct {
 
 func (r *Replica) pinChangesLocked(getAfter func(extent int64) diskrecord.Stamp) *Pin {
 	r.pin.endPin()
-	p := &Pin{replica: r, getAfter: getAfter, status: r.getStatusLocked(), isExact: true, extents: map[int64]*pinnedExtent{}}
+	p := &Pin{replica: r, getAfter: getAfter, status: r.getStatusLocked(), isExact: true, extents: map[int64]*pinnedExtent{}, retainedSlots: map[int64]slotID{}}
 	for extent, value := range r.table.iterateRows(0, r.GetExtentCount()) {
 		if p.stamp = GetLaterStamp(p.stamp, value.Stamp); !getAfter(extent).IsBefore(value.Stamp) {
 			continue
@@ -108,6 +113,7 @@ func (p *Pin) readPinnedExtent(extent int64, buffer *slotBuffer, selector blockS
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(p.extents, extent)
+	p.retireSlot(extent)
 	p.savedCount -= pinned.savedCount
 	for position, block := range blocks {
 		if saved := pinned.savedBlocks[block.Index]; saved != nil && computeChecksum(block.Index, block.Stamp, saved) == pinned.page.getEntry(block.Index).Checksum {
@@ -129,9 +135,33 @@ func (p *Pin) Release() {
 // The remaining methods require the replica's mu, and accept a nil pin.
 
 func (p *Pin) endPin() {
-	if p != nil {
-		p.replica.pin, p.replica.retiredSlots = nil, append(p.replica.retiredSlots, p.retainedSlots...)
-		clear(p.extents)
+	if p == nil {
+		return
+	}
+	for _, extent := range slices.Sorted(maps.Keys(p.retainedSlots)) {
+		p.retireSlot(extent)
+	}
+	clear(p.extents)
+	p.replica.pin = nil
+	p.replica.requestCommitIfNeededLocked()
+}
+
+// retireSlot gives up the retained slot of extent, if any. Its space is beyond what overwrites reuse.
+func (p *Pin) retireSlot(extent int64) {
+	if slot, isRetained := p.retainedSlots[extent]; isRetained {
+		delete(p.retainedSlots, extent)
+		p.replica.retiredSlots = append(p.replica.retiredSlots, retiredSlot{slot: slot, returnsSpace: true})
+	}
+}
+
+// enforceSpaceLimit ends the pin if its retained slots take more than the replica's spare slots and the unwritten part of its disk.
+func (p *Pin) enforceSpaceLimit() {
+	if p == nil {
+		return
+	}
+	r := p.replica
+	if limit := r.getRetiredSlotLimit(); len(p.retainedSlots) > max(limit, minRetainedSlotLimit) && r.slots.countUsedSlots() > r.GetExtentCount()+int64(limit) {
+		p.endPin()
 	}
 }
 
@@ -143,11 +173,11 @@ func (p *Pin) findExtent(extent int64, slot slotID) *pinnedExtent {
 	return p.extents[extent]
 }
 
-// retainSlot reports whether the pin keeps a replaced slot of extent until its end.
-func (p *Pin) retainSlot(extent int64, replaced retiredSlot) bool {
-	isPinned := p.findExtent(extent, replaced.slot) != nil
+// retainSlot reports whether the pin keeps a replaced slot of extent until it has read that extent.
+func (p *Pin) retainSlot(extent int64, replaced slotID) bool {
+	isPinned := p.findExtent(extent, replaced) != nil
 	if isPinned {
-		p.retainedSlots = append(p.retainedSlots, replaced)
+		p.retainedSlots[extent] = replaced
 	}
 	return isPinned
 }

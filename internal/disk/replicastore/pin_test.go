@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/cluster/ownership/diskrecord"
 )
@@ -59,4 +62,49 @@ func TestPinKeepsChangedBlocksWhileWritesContinue(t *testing.T) {
 			t.Fatal("the pin has changed the current blocks")
 		}
 	})
+}
+
+func TestPinKeepsTheReplicaWithinItsSpareSlots(t *testing.T) {
+	const extentCount = 160
+	for name, test := range map[string]struct {
+		writtenCount           int64
+		readsAhead, staysExact bool
+	}{
+		"full disk":              {extentCount, false, false},
+		"upload ahead of writes": {extentCount, true, true},
+		"mostly unwritten disk":  {extentCount / 4, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config := newCopyConfig(vfs.NewMem())
+				c, head := openCopyWithConfig(t, config, extentCount*ExtentBytes), uint64(0)
+				writeExtent := func(extent int64) {
+					head++
+					commitEntries(t, c, makeEntry(head, listIndexes(extent*ExtentBlockCount, (extent+1)*ExtentBlockCount)...))
+					synctest.Wait()
+				}
+				for extent := range test.writtenCount {
+					writeExtent(extent)
+				}
+				pin, err := c.PinChanges(diskrecord.Stamp{}, func(int64) diskrecord.Stamp { return diskrecord.Stamp{} })
+				requireNoError(t, err)
+				for extent := range test.writtenCount {
+					if writeExtent(extent); test.readsAhead {
+						_, err = pin.ReadExtent(extent)
+						requireNoError(t, err)
+					}
+					if count, limit := c.replica.slots.countUsedSlots(), int64(extentCount+extentCount/8+1); count > limit {
+						t.Fatalf("the replica uses %d slots, expected at most %d", count, limit)
+					}
+				}
+				if !test.readsAhead {
+					_, err = pin.ReadExtent(0)
+					requireNoError(t, err)
+				}
+				if pin.IsExact() != test.staysExact {
+					t.Errorf("the pin is exact: %t, expected %t", pin.IsExact(), test.staysExact)
+				}
+			})
+		})
+	}
 }

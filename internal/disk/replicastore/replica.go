@@ -52,7 +52,7 @@ type Replica struct {
 	durableChanges []*change
 
 	// mu guards the remaining fields, which reflect only durable changes, and the writes in place.
-	mu           sync.RWMutex
+	mu           stateMutex
 	state        State
 	recordNumber uint64
 	// recordedBytes is the GrownBytes of the applied records.
@@ -79,8 +79,9 @@ func (e *Engine) newReplica(journal *journal, identity replicaIdentity, state St
 		engine: e, journal: journal, identity: identity, state: state,
 		slots: slotAllocator{files: make([]slotSet, identity.DataFileCount)}, pages: make(map[int64]*cachedPage),
 	}
+	r.mu.replica = r
 	r.sizeBytes.Store(identity.SizeBytes)
-	r.table = newTable(r.GetExtentCount())
+	r.table.growTable(r.GetExtentCount())
 	r.submitted = Status{State: state}
 	return r
 }

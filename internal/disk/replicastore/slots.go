@@ -30,6 +30,15 @@ type slotAllocator struct {
 	files []slotSet
 }
 
+func (a *slotAllocator) countUsedSlots() (count int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for index := range a.files {
+		count += int64(a.files[index].used.Count())
+	}
+	return count
+}
+
 type slotSet struct {
 	used bitset.BitSet
 	// No slot before firstFree is free.

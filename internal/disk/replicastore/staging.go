@@ -1,9 +1,7 @@
 package replicastore
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -122,39 +120,17 @@ func (r *Replica) retireSlots(rows []rowChange) {
 	}
 }
 
-// storeImages makes images durable concurrently. It does not wait for a device that has stalled.
-func (r *Replica) storeImages(ctx context.Context, images []slotImage) ([]rowChange, error) {
-	rows, result, abandoned := make([]rowChange, len(images)), make(chan error), make(chan struct{})
-	defer close(abandoned)
-	go func() {
-		var writes errgroup.Group
-		for index, image := range images {
-			writes.Go(func() (err error) {
-				if rows[index], err = r.writeImage(image); err != nil {
-					return err
-				}
-				return r.syncSlots(rows[index : index+1])
-			})
-		}
-		err := writes.Wait()
-		select {
-		case result <- err:
-			if err == nil {
-				return
+// storeImages makes images durable concurrently. The caller owns the slots of the result, also after an error.
+func (r *Replica) storeImages(images []slotImage) ([]rowChange, error) {
+	rows := make([]rowChange, len(images))
+	var writes errgroup.Group
+	for index, image := range images {
+		writes.Go(func() (err error) {
+			if rows[index], err = r.writeImage(image); err != nil {
+				return err
 			}
-		case <-abandoned:
-		}
-		r.freeSlots(rows)
-	}()
-	select {
-	case err := <-result:
-		if err != nil {
-			return nil, err
-		}
-		return rows, nil
-	case <-time.After(stallTimeout):
-		return nil, errStalled
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+			return r.syncSlots(rows[index : index+1])
+		})
 	}
+	return rows, writes.Wait()
 }

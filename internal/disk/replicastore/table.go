@@ -3,6 +3,7 @@ package replicastore
 import (
 	"encoding/binary"
 	"iter"
+	"sync"
 
 	"evac/internal/cluster/ownership/diskrecord"
 )
@@ -53,6 +54,9 @@ type chunkReference struct {
 
 // table has the rows of one replica. A nil chunk has only zero rows.
 type table struct {
+	// rowsMu is held, after the replica's mu, for each change of chunks and their rows, so either allows reading them.
+	rowsMu sync.RWMutex
+
 	chunks         []*chunk
 	extentCount    int64
 	dataBlockCount int64
@@ -62,8 +66,11 @@ type table struct {
 	latestStamp diskrecord.Stamp
 }
 
-func newTable(extentCount int64) table {
-	return table{chunks: make([]*chunk, countChunks(extentCount)), extentCount: extentCount}
+// growTable adds zero rows up to extentCount.
+func (t *table) growTable(extentCount int64) {
+	t.rowsMu.Lock()
+	defer t.rowsMu.Unlock()
+	t.chunks, t.extentCount = append(t.chunks, make([]*chunk, countChunks(extentCount)-int64(len(t.chunks)))...), extentCount
 }
 
 func countChunks(extentCount int64) int64 { return (extentCount + chunkRowCount - 1) / chunkRowCount }
@@ -76,6 +83,8 @@ func (t *table) getRow(extent int64) row {
 }
 
 func (t *table) setRow(extent int64, value row) {
+	t.rowsMu.Lock()
+	defer t.rowsMu.Unlock()
 	index := extent / chunkRowCount
 	if t.chunks[index] == nil {
 		t.chunks[index] = &chunk{reference: chunkReference{Index: index}}
@@ -104,6 +113,18 @@ func (t *table) iterateRows(first, end int64) iter.Seq2[int64, row] {
 			}
 		}
 	}
+}
+
+// countDataBlocksAfter counts the blocks of the extents that were written after stamp. It does not require the replica's mu.
+func (t *table) countDataBlocksAfter(stamp diskrecord.Stamp) (blockCount int64) {
+	t.rowsMu.RLock()
+	defer t.rowsMu.RUnlock()
+	for _, value := range t.iterateRows(0, t.extentCount) {
+		if stamp.IsBefore(value.Stamp) {
+			blockCount += int64(value.DataBlockCount)
+		}
+	}
+	return blockCount
 }
 
 func (c *chunk) encodeRows() *page {

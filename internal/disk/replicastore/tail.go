@@ -12,7 +12,7 @@ const maxTailSampleCount = 256
 // tailMeter estimates the blocks that batches have written since a stamp. The replica's mu guards it.
 type tailMeter struct {
 	blockCount int64
-	// samples ascend, and are sparser for older batches.
+	// samples ascend, and are sparser for older batches. Summaries share them, so no element is modified.
 	samples []tailSample
 }
 
@@ -32,7 +32,7 @@ func (m *tailMeter) countBatch(previous diskrecord.Stamp, c *record) {
 				dropped, leastShare = index, share
 			}
 		}
-		m.samples = slices.Delete(m.samples, dropped, dropped+1)
+		m.samples = slices.Concat(m.samples[:dropped], m.samples[dropped+1:])
 	}
 	if len(m.samples) == 0 || m.blockCount-m.samples[len(m.samples)-1].blockCount >= ExtentBlockCount/8 {
 		m.samples = append(m.samples, tailSample{previous, m.blockCount})
@@ -40,25 +40,19 @@ func (m *tailMeter) countBatch(previous diskrecord.Stamp, c *record) {
 	m.blockCount += int64(len(c.Blocks) + len(c.Ranges) + len(c.Rows)*ExtentBlockCount)
 }
 
-// EstimateTailBytes returns roughly an upper bound on the data that batches have written after the given one. It is
-// zero only if they have written and discarded nothing.
-func (r *Replica) EstimateTailBytes(after diskrecord.Stamp) int64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if !after.IsBefore(r.table.latestStamp) {
+// EstimateBytesAfter returns roughly an upper bound on the data that was written after the given stamp. It is
+// zero only if nothing was written or discarded. It does not wait for the storage.
+func (c *Copy) EstimateBytesAfter(after diskrecord.Stamp) int64 {
+	summary := c.getSummary()
+	if !after.IsBefore(summary.latestStamp) {
 		return 0
 	}
-	blockCount, samples := int64(0), r.tail.samples
-	if count, _ := slices.BinarySearchFunc(samples, GetNextStamp(after), func(sample tailSample, next diskrecord.Stamp) int {
+	samples := summary.tail.samples
+	count, _ := slices.BinarySearchFunc(samples, GetNextStamp(after), func(sample tailSample, next diskrecord.Stamp) int {
 		return sample.progress.Compare(next)
-	}); count > 0 && !r.state.Rebuilding {
-		blockCount = min(r.tail.blockCount-samples[count-1].blockCount, r.table.dataBlockCount)
-	} else {
-		for _, value := range r.table.iterateRows(0, r.GetExtentCount()) {
-			if after.IsBefore(value.Stamp) {
-				blockCount += int64(value.DataBlockCount)
-			}
-		}
+	})
+	if count == 0 {
+		return max(c.replica.table.countDataBlocksAfter(after), 1) * BlockSize
 	}
-	return max(blockCount, 1) * BlockSize
+	return max(min(summary.tail.blockCount-samples[count-1].blockCount, summary.dataBlockCount), 1) * BlockSize
 }

@@ -12,7 +12,7 @@ import (
 
 // PreserveLog lets the other replicas stand in for the members of a log that stays open. It sends them the pending entries, and
 // returns the answers that record lacks, for diskrecord.AddAnswers. It does not disturb the writer, and a repetition completes it.
-func PreserveLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record diskrecord.Record) (answers []diskrecord.Answer) {
+func PreserveLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record diskrecord.Record) []diskrecord.Answer {
 	statuses, _ := node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk, MustSeal: true}, nil)
 	a := attempt{node: node, disk: disk, record: record, statuses: statuses, committed: statuses.FindCommitPoint(record.Log)}
 	receivers := slices.DeleteFunc(statuses.ListHosts(), func(host ids.HostID) bool { return record.Log.HasMember(host) || statuses[host].IsReadOnly })
@@ -28,6 +28,11 @@ func PreserveLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record
 		}
 		return struct{}{}, nil
 	}, func(map[ids.HostID]struct{}) bool { return false })
+	return listNewAnswers(record, statuses)
+}
+
+// listNewAnswers returns what the members have said of the log that record lacks, and that cannot change.
+func listNewAnswers(record diskrecord.Record, statuses diskpeers.Statuses) (answers []diskrecord.Answer) {
 	for _, member := range record.Log.Members {
 		answer, hasAnswered := statuses.GetAnswer(record.Log, member)
 		_, isRecorded := record.Log.GetAnswer(member.Host)

@@ -34,6 +34,9 @@ type Result struct {
 	// End is not before any committed entry, and Members have stored every entry up to it that may be uncommitted.
 	End     diskrecord.Stamp
 	Members []diskrecord.Member
+	// Answers is set with ErrTooFewReplicas. The caller passes it to diskrecord.AddAnswers, so that the proof of the end
+	// outlasts a restart of its members.
+	Answers []diskrecord.Answer
 }
 
 // attempt is one execution of the steps under one version of the record.
@@ -64,7 +67,9 @@ func RecoverLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record 
 	if result.End = a.committed; len(entries) > 0 {
 		result.End = entries[len(entries)-1].Stamp
 	}
-	result.Members, err = a.storeEntries(ctx, entries)
+	if result.Members, err = a.storeEntries(ctx, entries); err != nil {
+		result.Answers = listNewAnswers(record, statuses)
+	}
 	return result, err
 }
 
