@@ -117,6 +117,10 @@ func TestCommandsOfVersion3KeepTheirEffects(t *testing.T) {
 	replayTraces(t, "version3/traces.cbor.zst", 1)
 }
 
+func TestCommandsOfVersion4KeepTheirEffects(t *testing.T) {
+	replayTraces(t, "version4/traces.cbor.zst", 1)
+}
+
 // replayTraces applies each trace in one of the first generationCount generations.
 func replayTraces(t *testing.T, fixtureName string, generationCount int) {
 	data, err := io.ReadAll(openFixture(t, fixtureName))

@@ -16,7 +16,7 @@ import (
 // This file replaces the generators of version2.go for VMs, disks and the catalog, whose commands of version 4 are almost
 // always rejected if their arguments are independent of the state.
 
-const maxAttemptCount = 100
+const maxAttemptCount = 40
 
 // findEffectiveCommand usually draws until a command changes state, and otherwise returns the first one.
 func findEffectiveCommand(machine multiraft.Machine, state *multiraft.State, drawCommand func() any) any {
@@ -47,13 +47,19 @@ func generateVersion4VMCommand(state *multiraft.State) any {
 
 func generateVersion4DiskCommand(state *multiraft.State) any {
 	record, _ := diskrecord.Type.DecodeState(state)
-	operation := generateDiskCommand(state).(diskrecord.Command).Operation
+	operation := generateCommand[diskrecord.Command](diskrecord.Type.GetMachine()).Operation
+	if operation == diskrecord.MarkDeleted().Operation && isCurrent() {
+		return generateVersion4DiskCommand(state)
+	}
 	drawStamp := func() diskrecord.Stamp {
 		return chooseValue(record.Log.Start, record.Log.CommitLimit, record.Log.Writer.GetStampAfter(record.Log.Start), generateValue[diskrecord.Stamp]())
 	}
 	return findEffectiveCommand(diskrecord.Type.GetMachine(), state, func() any {
-		c := generateDiskCommand(state).(diskrecord.Command)
+		c := generateValue[diskrecord.Command]()
 		c.Operation, c.Log.Committed, c.Log.Members = operation, drawStamp(), nil
+		if isCurrent() {
+			c.Expected, c.Epoch, c.AttachCount = record.GetVersion(), record.Epoch+ids.Epoch(random.IntN(2)), chooseValue(0, record.AttachCount)
+		}
 		for _, host := range record.ListHosts() {
 			if isCurrent() {
 				c.Log.Members = append(c.Log.Members, diskrecord.Member{Host: host, Incarnation: chooseValue[ids.Incarnation](1, 1, 2)})
