@@ -52,6 +52,9 @@ type heartbeat struct {
 	timeToDeadline time.Duration
 	// leavingVersion counts the sender's SetLeaving calls.
 	leavingVersion uint32
+
+	// isDisconnected is not encoded. It is true if the receiver could not connect to the sender at the arrival.
+	isDisconnected bool
 }
 
 func (h heartbeat) encode() []byte {

@@ -6,6 +6,9 @@
 // frozen does not count as a peer's silence. Ticks fall on multiples of the interval in wall-clock
 // time, so that the heartbeats of all peers arrive in one burst and cause few wake-ups.
 //
+// All work between hosts needs connections. While transport.IsDisconnected reports a peer, its heartbeats are neither echoed nor
+// counted as contact, so both hosts treat each other as in a partition of all traffic.
+//
 // A host that is itself slow sees its peers as late. The monitor therefore also keeps a score of the local host's
 // slowness, and distinguishes a silent host from one that shows signs of life without timely contact.
 //
@@ -350,6 +353,7 @@ func (m *Monitor) handleDatagram(from ids.HostID, payload []byte) {
 	if err != nil || from == m.host {
 		return // An invalid heartbeat is equivalent to a lost one.
 	}
+	received.isDisconnected = m.transport.IsDisconnected(from)
 	var pending effects
 	m.mu.Lock()
 	m.applyHeartbeatLocked(&pending, from, received)
@@ -393,7 +397,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	p.status.Leaving = received.flags&flagLeaving != 0
 	p.status.HasDrainTimeout = received.flags&flagDrainTimeout != 0
 	p.status.Slow = received.flags&flagSlow != 0
-	isEcho := received.echoIncarnation == m.local.Incarnation
+	isEcho := received.echoIncarnation == m.local.Incarnation && !received.isDisconnected
 	showsLife := isEcho && received.echoTime > p.latest.echoTime || received.flags&flagLate != 0
 	if !isNewIncarnation {
 		p.path.recordHeartbeat(received, p.latest, now)
@@ -451,6 +455,9 @@ func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer,
 		echoTime:        p.latest.sendTime,
 		leavingVersion:  m.leavingVersion,
 		echoDelay:       m.clock.elapsed - p.latestTime,
+	}
+	if p.latest.isDisconnected {
+		h.echoIncarnation = 0
 	}
 	if p.watchCount > 0 {
 		h.flags |= flagWatching

@@ -120,11 +120,11 @@ func (r *replica) raiseTerm(term uint64) bool {
 // have the same order, and other groups have independent orders.
 func (r *replica) rankVoters() []member {
 	getScore := func(m member) uint64 {
-		score := rand.NewPCG(r.group.Key, uint64(m.Host)).Uint64() >> 4
+		score := rand.NewPCG(r.group.Key, uint64(m.Host)).Uint64() >> 5
 		state := r.node.getHostState(m.Host)
-		for bit, isPenalized := range []bool{!state.CanLead(), state.IsLeaving(), m.isOutgoing(), state.IsSuspect()} {
+		for bit, isPenalized := range []bool{!state.CanLead(), state.IsLeaving(), r.isAvoidedLeader(m.Host), m.isOutgoing(), state.IsSuspect()} {
 			if isPenalized {
-				score |= 1 << (60 + bit)
+				score |= 1 << (59 + bit)
 			}
 		}
 		return score

@@ -18,6 +18,8 @@ const (
 	transferTimeout = 300 * time.Millisecond
 	// transferRetryDelay is the time for which a member is skipped after a failed transfer.
 	transferRetryDelay = time.Second
+	// leaderAvoidanceDuration outlasts a change of the voters.
+	leaderAvoidanceDuration = 10 * time.Second
 )
 
 // leadership is the state of a leader in one term.
@@ -45,16 +47,66 @@ type leadership struct {
 	// suggestedHost is the argument of SuggestLeader. It applies until suggestionExpiry.
 	suggestedHost    ids.HostID
 	suggestionExpiry time.Time
+	// isYielding is true if the suggestion is that of YieldLeadership.
+	isYielding bool
 }
 
 // SuggestLeader makes a local leader of group try once to transfer its leadership to the voter on host. It does not block.
-func (n *Node) SuggestLeader(group ids.GroupID, host ids.HostID) {
+func (n *Node) SuggestLeader(group ids.GroupID, host ids.HostID) { n.suggestLeader(group, host, false) }
+
+// YieldLeadership is SuggestLeader for a leader that cannot do its work. It applies even if host is leaving or slow.
+func (n *Node) YieldLeadership(group ids.GroupID, host ids.HostID) {
+	n.suggestLeader(group, host, true)
+}
+
+func (n *Node) suggestLeader(group ids.GroupID, host ids.HostID, isYielding bool) {
 	n.postTask(func() {
 		if r := n.replicas[group]; r != nil && r.isLeader() {
-			r.leadership.suggestedHost, r.leadership.suggestionExpiry = host, time.Now().Add(transferRetryDelay)
+			l := r.leadership
+			l.suggestedHost, l.suggestionExpiry, l.isYielding = host, time.Now().Add(transferRetryDelay), isYielding
 			r.wakeReplica()
 		}
 	})
+}
+
+// AvoidLeader keeps the local replica of group from transferring the leadership to host for leaderAvoidanceDuration, unless it
+// must give the leadership up and has no other choice. It does not block.
+func (n *Node) AvoidLeader(group ids.GroupID, host ids.HostID) {
+	n.postTask(func() {
+		if r := n.replicas[group]; r != nil {
+			r.avoidedLeader, r.avoidanceExpiry = host, time.Now().Add(leaderAvoidanceDuration)
+			time.AfterFunc(leaderAvoidanceDuration, func() { n.postTask(func() { n.wakeLeader(group) }) })
+		}
+	})
+}
+
+func (n *Node) wakeLeader(group ids.GroupID) {
+	if r := n.replicas[group]; r != nil && r.isLeader() {
+		r.wakeReplica()
+	}
+}
+
+func (r *replica) isAvoidedLeader(host ids.HostID) bool {
+	return host == r.avoidedLeader && time.Now().Before(r.avoidanceExpiry)
+}
+
+// getYieldTarget returns the voter that can do what the leader r cannot, or 0. A group that waits for a stalled host goes to
+// the sender of its target, which chose the host, and either reaches it or finds it stalled too.
+func (r *replica) getYieldTarget() ids.HostID {
+	l := r.leadership
+	if l.isYielding && time.Now().Before(l.suggestionExpiry) {
+		return l.suggestedHost
+	}
+	isSenderVoter := slices.ContainsFunc(r.storage.Config.Members, func(m member) bool { return m.Host == l.target.sender && !m.isLearner() })
+	if r.followsVMGroup() && l.hasStalledHost && l.target.sender != r.node.host && isSenderVoter && !r.storage.Config.isJoint() {
+		return l.target.sender
+	}
+	return 0
+}
+
+// followsVMGroup reports whether the leader of a VM group chooses the voters of r.
+func (r *replica) followsVMGroup() bool {
+	return r.group.Kind == ids.KindDisk || r.group.Kind == ids.KindAddress
 }
 
 func newLeadership(term uint64) *leadership {
@@ -120,8 +172,10 @@ func (r *replica) chooseTransferee() (member, bool) {
 	self, _ := r.storage.Config.findMember(r.id)
 	mustTransfer := self.isOutgoing() || r.node.isWriteStalled()
 	var requiredHost ids.HostID
-	isSuggested := time.Now().Before(l.suggestionExpiry)
-	if !mustTransfer && r.node.localState.CanLead() {
+	isSuggested, ignoresRank := time.Now().Before(l.suggestionExpiry), mustTransfer
+	if yieldTarget := r.getYieldTarget(); !mustTransfer && yieldTarget != 0 {
+		requiredHost, ignoresRank = yieldTarget, true
+	} else if !mustTransfer && r.node.localState.CanLead() {
 		if isSuggested {
 			requiredHost = l.suggestedHost
 		} else if requiredHost = r.getColocationHost(); requiredHost == 0 {
@@ -133,7 +187,7 @@ func (r *replica) chooseTransferee() (member, bool) {
 		failureTime, hasFailed := l.transferFailures[m.ID]
 		switch {
 		case m.ID == r.id, m.isOutgoing(), !r.isResponsive(m), matchIndexes[m.ID] < r.storage.Commit:
-		case !mustTransfer && rankLeader(r.node.getHostState(m.Host)) > requiredRank:
+		case !ignoresRank && (rankLeader(r.node.getHostState(m.Host)) > requiredRank || r.isAvoidedLeader(m.Host)):
 		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !isSuggested && !r.hasUnverifiedMember()):
 		case !hasFailed || time.Since(failureTime) >= transferRetryDelay:
 			return m, true
@@ -143,17 +197,16 @@ func (r *replica) chooseTransferee() (member, bool) {
 }
 
 // getColocationHost returns the leader of the VM group if r is an idle disk or address group of
-// the same VM with another leader. A group that waits for a stalled host goes to the sender of its target, which
-// chose the host, and either reaches it or finds it stalled too.
+// the same VM with another leader.
 func (r *replica) getColocationHost() ids.HostID {
 	// With slow syncs, the election would stop the group for much longer than colocation saves.
 	isBusy := r.awakeTicks < idleTicks || len(r.requests) > 0 || r.leadership.target.isActive() ||
 		r.node.getPeakWriteLatency() >= slowSyncDuration && !r.hasUnverifiedMember()
-	if r.group.Kind != ids.KindDisk && r.group.Kind != ids.KindAddress || isBusy && !r.leadership.hasStalledHost || r.storage.Config.isJoint() {
+	if !r.followsVMGroup() || isBusy && !r.leadership.hasStalledHost || r.storage.Config.isJoint() {
 		return 0
 	}
-	if sender := r.leadership.target.sender; r.leadership.hasStalledHost && sender != r.node.host {
-		return sender
+	if r.leadership.hasStalledHost && r.leadership.target.sender != r.node.host {
+		return 0
 	}
 	sibling := r.node.replicas[ids.VMID(r.group.Key).GetGroup(ids.KindVM)]
 	if sibling == nil || sibling.isLeader() {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"runtime/debug"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -34,6 +35,9 @@ type replica struct {
 	leadership *leadership
 	// lastLedTerm is the last term of this boot in which r was the leader, or 0.
 	lastLedTerm uint64
+	// avoidedLeader is the argument of AvoidLeader. It applies until avoidanceExpiry.
+	avoidedLeader   ids.HostID
+	avoidanceExpiry time.Time
 	// unknownSenders holds the hosts of replicas that are newer than the local configuration.
 	unknownSenders map[uint64]ids.HostID
 	watchedHosts   []ids.HostID

@@ -164,7 +164,9 @@ func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterReq
 func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
 	disputed := r.listDisputedVoters(ctx, info)
 	if len(disputed) == 0 {
-		return r.replaceUnhealthyVoters(ctx, request, info)
+		voters, err := r.replaceUnhealthyVoters(ctx, request, info)
+		r.recordVoterChoice(info, request.Count, voters, err)
+		return voters, err
 	}
 	// While a failure is disputed, the leader only fills vacancies and ends a zone's majority. The error makes it ask the other voters again.
 	request.Current = slices.Concat(request.Current, disputed)

@@ -23,6 +23,7 @@
 //   - While fewer than three voters stay, a draining host, or one whose deadline is at least 10 s later, takes the vote of a
 //     revoked host. It first promises to delay its release, so a released host gets no vote.
 //   - A voter that the leader has lost but another voter hears keeps its vote. The leader then only fills vacancies.
+//   - A leader that finds no successor for a leaving or failed voter for handoverDelay gives way to a voter that does.
 package reconciler
 
 import (
@@ -104,12 +105,14 @@ type Reconciler struct {
 	addressQueue, separationQueue                                                       *workqueue.Queue[ids.VMID]
 	rebuildQueue, hostAdditionQueue, hostRemovalQueue                                   *workqueue.Queue[catalog.Shard]
 	orphanQueue                                                                         *workqueue.Queue[ids.VMID]
+	handoverQueue                                                                       *workqueue.Queue[ids.GroupID]
 	orphanSlots                                                                         *semaphore.Weighted
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
 	mergedFenceDigests map[uint64]bool
 
-	mu  sync.Mutex
-	vms map[ids.VMID]*vmState
+	mu             sync.Mutex
+	vms            map[ids.VMID]*vmState
+	voterShortages map[ids.GroupID]voterShortage
 	// shardWatches has the watches on the members of each shard that this host leads.
 	shardWatches [catalog.ShardCount]map[ids.HostID]func()
 	// pendingSince holds when this host first saw each catalog entry that is being created.
@@ -121,12 +124,13 @@ func Start(config Config) *Reconciler {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reconciler{
 		Config: config, cancel: cancel, fleetChanged: make(chan struct{}, 1),
-		vms: map[ids.VMID]*vmState{},
+		vms: map[ids.VMID]*vmState{}, voterShortages: map[ids.GroupID]voterShortage{},
 	}
 	r.watchQueue = newQueue(r, "watch", r.updateWatches)
 	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
 	r.suspensionQueue = newQueue(r, "suspension", r.reconcileSuspension)
 	r.memberQueue = newLimitedQueue(r, "members", r.reconcileMembers)
+	r.handoverQueue = newLimitedQueue(r, "handover", r.handOverIfShort)
 	r.leaderQueue = newQueue(r, "leader", r.moveLeaderOutOfLog)
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
@@ -144,6 +148,7 @@ func Start(config Config) *Reconciler {
 	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
 	r.Catalog.OnSettingsChange(r.NoteFleetChange)
 	republishMethod.Handle(r.Transport, r.handleRepublish)
+	spareMethod.Handle(r.Transport, r.handleSpareQuery)
 	separationMethod.Handle(r.Transport, r.handleSeparation)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
@@ -175,7 +180,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.leaderQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.orphanQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.leaderQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostAdditionQueue, r.hostRemovalQueue, r.fenceQueue, r.separationQueue, r.orphanQueue, r.handoverQueue} {
 		queue.Close()
 	}
 }

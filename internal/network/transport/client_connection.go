@@ -70,6 +70,20 @@ func (t *Transport) acquireConnection(key connectionKey) *clientConnection {
 	return c
 }
 
+// getControlConnection returns nil if there is none.
+func (t *Transport) getControlConnection(peer ids.HostID) *clientConnection {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.connections[connectionKey{peer, linksched.ClassControl}]
+}
+
+// getSocket returns nil until the dial has succeeded.
+func (c *clientConnection) getSocket() net.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket
+}
+
 // OpenConnection starts the handshakes that a later call to peer in class would wait for. It never blocks.
 func (t *Transport) OpenConnection(peer ids.HostID, class linksched.Class) {
 	if peer == t.config.Host {
@@ -168,7 +182,7 @@ func (c *clientConnection) runConnection() {
 	t, startTime := c.transport, time.Now()
 	relay := t.selectConnectionRelay(c.key.peer)
 	c.relay.Store(uint64(relay))
-	secure, err := t.dialPeer(c.ctx, c.key.peer, relay, frame{kind: frameHello, value: uint64(c.key.class)})
+	secure, err := t.dialSelectedPath(c.ctx, c.key.peer, relay, frame{kind: frameHello, value: uint64(c.key.class)})
 	if err != nil {
 		_ = workqueue.Sleep(c.ctx, minDialDuration-time.Since(startTime))
 		c.failConnection(err)

@@ -130,8 +130,10 @@ func (t *Transport) dispatchDatagram(from, relay ids.HostID, kind byte, body []b
 	case kind == datagramRouteProbe:
 		t.sendPacketThrough(relay, from, []byte{datagramRouteReply})
 	case kind == datagramRouteReply:
+		t.recordDatagram(from)
 		t.recordRouteReply(from, relay)
 	case kind == datagramApplication:
+		t.recordDatagram(from)
 		if relay != 0 {
 			t.adoptRelay(from, relay)
 		}

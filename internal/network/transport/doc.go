@@ -30,6 +30,11 @@
 // return about 1 s after it works again. A relay spends its own link, and its path may cross a further zone. Guest packets and
 // route leases are not relayed.
 //
+// Datagrams can pass where connections do not. A failed dial to a peer that sends datagrams therefore starts rounds of test
+// dials, directly and through relays. New connections take the first path that completes a handshake, until a test of the direct
+// path succeeds. Connections move about 5 s after TCP alone fails. If no path works although other hosts accept connections,
+// IsDisconnected reports the peer.
+//
 // All peers share one budget for probes and one for copies, because loss that an overload causes makes every peer late at once.
 // When those are spent, or many peers are relayed, paths change later.
 //

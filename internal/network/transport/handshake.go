@@ -26,24 +26,25 @@ const (
 	maxPendingHandshakes = 1024
 )
 
-// dialPeer opens a connection through relay, which is 0 for the direct path, and sends hello with the local address.
-func (t *Transport) dialPeer(ctx context.Context, to, relay ids.HostID, hello frame) (*secureConn, error) {
-	var socket net.Conn
-	var err error
+// dialPath opens a socket that leads to the host to, through relay unless that is 0. It calls onDelay if a direct TCP
+// handshake takes dialSearchDelay.
+func (t *Transport) dialPath(ctx context.Context, to, relay ids.HostID, class linksched.Class, onDelay func()) (net.Conn, error) {
 	if relay != 0 {
-		socket, err = t.dialThroughRelay(ctx, relay, to, linksched.Class(hello.value))
-	} else {
-		socket, err = t.dialSocket(ctx, to)
+		return t.dialThroughRelay(ctx, relay, to, class)
 	}
-	if err != nil {
-		return nil, describeError(ErrUnreachable, to, err)
-	}
+	defer time.AfterFunc(t.scalePeerTimeout(to, dialSearchDelay), onDelay).Stop()
+	return t.dialSocket(ctx, to)
+}
+
+// secureSocket completes the TLS handshake with the host to, and sends hello with the local address. It closes socket on failure.
+func (t *Transport) secureSocket(ctx context.Context, socket net.Conn, to ids.HostID, hello frame) (*secureConn, error) {
 	config := t.config.Authority.GetDialerTLSConfig(t.config.Host, to)
 	config.NextProtos = ListProtocols(t.config.Versions.GetSupportedRange())
 	conn, handshake := newSecureConn(socket, config, record.Client)
 	ctx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, handshakeTimeout))
 	defer cancel()
-	if err = handshake.HandshakeContext(ctx); err == nil {
+	err := handshake.HandshakeContext(ctx)
+	if err == nil {
 		err = conn.switchToRecords(handshake)
 	}
 	if err == nil {
@@ -72,7 +73,6 @@ func (t *Transport) dialSocket(ctx context.Context, to ids.HostID) (net.Conn, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, connectTimeout))
 	defer cancel()
-	defer time.AfterFunc(t.scalePeerTimeout(to, dialSearchDelay), func() { t.SearchRoute(to) }).Stop()
 	socket, err := t.dialAddress(ctx, to, address)
 	if err == nil {
 		t.scaleSocketTimeouts(socket, to)

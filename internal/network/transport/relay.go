@@ -20,7 +20,10 @@ const (
 	dialSearchDelay = 250 * time.Millisecond
 )
 
-var errRouteChanged = errors.New("the route has changed")
+var (
+	errRouteChanged     = errors.New("the route has changed")
+	errRelayUnreachable = errors.New("its relay is unreachable")
+)
 
 func appendHostID(data []byte, host ids.HostID) []byte {
 	return binary.BigEndian.AppendUint64(data, uint64(host))
@@ -47,9 +50,13 @@ func (t *Transport) sendRouteProbes(peer ids.HostID, relays []ids.HostID) {
 func (t *Transport) dialThroughRelay(ctx context.Context, relay, to ids.HostID, class linksched.Class) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, connectTimeout+handshakeTimeout))
 	defer cancel()
-	conn, err := t.dialPeer(ctx, relay, 0, frame{kind: frameOpenRelay, value: uint64(class), name: string(appendHostID(nil, to))})
+	socket, err := t.dialSocket(ctx, relay)
+	var conn *secureConn
+	if err == nil {
+		conn, err = t.secureSocket(ctx, socket, relay, frame{kind: frameOpenRelay, value: uint64(class), name: string(appendHostID(nil, to))})
+	}
 	if err != nil {
-		return nil, fmt.Errorf("dial its relay: %w", err)
+		return nil, fmt.Errorf("%w: %w", errRelayUnreachable, err)
 	}
 	// The relay sends nothing after its answer until the caller has written, so conn has no buffered bytes.
 	if err := waitUntilAccepted(ctx, conn, relay); err != nil {

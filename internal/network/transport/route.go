@@ -102,11 +102,12 @@ type route struct {
 }
 
 type routeTable struct {
-	searchProbes, slowProbes, copies retry.Budget
+	searchProbes, slowProbes, copies, relayDials retry.Budget
 
 	mu         sync.Mutex
 	listRelays func(peer ids.HostID) []ids.HostID
 	routes     map[ids.HostID]*route
+	dialRoutes map[ids.HostID]*dialRoute
 }
 
 func newRouteTable() routeTable {
@@ -114,6 +115,8 @@ func newRouteTable() routeTable {
 		searchProbes: retry.NewBudget(searchProbesPerSecond, searchProbeBurstCount),
 		slowProbes:   retry.NewBudget(slowProbesPerSecond, slowProbeBurstCount),
 		copies:       retry.NewBudget(copiesPerSecond, copyBurstCount),
+		relayDials:   retry.NewBudget(relayDialsPerSecond, relayDialBurstCount),
+		dialRoutes:   map[ids.HostID]*dialRoute{},
 		routes:       map[ids.HostID]*route{},
 	}
 }
@@ -172,8 +175,13 @@ func (t *Transport) ListRelayedPeers() (peers []ids.HostID) {
 			peers = append(peers, peer)
 		}
 	}
+	for peer, r := range t.routes.dialRoutes {
+		if r.relay != 0 {
+			peers = append(peers, peer)
+		}
+	}
 	slices.Sort(peers)
-	return peers
+	return slices.Compact(peers)
 }
 
 // ensureRouteLocked returns nil if no host may relay to peer. relay is one that is known to work, or 0.
@@ -232,6 +240,24 @@ func (t *Transport) selectConnectionRelay(peer ids.HostID) ids.HostID {
 	defer t.routes.mu.Unlock()
 	if r := t.routes.routes[peer]; r != nil {
 		r.useTime = time.Now()
+	}
+	if r := t.routes.dialRoutes[peer]; r != nil {
+		r.useTime = time.Now()
+	}
+	return t.routes.getConnectionRelayLocked(peer)
+}
+
+// getConnectionRelayLocked prefers a path that a dial has tested to the one that the datagram probes select.
+func (table *routeTable) getConnectionRelayLocked(peer ids.HostID) ids.HostID {
+	if r := table.dialRoutes[peer]; r != nil && r.hasPath {
+		return r.relay
+	}
+	return table.getProbedRelayLocked(peer)
+}
+
+// getProbedRelayLocked returns the relay for connections that the datagram probes select, or 0.
+func (table *routeTable) getProbedRelayLocked(peer ids.HostID) ids.HostID {
+	if r := table.routes[peer]; r != nil {
 		return r.getConnectionRelay()
 	}
 	return 0
@@ -285,7 +311,8 @@ func (t *Transport) maintainRoute(peer ids.HostID, r *route) {
 			r.routeState, r.round = r.applyRound(r.round), routeRound{}
 			table.drawCandidatesLocked(peer, r)
 		}
-		hasRelayedConnection := t.rerouteConnections(peer, r.routeState)
+		tested := table.dialRoutes[peer]
+		hasRelayedConnection := (tested == nil || !tested.hasPath) && t.rerouteConnections(peer, r.routeState)
 		// A search that its budget has stopped does not outlive its cause.
 		isInUse := r.relay != 0 && r.directCount == 0 && (isProbed || r.isRelayed) && time.Since(r.useTime) < idleTimeout
 		if isNeeded = hasRelayedConnection || isInUse || time.Since(r.searchTime) < searchLifetime; !isNeeded {

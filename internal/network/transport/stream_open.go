@@ -18,7 +18,7 @@ func (t *Transport) OpenStream(ctx context.Context, to ids.HostID, name string, 
 	openCtx, cancel := context.WithTimeout(ctx, t.scalePeerTimeout(to, connectTimeout+handshakeTimeout))
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	conn, err := t.dialPeer(openCtx, to, t.selectConnectionRelay(to), frame{kind: frameOpenStream, value: uint64(class), name: name})
+	conn, err := t.dialSelectedPath(openCtx, to, t.selectConnectionRelay(to), frame{kind: frameOpenStream, value: uint64(class), name: name})
 	if err == nil {
 		if err = waitUntilAccepted(openCtx, conn, to); err == nil {
 			return t.newStream(conn, to, class), nil

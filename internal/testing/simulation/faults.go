@@ -68,6 +68,23 @@ func (c *Cluster) BlockLink(first, second *Host) {
 	c.blockTraffic(pair[1:], pair[:1])
 }
 
+// BlockConnections blocks TCP between each of first and each of second until Heal. UDP still passes. It permits no restart.
+func (c *Cluster) BlockConnections(first, second []*Host) {
+	for _, from := range first {
+		for _, to := range second {
+			c.Logf("block the connections between %s and %s", from.Name, to.Name)
+			c.network.BlockConnectionsBetween(from.GetID(), to.GetID())
+		}
+	}
+}
+
+// ExhaustDescriptors lets the agent neither open nor accept a connection until Cluster.Heal.
+func (h *Host) ExhaustDescriptors() {
+	h.cluster.Logf("exhaust the descriptors of %s", h.Name)
+	h.AllowRestarts()
+	h.cluster.network.ExhaustDescriptors(h.GetID())
+}
+
 // DisableRelays makes each blocked link a fault that no relay hides, as if the search for one failed. It must precede the faults.
 func (c *Cluster) DisableRelays() {
 	c.areRelaysDisabled.Store(true)
@@ -94,16 +111,23 @@ func (c *Cluster) Partition(hosts ...*Host) {
 	side := []ids.HostID{c.gateways[0].id}
 	for _, host := range hosts {
 		c.Logf("partition %s from the majority", host.Name)
-		host.AllowRestarts()
 		side = append(side, host.GetID())
+	}
+	c.recordPartition(side, hosts)
+	others := c.listOtherIDs(side...)
+	c.blockTraffic(side, others)
+	c.blockTraffic(others, side)
+}
+
+// recordPartition permits the restarts that follow from separating side, which has hosts, from all others.
+func (c *Cluster) recordPartition(side []ids.HostID, hosts []*Host) {
+	for _, host := range hosts {
+		host.AllowRestarts()
 	}
 	c.mu.Lock()
 	c.partitionSides = append(c.partitionSides, side)
 	c.mu.Unlock()
 	c.allowEvictionsBy(side)
-	others := c.listOtherIDs(side...)
-	c.blockTraffic(side, others)
-	c.blockTraffic(others, side)
 }
 
 // allowEvictionsAcrossPartitions repeats allowEvictionsBy for the current voters. A host that starts during a

@@ -43,7 +43,7 @@ func TestRandomFaultsKeepInvariants(t *testing.T) {
 	}
 }
 
-// runRandomFaults runs one cluster, and for some seeds up to three more.
+// runRandomFaults runs one cluster, and for some seeds further ones.
 // EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of the seed.
 func runRandomFaults(t *testing.T, seed uint64) {
 	groupSize, selection := chooseGroupSize(t, seed), os.Getenv("EVAC_SIMULATION_EPISODES")
@@ -78,6 +78,9 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	}
 	if selection != "" || rand.New(rand.NewPCG(seed, 1<<39)).IntN(3) == 0 {
 		runEpisodes(drawSuspensionOptions(seed, groupSize), createPrioritizedVMs, 9, (*episode).planSuspensions, (*episode).planSuspensions)
+	}
+	if selection != "" || rand.New(rand.NewPCG(seed, 1<<43)).IntN(3) == 0 {
+		runEpisodes(drawOptions(seed, groupSize), func(c *Cluster) { createVMs(c, initialVMCount) }, 20, (*episode).planConnectionFault, (*episode).planConnectionFault)
 	}
 }
 

@@ -92,6 +92,9 @@ func (e *endpoint) tryConnect(address netip.AddrPort, isLimited bool) (net.Conn,
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	target := n.endpoints[address]
+	if n.exhausted[e.host] {
+		return nil, fmt.Errorf("dial %s: %w", address, syscall.EMFILE)
+	}
 	if !n.canExchangeLocked(e, target) {
 		return nil, nil
 	}
@@ -109,13 +112,26 @@ func (e *endpoint) tryConnect(address netip.AddrPort, isLimited bool) (net.Conn,
 type listener struct {
 	endpoint *endpoint
 	backlog  chan *connection
+	// pending has left backlog, and is not accepted yet. Only the caller of Accept uses it.
+	pending *connection
 }
 
+// Accept leaves a connection unanswered while the host has no descriptor for it.
 func (l *listener) Accept() (net.Conn, error) {
-	if conn, ok := <-l.backlog; ok {
-		return conn, nil
+	if l.pending == nil {
+		l.pending = <-l.backlog
 	}
-	return nil, net.ErrClosed
+	n, conn := l.endpoint.network, l.pending
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if conn == nil {
+		return nil, net.ErrClosed
+	}
+	if n.exhausted[l.endpoint.host] && l.endpoint.listener == l {
+		return nil, fmt.Errorf("accept: %w", syscall.EMFILE)
+	}
+	l.pending = nil
+	return conn, nil
 }
 
 func (l *listener) Close() error {

@@ -41,9 +41,12 @@ type Network struct {
 	sizeLimits   map[[2]ids.HostID]int
 	isolated     map[ids.HostID]bool
 	disconnected map[ids.HostID]bool
-	slowdowns    map[ids.HostID]Slowdown
-	meters       map[ids.HostID]datagramMeter
-	queues       map[ids.HostID]linkQueue
+	// blockedSegments holds the directions of BlockConnectionsBetween, and exhausted the hosts of ExhaustDescriptors.
+	blockedSegments map[[2]ids.HostID]bool
+	exhausted       map[ids.HostID]bool
+	slowdowns       map[ids.HostID]Slowdown
+	meters          map[ids.HostID]datagramMeter
+	queues          map[ids.HostID]linkQueue
 	// mtu is zero for the transport's default.
 	mtu         int
 	connections map[*connection]struct{}
@@ -60,20 +63,22 @@ func NewWithGroupSize(seed uint64, groupSize int) *Network {
 		panic(err) // The certificate template is constant.
 	}
 	return &Network{
-		random:       rand.New(rand.NewPCG(seed, 0)),
-		minLatency:   100 * time.Microsecond,
-		maxLatency:   500 * time.Microsecond,
-		authority:    authority,
-		addresses:    map[ids.HostID]netip.AddrPort{},
-		endpoints:    map[netip.AddrPort]*endpoint{},
-		blocked:      map[[2]ids.HostID]bool{},
-		sizeLimits:   map[[2]ids.HostID]int{},
-		isolated:     map[ids.HostID]bool{},
-		disconnected: map[ids.HostID]bool{},
-		slowdowns:    map[ids.HostID]Slowdown{},
-		meters:       map[ids.HostID]datagramMeter{},
-		queues:       map[ids.HostID]linkQueue{},
-		connections:  map[*connection]struct{}{},
+		random:          rand.New(rand.NewPCG(seed, 0)),
+		minLatency:      100 * time.Microsecond,
+		maxLatency:      500 * time.Microsecond,
+		authority:       authority,
+		addresses:       map[ids.HostID]netip.AddrPort{},
+		endpoints:       map[netip.AddrPort]*endpoint{},
+		blocked:         map[[2]ids.HostID]bool{},
+		sizeLimits:      map[[2]ids.HostID]int{},
+		isolated:        map[ids.HostID]bool{},
+		disconnected:    map[ids.HostID]bool{},
+		blockedSegments: map[[2]ids.HostID]bool{},
+		exhausted:       map[ids.HostID]bool{},
+		slowdowns:       map[ids.HostID]Slowdown{},
+		meters:          map[ids.HostID]datagramMeter{},
+		queues:          map[ids.HostID]linkQueue{},
+		connections:     map[*connection]struct{}{},
 	}
 }
 
@@ -161,6 +166,18 @@ func (n *Network) BlockConnections(host ids.HostID) {
 	n.changeTopology(func() { n.disconnected[host] = true })
 }
 
+// BlockConnectionsBetween blocks the connections between two hosts until Heal. Their datagrams still pass.
+func (n *Network) BlockConnectionsBetween(first, second ids.HostID) {
+	n.changeTopology(func() {
+		n.blockedSegments[[2]ids.HostID{first, second}], n.blockedSegments[[2]ids.HostID{second, first}] = true, true
+	})
+}
+
+// ExhaustDescriptors lets host neither open nor accept a connection until Heal. Those that it has keep working.
+func (n *Network) ExhaustDescriptors(host ids.HostID) {
+	n.changeTopology(func() { n.exhausted[host] = true })
+}
+
 // Isolate blocks all packets from and to host until Heal.
 func (n *Network) Isolate(host ids.HostID) { n.changeTopology(func() { n.isolated[host] = true }) }
 
@@ -169,13 +186,16 @@ func (n *Network) EndIsolation(host ids.HostID) {
 	n.changeTopology(func() { delete(n.isolated, host) })
 }
 
-// Heal undoes SetBlocked, SetSizeLimit, SetSlowdown, BlockConnections and Isolate. Crashed transports stay crashed.
+// Heal undoes SetBlocked, SetSizeLimit, SetSlowdown, BlockConnections, BlockConnectionsBetween, ExhaustDescriptors and Isolate.
+// Crashed transports stay crashed.
 func (n *Network) Heal() {
 	n.changeTopology(func() {
 		clear(n.blocked)
 		clear(n.sizeLimits)
 		clear(n.isolated)
 		clear(n.disconnected)
+		clear(n.blockedSegments)
+		clear(n.exhausted)
 		clear(n.slowdowns)
 	})
 }
@@ -226,7 +246,7 @@ func (n *Network) canExchangeLocked(first, second *endpoint) bool {
 }
 
 func (n *Network) canDeliverSegmentLocked(from, to *endpoint) bool {
-	return n.canDeliverLocked(from, to) && !n.disconnected[from.host] && !n.disconnected[to.host]
+	return n.canDeliverLocked(from, to) && !n.disconnected[from.host] && !n.disconnected[to.host] && !n.blockedSegments[[2]ids.HostID{from.host, to.host}]
 }
 
 func (n *Network) drawLatencyLocked() time.Duration {
