@@ -100,3 +100,15 @@ func TestOwnerWithoutConnectionsToOtherZonesIsEvicted(t *testing.T) {
 		restoreCluster(c)
 	})
 }
+
+func TestEvacuationStaysLiveIfOnlyARelayPassesLargePacketsToHolder(t *testing.T) {
+	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		holder, source := waitUntilStandbyFilled(c, subjectVM), getVMHosts(c, subjectVM).owner
+		dropLargePackets(c, source, holder)
+		c.RequireNoError(source.Revoke(time.Minute))
+		waitUntilOnlyGuestIsOn(c, subjectVM, testNotice, listOtherHosts(c, source)...)
+		requireBootCount(c, subjectVM, 1)
+		restoreCluster(c)
+	})
+}

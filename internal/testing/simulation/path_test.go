@@ -23,6 +23,7 @@ func dropLargePackets(c *Cluster, first, second *Host) {
 
 func TestEvacuationLeavesHolderWhosePathDropsLargePackets(t *testing.T) {
 	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+		c.DisableRelays()
 		createVMs(c, 1)
 		holder, source := waitUntilStandbyFilled(c, subjectVM), getVMHosts(c, subjectVM).owner
 		dropLargePackets(c, source, holder)
@@ -34,6 +35,7 @@ func TestEvacuationLeavesHolderWhosePathDropsLargePackets(t *testing.T) {
 
 func TestEvacuationLeavesTargetWhosePathBreaksDuringPrecopy(t *testing.T) {
 	runParallelCluster(t, Options{ConfigureNode: disableStandby}, func(_ *testing.T, c *Cluster) {
+		c.DisableRelays()
 		createVMs(c, 1)
 		source := getVMHosts(c, subjectVM).owner
 		c.RequireNoError(source.Revoke(time.Minute))
