@@ -89,11 +89,16 @@ func (e DiscardedFork) validateFor(subject Subject) error {
 type Displacement struct {
 	Remaining   Redundancy
 	Beneficiary ids.VMID
+	// IsThirdCopy requires MinRemainingCopyCount verified copies. The space may then be for any first or second copy.
+	IsThirdCopy bool
 }
 
 func (e Displacement) validateFor(subject Subject) error {
 	if subject.Kind != KindDiskReplica || e.Beneficiary == 0 || e.Beneficiary == e.Remaining.Disk {
 		return fmt.Errorf("a copy of disk %s cannot displace it", e.Beneficiary)
+	}
+	if e.IsThirdCopy {
+		return e.Remaining.validateCopyCount(subject, MinRemainingCopyCount)
 	}
 	return e.Remaining.validateCopyCount(subject, 1)
 }

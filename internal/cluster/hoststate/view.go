@@ -30,6 +30,16 @@ func (v View) ListMembers(isIncluded func(State) bool) (members []membership.Mem
 	return members
 }
 
+// CountStayingAgents counts the members that satisfy State.IsStayingAgent by gossip, on which all hosts agree.
+func (v View) CountStayingAgents() (count int) {
+	for _, member := range v.Members.ListMembers() {
+		if FromGossip(member).IsStayingAgent() {
+			count++
+		}
+	}
+	return count
+}
+
 // GetGossipedState is FromGossip for the member with the ID host.
 func GetGossipedState(members membership.Directory, host ids.HostID) State {
 	member, _ := members.GetMember(host)

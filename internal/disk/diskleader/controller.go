@@ -35,8 +35,6 @@ const (
 	exclusionTimeout = 5 * time.Second
 	// cutFillTimeout exceeds the interval at which a replica looks for sources again.
 	cutFillTimeout = 3 * time.Second
-	// waveSpread is the time within which the hosts of one wave report their notices.
-	waveSpread = 1500 * time.Millisecond
 	// maxDelayedCopyTime is the link time of the largest disk whose repair waits for the migrations.
 	maxDelayedCopyTime = time.Second
 )
@@ -276,11 +274,15 @@ func (c *controller) publishRecord(record diskrecord.Record) {
 func (c *controller) observeReplicas(record diskrecord.Record, voters []ids.HostID, statuses diskpeers.Statuses, errs map[ids.HostID]error) observation {
 	o := observation{record: record}
 	for _, replica := range record.Replicas {
+		host := observeHost(c.node, replica.Host)
+		removal := copyrank.DescribeRemoval(c.node.Hosts, host.state)
+		if noticeTime, hasNotice := c.noticeTimes[replica.Host]; hasNotice && host.state.HasDeadline() {
+			removal.Notice = max(host.state.Deadline.Sub(noticeTime), 0)
+		}
 		o.replicas = append(o.replicas, replicaObservation{
-			Replica: replica, hostObservation: observeHost(c.node, replica.Host),
+			Replica: replica, hostObservation: host, removal: removal,
 			status: statuses[replica.Host], isMissing: errors.Is(errs[replica.Host], replicastore.ErrNotFound),
-			isNoticeRecent: time.Since(c.noticeTimes[replica.Host]) < waveSpread,
-			isAbandoned:    errs[replica.Host] != nil && c.node.Hosts.Liveness.GetWitnessedSilence(replica.Host, voters) >= lossTimeout,
+			isAbandoned: errs[replica.Host] != nil && c.node.Hosts.Liveness.GetWitnessedSilence(replica.Host, voters) >= lossTimeout,
 		})
 	}
 	return o

@@ -96,7 +96,7 @@ func (p *replicaPlacer) readmitFormerHost(ctx context.Context, o observation, vo
 		p.formerBackoffs[host] = p.formerBackoffs[host].Extend(minAdditionBackoff, time.Now())
 		statusContext, cancel := context.WithTimeout(ctx, p.Node.AddCommonDelay(prepareTimeout/2))
 		status, err := diskpeers.CallHost(statusContext, p.Node, diskprotocol.StatusMethod, host, diskprotocol.StatusRequest{Disk: p.disk, BranchID: o.record.GetBranchID()})
-		if cancel(); err != nil || status.IsReadOnly || status.CompleteThrough.IsZero() && status.HoleCount > 0 && !status.HasOnlyBlockHoles {
+		if cancel(); err != nil || status.IsReadOnly || status.IsInFirstFill() {
 			continue
 		}
 		if prepareHost(ctx, p.Node, host, o.record, voters, placement.DiskRequest{Disk: p.disk, IsOptional: true}) == nil {

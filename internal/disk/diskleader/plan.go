@@ -41,8 +41,8 @@ type replicaObservation struct {
 	isMissing bool
 	// isCutFromSources means that hasUnusedSource has held for cutFillTimeout.
 	isCutFromSources bool
-	// isNoticeRecent means that the other hosts of its wave may not have reported their notices yet.
-	isNoticeRecent bool
+	// removal describes the host. countRequiredCopies adds what the status shows.
+	removal copyrank.Removal
 	// isAbandoned means that its host has been silent for lossTimeout while the leader was in contact with its group.
 	isAbandoned bool
 }
@@ -254,7 +254,7 @@ func (o observation) selectBestReplicas(candidates []replicaObservation) (best [
 	return best
 }
 
-// listLeavingHosts returns the replicas on leaving hosts that two others outlast, and those that three lasting copies have made surplus. A
+// listLeavingHosts returns the replicas on leaving hosts that the log no longer needs, and those that three lasting copies have made surplus. A
 // better placement that is still being filled is not surplus. A fill that has moved to another host is.
 func (o observation) listLeavingHosts() []ids.HostID {
 	lasting := o.selectBestReplicas(o.listLastingCopies())
@@ -269,8 +269,7 @@ func (o observation) listLeavingHosts() []ids.HostID {
 		return precedingCount >= diskrecord.TargetReplicaCount && isUnfilled && (lasting == nil || !slices.Contains(kept, r.Host))
 	}
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
-		outlasting := o.selectReplicas(func(other replicaObservation) bool { return other.canSucceed(r) })
-		return r.state.IsLeaving() && len(outlasting) >= diskrecord.MinCopyCount || lasting != nil && !slices.Contains(kept, r.Host) || isSuperseded(r)
+		return o.isSucceeded(r) && !o.isThirdMember(r) || lasting != nil && !slices.Contains(kept, r.Host) || isSuperseded(r)
 	}))
 }
 
@@ -312,13 +311,12 @@ func (o observation) findDispensableHost() (host ids.HostID, isFound bool) {
 }
 
 // listDeletableHosts keeps a silent replica until it has been replaced, because it needs only the missed blocks if it returns.
-// A replica with a recent notice and no successor stays, because its host may be one of three senders of the last copy.
 func (o observation) listDeletableHosts() []ids.HostID {
-	isReplaced := len(o.selectReplicas(func(r replicaObservation) bool { return r.isUsable() && r.hasAnswered() && o.isComplete(r) })) >= diskrecord.TargetReplicaCount
+	isReplaced := o.countStayingCopies() >= diskrecord.TargetReplicaCount
 	isCrowded := len(o.replicas) >= crowdedReplicaCount && len(o.listLastingCopies()) >= diskrecord.MinCopyCount
 	return listHosts(o.selectReplicas(func(r replicaObservation) bool {
 		isUnneeded := r.IsLeaving || r.isMissing || (isCrowded || isReplaced) && !r.isUsable()
-		return isUnneeded && !o.record.Log.HasMember(r.Host) && (!r.isNoticeRecent || o.isAtFullStrength())
+		return isUnneeded && !o.record.Log.HasMember(r.Host) && !o.mustRetain(r)
 	}))
 }
 

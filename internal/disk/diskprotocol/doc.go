@@ -81,6 +81,8 @@
 //
 // # Deletion of files
 //
+// Invariant 7 is the minimum that safety needs. A running host keeps its copy for longer; see copyrank.Removal.
+//
 // A host deletes a replica on a record that does not list it, unless an earlier request has named a later version of
 // that record. The comparison is atomic with the deletion, so a replica that was added again keeps what it acknowledged.
 package diskprotocol

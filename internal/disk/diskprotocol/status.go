@@ -74,6 +74,11 @@ type Status struct {
 	Backing Backing `cbor:"50,keyasint,omitzero"`
 }
 
+// IsInFirstFill reports whether the replica lacks more than single blocks of the earliest writes.
+func (s Status) IsInFirstFill() bool {
+	return s.CompleteThrough.IsZero() && s.HoleCount > 0 && !s.HasOnlyBlockHoles
+}
+
 // HasOnlyLostBlocksAsHoles reports whether the replica's holes are single blocks that no source has supplied. While another
 // replica is silent, a whole extent may only be waiting for it.
 func (s Status) HasOnlyLostBlocksAsHoles(haveAllAnswered bool) bool {

@@ -286,7 +286,7 @@ func TestWriterThatMissesTheRecordMessageAddsANewReplica(t *testing.T) {
 		c.crashHost(c.hosts[3])
 		c.members.SetAlive(c.hosts[3].id, false)
 		c.writeBlock(c.attachDisk(c.hosts[0], 1), 0, 7)
-		c.hosts[2].setNotice(time.Now().Add(time.Hour))
+		c.hosts[2].setNotice(time.Now().Add(10 * time.Second))
 		c.waitUntilRecord("two replicas are left, without a commit limit", func(record diskrecord.Record) bool {
 			return len(record.Replicas) == 2 && !record.Log.HasCommitLimit
 		})

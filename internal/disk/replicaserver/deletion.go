@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
@@ -23,6 +24,9 @@ import (
 
 // orphanInterval is the period at which files that no manifest names look for evidence.
 const orphanInterval = 10 * time.Second
+
+// errRetained reports that an unlisted copy waits for the full strength of its disk, or for the deadline of its host.
+var errRetained = errors.New("the unlisted copy is retained")
 
 func newDeletion(disk ids.VMID) removal.Deletion {
 	return removal.Deletion{Group: disk.GetGroup(ids.KindDisk)}
@@ -176,11 +180,25 @@ func (t *tracker) collectUnlistedCopy(ctx context.Context, local *replicastore.C
 	if t.mayReturn(record) {
 		return nil
 	}
-	if err = t.deleteCopy(ctx, local, t.collectEvidence(ctx, local, record), validateLocked); err != nil && !t.isUndeletable.Load() {
+	requiredCount := t.countRequiredCopies(local)
+	evidence := t.collectEvidence(ctx, local, record, requiredCount)
+	if count := len(evidence.VerifiedHosts); count >= removal.MinRemainingCopyCount && count < requiredCount {
+		t.isQuarantined.Store(false)
+		return errRetained
+	}
+	if err = t.deleteCopy(ctx, local, evidence, validateLocked); err != nil && !t.isUndeletable.Load() {
 		t.quarantineCopy()
 		t.offerQuarantinedCopy(ctx, local, record)
 	}
 	return err
+}
+
+// countRequiredCopies applies copyrank.Removal to an unlisted copy. One on failed storage cannot be listed again.
+func (t *tracker) countRequiredCopies(local *replicastore.Copy) int {
+	status, err := local.GetStatus()
+	unlisted := copyrank.DescribeRemoval(t.config.Node.Hosts, t.config.Node.Hosts.GetState(t.host))
+	unlisted.IsPartial = err != nil || status.IsReadOnly || lacksEarliestWrites(status)
+	return unlisted.CountRequiredCopies()
 }
 
 // isFailedCopyUnneeded reports whether a copy that cannot even be read would be deleted whatever it has.
@@ -234,10 +252,10 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 }
 
 // collectEvidence also counts the backed replicas, and those that lack some writes, but none that local has.
-func (t *tracker) collectEvidence(ctx context.Context, local *replicastore.Copy, record diskrecord.Record) removal.Redundancy {
+func (t *tracker) collectEvidence(ctx context.Context, local *replicastore.Copy, record diskrecord.Record, requiredCount int) removal.Redundancy {
 	last := findLastStamp(local, record)
-	evidence, statuses := t.confirmRedundancy(ctx, t.disk, record, last, removal.MinRemainingCopyCount)
-	if len(evidence.VerifiedHosts) >= removal.MinRemainingCopyCount {
+	evidence, statuses := t.confirmRedundancy(ctx, t.disk, record, last, requiredCount)
+	if len(evidence.VerifiedHosts) >= requiredCount {
 		return evidence
 	}
 	if !diskprotocol.MustAwaitFullCopy(record, t.getLifetime(t.host), slices.Collect(maps.Values(statuses))) {
@@ -253,6 +271,7 @@ func (t *tracker) collectEvidence(ctx context.Context, local *replicastore.Copy,
 			evidence.VerifiedHosts = append(evidence.VerifiedHosts, host)
 		}
 	}
+	evidence.VerifiedHosts = slices.Compact(slices.Sorted(slices.Values(evidence.VerifiedHosts)))
 	return evidence
 }
 

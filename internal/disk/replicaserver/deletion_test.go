@@ -27,8 +27,9 @@ func (c *testCluster) buildDeletion(host *testHost) diskrecord.Command {
 	return diskrecord.DeleteReplicas(c.record.GetVersion(), copies, host.id)
 }
 
-// deleteReplica leaves host no reason to expect that it is listed again.
+// deleteReplica leaves host no reason to expect that it is listed again, and no time to wait for a third copy.
 func (c *testCluster) deleteReplica(host *testHost) {
+	host.setNotice(time.Second)
 	deletion := c.buildDeletion(host)
 	deletion.Log.IsAtFullStrength = true
 	c.propose(deletion)
@@ -43,7 +44,7 @@ func TestFormerHostKeepsItsCopyUnlessItLeavesForGood(t *testing.T) {
 				if c.closeLog(); isReturning {
 					former.server.ExpectReturn()
 				}
-				former.setNotice(time.Hour)
+				former.setNotice(30 * time.Second)
 				c.propose(c.buildDeletion(former))
 				time.Sleep(time.Minute)
 				if usage := former.server.GetUsage(); former.hasFiles(testDisk) != isReturning || len(usage.Quarantined) > 0 {
@@ -53,6 +54,31 @@ func TestFormerHostKeepsItsCopyUnlessItLeavesForGood(t *testing.T) {
 				report.Log.IsAtFullStrength = true
 				c.propose(report)
 				c.waitUntil("the copy is deleted", func() bool { return !former.hasFiles(testDisk) })
+			})
+		})
+	}
+}
+
+func TestUnlistedCopyStaysUntilFullStrengthOrItsDeadline(t *testing.T) {
+	for name, hasSuccessor := range map[string]bool{"successor": true, "deadline": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, func(c *testCluster) {
+				former := c.hosts[0]
+				c.writeBlocks(0, 10)
+				c.closeLog()
+				notice := map[bool]time.Duration{true: time.Hour, false: time.Minute}[hasSuccessor]
+				former.setNotice(notice)
+				c.propose(c.buildDeletion(former))
+				time.Sleep(50 * time.Second)
+				if usage := former.server.GetUsage(); !former.hasFiles(testDisk) || len(usage.Quarantined) > 0 {
+					c.Fatalf("usage is %+v, expected the copy without a quarantine", usage)
+				}
+				if hasSuccessor {
+					c.addReplicas(c.hosts[3])
+				}
+				if waitTime := c.waitUntil("the copy is deleted", func() bool { return !former.hasFiles(testDisk) }); waitTime >= 10*time.Second {
+					c.Errorf("the deletion took %v, expected less than 10 s", waitTime)
+				}
 			})
 		})
 	}
@@ -206,6 +232,7 @@ func TestCopyIsDeletedBesideTwoThatHaveLostOnlyWhatItHasLost(t *testing.T) {
 		unlisted := c.hosts[0]
 		c.unlistCopyBesideDamage(unlisted)
 		c.listUnservedBlocks(unlisted)
+		unlisted.setNotice(time.Second)
 		c.waitUntil("the copy is deleted", func() bool { return !unlisted.hasFiles(testDisk) })
 	})
 }

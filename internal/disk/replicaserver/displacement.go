@@ -126,10 +126,7 @@ func (c localCopy) authorizeDisplacement(ctx context.Context, beneficiary ids.VM
 		return removal.Permit{}, err
 	}
 	remaining := removal.Redundancy{Disk: c.disk, SetVersion: record.SetVersion, RecordedHosts: omitLocal(record.ListHosts()), VerifiedHosts: verified}
-	var evidence removal.Evidence = remaining
-	if c.rank == copyrank.Second {
-		evidence = removal.Displacement{Remaining: remaining, Beneficiary: beneficiary}
-	}
+	evidence := removal.Displacement{Remaining: remaining, Beneficiary: beneficiary, IsThirdCopy: c.rank > copyrank.Second}
 	return c.config.Removals.Authorize(removal.NewDiskSubject(c.disk, c.host), evidence)
 }
 

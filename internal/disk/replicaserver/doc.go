@@ -13,7 +13,8 @@
 // # Deletion of the local copy
 //
 // A copy is deleted if its disk is deleted, if it is empty and nobody has added it to a record, or if a linearizable read
-// of the record does not list it and two listed replicas confirm every write of the copy; see diskprotocol, invariant 7.
+// of the record does not list it and listed replicas confirm every write of the copy: as many as copyrank.Removal requires,
+// and at least the two of invariant 7 of package diskprotocol.
 // Any other unlisted copy is quarantined, and lists itself again if it has a write that the replicas lack. Only an operator
 // deletes a forked copy. Every request names the sender's version of the record, and a deletion on an earlier
 // version is refused.

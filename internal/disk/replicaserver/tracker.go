@@ -241,7 +241,10 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 	} else if t.mayReturn(record) {
 		return formerCopyInterval, t.collectUnlistedCopy(ctx, local, record)
 	} else if !record.HasReplica(t.host) {
-		return max(additionTimeout-t.getTimeSincePrepare(), retryInterval), t.collectUnlistedCopy(ctx, local, record)
+		if err = t.collectUnlistedCopy(ctx, local, record); errors.Is(err, errRetained) {
+			return formerCopyInterval, nil
+		}
+		return max(additionTimeout-t.getTimeSincePrepare(), retryInterval), err
 	}
 	t.isQuarantined.Store(false)
 	t.isUndeletable.Store(false)

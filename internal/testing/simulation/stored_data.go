@@ -11,8 +11,10 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/replicastore"
 )
 
@@ -185,7 +187,7 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 	}
 	c.Logf("%s", description)
 	requiredCount := remainingCopyCount
-	if displacement, isDisplacement := evidence.(removal.Displacement); isDisplacement {
+	if displacement, isDisplacement := evidence.(removal.Displacement); isDisplacement && !displacement.IsThirdCopy {
 		if requiredCount = 1; !c.hasRevokedReplicaHost(displacement.Beneficiary) {
 			c.reportViolation("%s, although no host of that disk has a deadline", description)
 		}
@@ -193,7 +195,8 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 	if _, isFork := evidence.(removal.DiscardedFork); isFork {
 		requiredCount = 1 // A fork is no copy of the recovered disk, and may have to go before its host can take the second one.
 	}
-	if err := p.checkRemainingCopies(vm, requiredCount); err != nil {
+	_, isRedundancy := evidence.(removal.Redundancy)
+	if err := p.checkRemainingCopies(vm, requiredCount, isRedundancy); err != nil {
 		c.reportViolation("%s: VM %s: %v", description, name, err)
 	}
 }
@@ -205,12 +208,27 @@ func (c *Cluster) hasRevokedReplicaHost(disk ids.VMID) bool {
 	})
 }
 
-// checkRemainingCopies requires requiredCount other copies of each write that the local replica of disk holds. From then
-// on that replica counts as removed, so that concurrent removals cannot rely on each other.
-func (p *process) checkRemainingCopies(disk ids.VMID, requiredCount int) error {
+// countRequiredCopies applies copyrank.Removal to the host of p.
+func (p *process) countRequiredCopies(removed storedCopy) int {
+	o, hosts := p.cluster.oracle, hoststate.View{Members: p.node.Controller.Members, Liveness: p.node.Controller.Liveness}
+	described := copyrank.DescribeRemoval(hosts, hosts.GetState(p.node.Controller.Transport.GetHost()))
+	o.mu.Lock()
+	_, hasDataFault := o.dataFaults[p.host]
+	o.mu.Unlock()
+	described.IsPartial = removed.isRebuilding || hasDataFault || p.node.Controller.Disks.GetUsage().WriteError != nil
+	return described.CountRequiredCopies()
+}
+
+// checkRemainingCopies requires requiredCount other copies of each write that the local replica of disk holds, or as many as
+// copyrank.Removal requires if isVoluntary is set. From then on that replica counts as removed, so that concurrent removals cannot
+// rely on each other.
+func (p *process) checkRemainingCopies(disk ids.VMID, requiredCount int, isVoluntary bool) error {
 	o := p.cluster.oracle
 	disks := o.copyDisks(func(id ids.VMID) bool { return id == disk && o.retained[id] != "" })
 	removed := p.host.readStoredCopies(disks)[disk]
+	if isVoluntary && p.host.process.Load() == p {
+		requiredCount = max(requiredCount, p.countRequiredCopies(removed))
+	}
 	// Of several, the subject may be one that the manifest does not name.
 	if names := listIndexFiles(p.host.files.Load(), disk); len(names) == 1 {
 		p.mu.Lock()

@@ -4,6 +4,7 @@
 // one rank go by deadline. The package knows no replication protocol. Its callers say which copies count.
 //
 //   - Space: a copy may displace those of a later rank; see Demand.
+//   - Retention: Removal.CountRequiredCopies says when a host may give up a copy, for any reason.
 //   - Slots: a Limiter admits copies to a sender or a receiver.
 //   - Link time: SelectPriority gives a stream one priority, which applies on the links of both ends.
 //
@@ -38,9 +39,6 @@ func ComputeRank(precedingCopyCount int) Rank { return min(Rank(precedingCopyCou
 // IsUrgent reports whether the disk does not survive a crash without the copy.
 func (r Rank) IsUrgent() bool { return r <= Second }
 
-// minDisplacementLeadTime is the least time before its deadline from which a first copy displaces a second one.
-const minDisplacementLeadTime = 3 * time.Minute
-
 // Demand is a copy that needs space on a full host.
 type Demand struct {
 	Rank Rank `cbor:"1,keyasint,omitempty"`
@@ -68,15 +66,10 @@ func Outlasts(lifetime, otherLifetime time.Duration) bool {
 // A disk that loses its second copy accepts no writes until it has another. Only the loss of a whole disk justifies that, so a first
 // copy waits for other capacity during a drain, and while its deadline is far.
 func (d Demand) MayDisplace(victim Rank) bool {
-	switch victim {
-	case First:
-		return false
-	case Second:
-		return d.Rank == First && d.TimeToDeadline <= minDisplacementLeadTime+4*d.NeededTime
-	case Standby:
+	if victim == Standby {
 		return d.Rank <= Third
 	}
-	return d.Rank.IsUrgent()
+	return d.Rank.IsUrgent() && int(victim) >= Removal{Lifetime: hoststate.UnlimitedLifetime, Demand: &d}.CountRequiredCopies()
 }
 
 // Occupancy has the bytes of a host's copies by rank.
