@@ -2,6 +2,7 @@ package diskclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"evac/internal/base/workqueue"
@@ -13,6 +14,8 @@ const (
 	// commitLimitDuration is how long a log that has lost its third member has a commit limit. It exceeds the time until a
 	// replica outside the log is replaced.
 	commitLimitDuration = (replacementReadCount + 10) * refreshInterval
+	// limitLeadTime is the time before a member's deadline from which the log prepares for its end.
+	limitLeadTime = 10 * time.Second
 	// maxLimitRaiseRate bounds the proposals per second by which the devices of one host raise their commit limits.
 	maxLimitRaiseRate = 500
 )
@@ -20,6 +23,19 @@ const (
 // needsCommitLimit takes the size of a log, and the time for which a third member has been missing.
 func needsCommitLimit(memberCount int, shortage time.Duration) bool {
 	return memberCount == diskrecord.MinCopyCount && shortage < commitLimitDuration
+}
+
+// hasSoleSurvivor reports whether all of members but one refuse entries or are about to end. The limit lets that one prove after a restart
+// that it has every write. Silence does not count, because the writer may be the one that is partitioned.
+func hasSoleSurvivor(members []diskrecord.Member, replicas []replicaObservation) bool {
+	survivorCount := 0
+	for _, replica := range replicas {
+		index := slices.IndexFunc(members, func(member diskrecord.Member) bool { return member.Host == replica.host })
+		if index >= 0 && !replica.isEnding && (!replica.hasRefused || members[index].Incarnation != replica.memberIncarnation) {
+			survivorCount++
+		}
+	}
+	return survivorCount == 1 && len(members) >= diskrecord.MinCopyCount
 }
 
 // commitLimit is the writer's side of diskrecord.Log.CommitLimit. Only the device's goroutine uses it.

@@ -58,6 +58,8 @@ type replicaState struct {
 	slowTime time.Time
 	// hostIncarnation is the one that the host's heartbeats have last shown.
 	hostIncarnation ids.Incarnation
+	// isComplete is the last value of diskrecord.Replica.Complete that hasMemberHostChanged has seen.
+	isComplete bool
 	// isAbsent means that the replica should be a working member and is none. absenceReadCount is the time for which it has been so.
 	isAbsent         bool
 	absenceReadCount int
@@ -86,7 +88,7 @@ func (m *memberManager) applyLatestRecord() error {
 	for _, replica := range record.Replicas {
 		state := m.replicas[replica.Host]
 		if state == nil {
-			state = &replicaState{hostIncarnation: m.node.Hosts.Liveness.GetStatus(replica.Host).Incarnation}
+			state = &replicaState{hostIncarnation: m.node.Hosts.Liveness.GetStatus(replica.Host).Incarnation, isComplete: replica.Complete}
 			m.replicas[replica.Host] = state
 		}
 		switch wasMember, isMember := m.record.Log.HasMember(replica.Host), record.Log.HasMember(replica.Host); {
@@ -104,21 +106,34 @@ func (m *memberManager) applyLatestRecord() error {
 	return nil
 }
 
-// hasMemberHostChanged reports whether the host of a member is suspect or may have restarted, which only a round can confirm.
+// hasMemberHostChanged reports whether the host of a member is suspect, may have restarted or has lost its complete copy, which only a
+// round can confirm.
 func (m *memberManager) hasMemberHostChanged() (hasChanged bool) {
 	for _, member := range m.record.Log.Members {
 		state, status := m.replicas[member.Host], m.node.Hosts.Liveness.GetStatus(member.Host)
-		hasChanged = hasChanged || status.Suspect || status.Incarnation != state.hostIncarnation
-		state.hostIncarnation = status.Incarnation
+		latest, _ := m.device.getRecord().GetReplica(member.Host)
+		hasChanged = hasChanged || status.Suspect || status.Incarnation != state.hostIncarnation || state.isComplete && !latest.Complete
+		state.hostIncarnation, state.isComplete = status.Incarnation, latest.Complete
 	}
 	return hasChanged
 }
 
 // isSettled reports whether every replica that stays is a working member, and is known as such.
 func (m *memberManager) isSettled() bool {
-	return !m.record.Lost && !m.isLimited && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
+	return !m.record.Lost && !m.isLimited && !m.awaitsDeadline() && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
 		return m.replicas[replica.Host].isAbsent || replica.IsLagging
 	})
+}
+
+// awaitsDeadline reports whether a deadline will leave the log with fewer than two members.
+func (m *memberManager) awaitsDeadline() bool {
+	deadlineCount := 0
+	for _, member := range m.record.Log.Members {
+		if m.node.Hosts.GetState(member.Host).HasDeadline() {
+			deadlineCount++
+		}
+	}
+	return deadlineCount > 0 && len(m.record.Log.Members)-deadlineCount < diskrecord.MinCopyCount
 }
 
 // maintainMembers starts the polls, the read and the proposal that are due. It takes the oldest round, or nil.
@@ -157,7 +172,7 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 		m.fullStrengthTime = time.Now()
 	}
 	members := planMembers(replicas, minCount)
-	isLimited := needsCommitLimit(len(members), time.Since(m.fullStrengthTime))
+	isLimited := needsCommitLimit(len(members), time.Since(m.fullStrengthTime)) || hasSoleSurvivor(members, replicas)
 	if len(members) >= minCount && (!hasSameMembers(members, m.record.Log.Members) || isLimited != m.isLimited) {
 		m.node.Logger.Info("changing the members of a disk's log", "disk", m.device.disk, "from", listHosts(m.record.Log.Members), "to", listHosts(members),
 			"has_commit_limit", isLimited)

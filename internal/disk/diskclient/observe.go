@@ -42,6 +42,9 @@ func (m *memberManager) observeNotices() noticeObservation {
 		if !host.HasDeadline() || time.Until(host.Deadline) > diskprotocol.ClosingLifetime {
 			o.lastingMemberCount++
 		}
+		if !host.HasDeadline() || time.Until(host.Deadline) > catchUpTime {
+			o.distantMemberCount++
+		}
 	}
 	if o.stableMemberCount < diskrecord.MinCopyCount {
 		// Gossip still lists the hosts that only the writer cannot reach.
@@ -67,8 +70,11 @@ func (m *memberManager) observeReplicas(oldest *round) (replicas []replicaObserv
 			host: replica.Host, memberIncarnation: member.Incarnation, offeredIncarnation: offer.Incarnation,
 			isLeaving: replica.IsLeaving || offer.HoleCount >= diskprotocol.MaxHoleCount,
 		}
+		if host := m.node.Hosts.GetState(replica.Host); host.HasDeadline() {
+			o.isEnding = time.Until(host.Deadline) <= limitLeadTime
+		}
 		if lag, isBehind := m.observeLag(oldest, member); isBehind {
-			o.isSilent, o.isRemovable = lag.isSilent(), lag.isRemovable()
+			o.isSilent, o.isRemovable, o.hasRefused = lag.isSilent(), lag.isRemovable(), lag.hasRefused
 			o.isRemovable = o.isRemovable && (o.isSilent || m.device.client.outliers.JudgeLag(replica.Host, time.Now()))
 		}
 		replicas = append(replicas, o)
@@ -90,7 +96,7 @@ func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o l
 	hasRefused := state.err != nil && !isConnectionLost && !isStorageSlow
 	monitor, replica := m.node.Hosts.Liveness, m.replicas[member.Host]
 	o = lagObservation{
-		hasFailed: hasRefused || monitor.IsSilent(member.Host), isStorageSlow: isStorageSlow,
+		hasFailed: hasRefused || monitor.IsSilent(member.Host), isStorageSlow: isStorageSlow, hasRefused: hasRefused,
 		waits: oldest.waits, commonDelay: monitor.GetCommonDelay(), localFactor: monitor.GetTimeoutFactor(),
 		hostSilence:     monitor.GetStatus(member.Host).Silence,
 		hasLaggedBefore: min(time.Since(replica.slowTime), time.Since(replica.returnDelay.EndTime)) < diskpeers.MaxBackoff,

@@ -20,6 +20,8 @@ const (
 	minSilenceTimeout = 10 * time.Second
 	// minSlowStorageTimeout replaces it once the member has blamed its storage.
 	minSlowStorageTimeout = time.Second
+	// catchUpTime is the time before the deadlines of all members from which writes wait for a listed replica on a staying host.
+	catchUpTime = 3 * time.Minute
 
 	// These durations are counted in successful reads of the record, one per refreshInterval. Time during which the
 	// writer is frozen or partitioned from the group thus counts against no replica, and time in a congested network counts less.
@@ -38,6 +40,8 @@ type lagObservation struct {
 	hasFailed bool
 	// isStorageSlow means that it has answered that it needs more time. That counts only beside a faster member.
 	isStorageSlow bool
+	// hasRefused means that it has answered with any other error.
+	hasRefused bool
 	// hostSilence is the time since its host has last answered a heartbeat or a probe.
 	hostSilence time.Duration
 	// hasLaggedBefore means that it has lately been removed, or has been far behind on many writes.
@@ -82,10 +86,12 @@ type replicaObservation struct {
 	memberIncarnation ids.Incarnation
 	// offeredIncarnation, unless zero, is one in which the replica has just answered and can store entries.
 	offeredIncarnation ids.Incarnation
-	// isSilent and isRemovable are those of a member's lagObservation.
-	isSilent, isRemovable bool
+	// isSilent, isRemovable and hasRefused are those of a member's lagObservation.
+	isSilent, isRemovable, hasRefused bool
 	// isLeaving means that the replica is about to be deleted, or has too many holes to be a member by choice.
 	isLeaving bool
+	// isEnding means that the deadline of its host is within limitLeadTime.
+	isEnding bool
 }
 
 func (o replicaObservation) isWorkingMember() bool { return o.memberIncarnation != 0 && !o.isSilent }
@@ -125,6 +131,8 @@ type noticeObservation struct {
 	hasStableNonmember bool
 	// shortageReadCount is the time for which stableMemberCount has been less than two.
 	shortageReadCount int
+	// distantMemberCount members have no deadline within catchUpTime.
+	distantMemberCount int
 }
 
 // mayCommit reports whether a write would outlive the current notices on two hosts, or waiting is unlikely to achieve that.
@@ -133,7 +141,14 @@ func (o noticeObservation) mayCommit() bool {
 	if o.lastingMemberCount < diskrecord.MinCopyCount && o.hasStableNonmember {
 		return false
 	}
-	return o.stableMemberCount >= min(diskrecord.MinCopyCount, o.stableHostCount) || o.hasMemberWithoutDeadline && o.shortageReadCount >= stableWaitReadCount
+	return o.stableMemberCount >= min(diskrecord.MinCopyCount, o.stableHostCount) || o.shortageReadCount >= stableWaitReadCount && o.isWaitUseless()
+}
+
+// isWaitUseless reports whether a write has as good a chance on the present members: one has no deadline, no staying host has taken a
+// replica, or one that has can still catch up.
+func (o noticeObservation) isWaitUseless() bool {
+	hasNoSuccessor := !o.hasStableNonmember && o.lastingMemberCount >= diskrecord.MinCopyCount
+	return o.hasMemberWithoutDeadline || hasNoSuccessor || o.distantMemberCount >= diskrecord.MinCopyCount
 }
 
 func listHosts(members []diskrecord.Member) (hosts []ids.HostID) {

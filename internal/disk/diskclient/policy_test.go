@@ -100,14 +100,18 @@ func TestCommitWaitsForStayingHosts(t *testing.T) {
 		observation noticeObservation
 		expected    bool
 	}{
-		"two staying members":        {noticeObservation{2, 5, true, 2, true, 0}, true},
-		"one, just after the notice": {noticeObservation{1, 5, true, 3, true, stableWaitReadCount - 1}, false},
-		"one, and none has joined":   {noticeObservation{1, 5, true, 3, true, stableWaitReadCount}, true},
-		"one, near the deadline":     {noticeObservation{1, 5, true, 1, true, stableWaitReadCount}, false},
-		"one, and no host has room":  {noticeObservation{1, 5, true, 1, false, stableWaitReadCount}, true},
-		"the only staying host":      {noticeObservation{1, 1, true, 1, false, 0}, true},
-		"all members have deadlines": {noticeObservation{0, 5, false, 3, true, 100}, false},
-		"every host has a notice":    {noticeObservation{0, 0, false, 0, false, 0}, true},
+		"two staying members":                {noticeObservation{2, 5, true, 2, true, 0, 0}, true},
+		"one, just after the notice":         {noticeObservation{1, 5, true, 3, true, stableWaitReadCount - 1, 0}, false},
+		"one, and none has joined":           {noticeObservation{1, 5, true, 3, true, stableWaitReadCount, 0}, true},
+		"one, near the deadline":             {noticeObservation{1, 5, true, 1, true, stableWaitReadCount, 0}, false},
+		"one, and no host has room":          {noticeObservation{1, 5, true, 1, false, stableWaitReadCount, 0}, true},
+		"the only staying host":              {noticeObservation{1, 1, true, 1, false, 0, 0}, true},
+		"all members have deadlines":         {noticeObservation{0, 5, false, 3, true, 100, 0}, false},
+		"no staying host has room":           {noticeObservation{0, 5, false, 2, false, stableWaitReadCount, 0}, true},
+		"the leader is still searching":      {noticeObservation{0, 5, false, 3, false, stableWaitReadCount - 1, 3}, false},
+		"no room, near the deadlines":        {noticeObservation{0, 5, false, 1, false, 100, 0}, false},
+		"a cut successor, distant deadlines": {noticeObservation{0, 5, false, 3, true, stableWaitReadCount, 2}, true},
+		"every host has a notice":            {noticeObservation{0, 0, false, 0, false, 0, 0}, true},
 	} {
 		if actual := test.observation.mayCommit(); actual != test.expected {
 			t.Errorf("%s: mayCommit is %t", name, actual)
@@ -136,6 +140,31 @@ func TestOnlyARecentlyShrunkLogNeedsACommitLimit(t *testing.T) {
 	}{{1, 0, false}, {2, 0, true}, {2, replacementReadCount * refreshInterval, true}, {2, commitLimitDuration, false}, {3, 0, false}} {
 		if isNeeded := needsCommitLimit(test.memberCount, test.shortage); isNeeded != test.expected {
 			t.Errorf("%+v: the result is %t", test, isNeeded)
+		}
+	}
+}
+
+func TestLogWithOneSurvivingMemberNeedsACommitLimit(t *testing.T) {
+	working, refusing := replicaObservation{memberIncarnation: 1}, replicaObservation{memberIncarnation: 1, hasRefused: true}
+	ending, rejoining := replicaObservation{memberIncarnation: 1, isEnding: true}, replicaObservation{memberIncarnation: 2, hasRefused: true}
+	for name, test := range map[string]struct {
+		replicas []replicaObservation
+		expected bool
+	}{
+		"only member":     {[]replicaObservation{working}, false},
+		"two work":        {[]replicaObservation{working, working, ending}, false},
+		"one refuses":     {[]replicaObservation{working, refusing}, true},
+		"one rejoins":     {[]replicaObservation{working, rejoining}, false},
+		"the others end":  {[]replicaObservation{ending, ending, working}, true},
+		"all members end": {[]replicaObservation{ending, ending}, false},
+	} {
+		var members []diskrecord.Member
+		for index := range test.replicas {
+			test.replicas[index].host = ids.HostID(index + 1)
+			members = append(members, diskrecord.Member{Host: test.replicas[index].host, Incarnation: 1})
+		}
+		if actual := hasSoleSurvivor(members, test.replicas); actual != test.expected {
+			t.Errorf("%s: the result is %t", name, actual)
 		}
 	}
 }

@@ -48,8 +48,9 @@
 //
 // # Commit limit
 //
-// A log that has lost its third member has a commit limit for a while: the writer commits an entry only after all members
-// have it and the record has then accepted its stamp. One member can so prove after a restart that it was not rolled back.
+// A log that has lost its third member has a commit limit for a while, and so has one whose members but one refuse entries or are
+// about to end. The writer then commits an entry only after all members have it and the record has then accepted its stamp.
+// One member can so prove after a restart that it was not rolled back.
 //
 // # Takeover
 //

@@ -18,7 +18,7 @@ func (m *model) checkLimit(s, next *state, writerIndex int, entry stamp, emit em
 
 // spendLimit reports whether a log of the given members may get a commit limit.
 func (s *state) spendLimit(members int) bool {
-	if s.budget.limits == 0 || bits.OnesCount(uint(members)) != 2 {
+	if s.budget.limits == 0 || bits.OnesCount(uint(members)) < 2 {
 		return false
 	}
 	s.budget.limits--

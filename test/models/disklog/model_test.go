@@ -20,6 +20,7 @@ var shortSearches = []model{
 	{name: "checkpoint-revocations", hostCount: 4, budget: budget{writes: 1, changes: 2, revocations: 2, losses: 1, checkpoints: 1}},
 	{name: "checkpoints", hostCount: 3, budget: budget{writes: 2, changes: 1, copies: 1, checkpoints: 2}},
 	{name: "limit-power-loss", hostCount: 3, requiresTakeover: true, budget: budget{writes: 2, changes: 1, limits: 1, restarts: 2, losses: 1}},
+	{name: "limit-sole-survivor", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, restarts: 1, losses: 1}},
 	{name: "limit-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 	{name: "shared-attachment", hostCount: 3, sharesAttachments: true, budget: budget{writes: 2, attachments: 1, losses: 1}},
 	{name: "recorded-answers", hostCount: 4, budget: budget{writes: 1, attachments: 1, answers: 1, rollbacks: 1}},
