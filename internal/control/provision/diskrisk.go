@@ -47,7 +47,12 @@ func (p *Provisioner) admitDisk(ctx context.Context, disk diskrisk.Disk) error {
 	if err != nil {
 		return err
 	}
-	if !assessment.IsAtRisk() {
+	var refusal error
+	if assessment.IsAtRisk() {
+		refusal = describeDiskRisk(disk, assessment)
+	} else if space := p.Placer.AssessDiskSpace(ctx, disk); space.IsShort {
+		refusal = describeSpaceShortage(disk, space)
+	} else {
 		return nil
 	}
 	isAccepted, err := p.ReadDiskRiskAcceptance(ctx)
@@ -55,7 +60,13 @@ func (p *Provisioner) admitDisk(ctx context.Context, disk diskrisk.Disk) error {
 		return nil
 	}
 	p.Placer.WithdrawDisk(ctx, disk.ID, disk.Hosts)
-	return cmp.Or(err, describeDiskRisk(disk, assessment))
+	return cmp.Or(err, refusal)
+}
+
+func describeSpaceShortage(disk diskrisk.Disk, assessment diskrisk.SpaceAssessment) error {
+	return fmt.Errorf("%w: disk: if the spot hosts of a disk of %s were revoked, the other hosts would lack the space to keep every disk at a copy count of %d; "+
+		"add hosts, choose a smaller disk, add an object store with evac cluster set --object-store, or accept the risk with evac cluster set --accept-disk-risk",
+		placement.ErrNoCapacity, units.FormatBytes(disk.Bytes), assessment.RequiredCopyCount)
 }
 
 func describeDiskRisk(disk diskrisk.Disk, assessment diskrisk.Assessment) error {
