@@ -29,6 +29,8 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// lossTimeout is how long a leader fails to decide before it reports the disk as lost.
 	lossTimeout = 30 * time.Second
+	// moveDelay is the time in which most disks are decided. No replica moves before.
+	moveDelay = 3 * time.Second
 	// forkAuditInterval is the period at which a replica that stays unconverted looks for the deletion or the recovery of its disk.
 	forkAuditInterval = 10 * time.Second
 	// maxConcurrentCount bounds the replicas that a host converts at a time.
@@ -204,14 +206,20 @@ func (c *Converter) startReplicaConversion(disk ids.VMID, prepare func()) (isSta
 func (c *Converter) runReplicaConversion(disk ids.VMID) {
 	var move replicaMove
 	defer move.watches.SetHosts(c.config.Node.Hosts.Liveness, nil)
-	for delay := time.Duration(0); workqueue.SleepWhileActive(c.ctx, delay); {
-		switch err := c.convertReplica(disk); {
+	mayMove := false
+	for delay, startTime := time.Duration(0), time.Now(); workqueue.SleepWhileActive(c.ctx, delay); {
+		// A notice may arrive during the delay, or during a read that times out.
+		if mayMove {
+			c.saveReplica(disk, &move)
+		}
+		err := c.convertReplica(disk)
+		switch mayMove = errors.Is(err, errUndecided) && time.Since(startTime) >= moveDelay; {
 		case err == nil, errors.Is(err, replicastore.ErrNotFound):
 			c.config.TrackReplica(disk)
 			return
 		case !errors.Is(err, errNotConvertible):
 			c.config.Node.Logger.Debug("the conversion of a disk replica is delayed", "disk", disk, "error", err)
-			if errors.Is(err, errUndecided) && delay == maxRetryDelay { // Most disks have been decided by then.
+			if mayMove {
 				c.saveReplica(disk, &move)
 			}
 			delay = computeNextDelay(delay)
@@ -243,7 +251,7 @@ func (c *Converter) convertReplica(disk ids.VMID) error {
 			return c.config.Removals.Authorize(removal.NewDiskSubject(disk, host), removal.Deletion{Group: disk.GetGroup(ids.KindDisk)})
 		})
 	case err != nil:
-		return err
+		return fmt.Errorf("%w, as far as the host can tell: %w", errUndecided, err)
 	case !record.Log.IsEnabled, record.Log.History.IsUndecided:
 		return fmt.Errorf("record of version %s: %w", record.GetVersion(), errUndecided)
 	}

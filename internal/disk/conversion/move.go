@@ -24,6 +24,7 @@ import (
 
 // No fill can read an unconverted replica, and converting one would decide its last batches. So a revoked host moves the replica as it
 // is. The duplicate replaces the original in the record, and gives the same report. The source keeps its files, as an unlisted copy.
+// Only that replacement needs the disk's group. Without a majority the duplicate stays unlisted, and a recovery finds it.
 
 // partTimeout bounds the transfer of one part, which may wait for the link behind other last copies.
 const partTimeout = time.Minute
@@ -75,14 +76,19 @@ func (c *Converter) moveReplica(disk ids.VMID, move *replicaMove) error {
 	if err != nil {
 		return err
 	}
-	record, err := node.ReadRecord(c.ctx, disk)
-	if err == nil && (move.target == 0 || node.Hosts.GetState(move.target).IsFailed()) {
-		if move.target, err = c.duplicateReplica(moveRequest{Disk: disk, SizeBytes: replica.GetSizeBytes(), State: report.State}, record, &move.watches); err == nil {
-			record, err = node.ReadRecord(c.ctx, disk)
+	if move.target == 0 || node.Hosts.GetState(move.target).IsFailed() {
+		stored, _, _ := diskrecord.Type.GetLocal(node.Groups, disk)
+		if move.target, err = c.duplicateReplica(moveRequest{Disk: disk, SizeBytes: replica.GetSizeBytes(), State: report.State}, stored, &move.watches); err != nil {
+			return err
 		}
 	}
+	record, err := node.ReadRecord(c.ctx, disk)
+	if err != nil {
+		node.Logger.Debug("the duplicate of an unconverted disk replica stays unlisted", "disk", disk, "target", move.target, "error", err)
+		return nil
+	}
 	// The high-water mark does not move, so a duplicate of a replica that it exposes must stay unlisted.
-	if err == nil && !record.Log.IsEnabled && record.HasReplica(host) && !report.isBehindHighWaterMark() {
+	if !record.Log.IsEnabled && record.HasReplica(host) && !report.isBehindHighWaterMark() {
 		_, err = node.ProposeCommand(c.ctx, disk, diskrecord.MoveUnconverted(record.GetVersion(), host, move.target))
 	}
 	return err

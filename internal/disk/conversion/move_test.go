@@ -40,6 +40,23 @@ func TestUndecidedDiskLeavesItsRevokedLastHolder(t *testing.T) {
 	})
 }
 
+func TestUnconvertedReplicaLeavesItsRevokedHostWithoutAMajority(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		r, holder, spares := c.startWithOneHolder()
+		c.crashHosts(c.controlHosts[1:]...)
+		time.Sleep(40 * time.Second)
+		time.Sleep(time.Until(revokeHost(holder)))
+		c.crashHosts(holder)
+		c.startHosts(c.controlHosts...)
+		time.Sleep(time.Minute)
+		c.crashHosts(spares[0])
+		c.requireEqualReplicas(holder, spares[0])
+		c.startHosts(spares[0])
+		c.requireSuccess(c.recoverDisk(spares[0]))
+		r.requireUniformValues(spares[0], 0, testBlockCount, 1)
+	})
+}
+
 func TestMovedReplicaMovesAgainAndAnswersForTheOriginal(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		r, holder, spares := c.startWithOneHolder()
