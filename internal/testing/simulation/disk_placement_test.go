@@ -31,7 +31,7 @@ func revokeAndCrash(c *Cluster, hosts ...*Host) {
 	for _, host := range hosts {
 		c.RequireNoError(host.Revoke(time.Minute))
 	}
-	waitUntilReleased(c, 50*time.Second, hosts...)
+	waitUntilReleased(c, time.Minute-time.Second, hosts...)
 	for _, host := range hosts {
 		host.Crash()
 	}
