@@ -56,11 +56,14 @@ func (n *Node) GetGroupInfo(ctx context.Context, group ids.GroupID) (GroupInfo, 
 	return *result.Info, nil
 }
 
-// SetMembers returns when the voters are exactly hosts and there are no learners. A host that is
+// SetMembers returns when the voters are exactly hosts and there are no learners but observers. A host that is
 // listed in GroupInfo.Unverified gets a new replica. While a new host is unreachable, the call
 // waits until ctx ends or a later call with other hosts makes it return ErrSuperseded.
-func (n *Node) SetMembers(ctx context.Context, group ids.GroupID, hosts []ids.HostID) error {
-	_, err := n.routeRequest(ctx, groupRequest{Operation: operationSetMembers, Group: group, Hosts: slices.Clone(hosts)})
+//
+// observers get a replica without a vote, from which ForceRecover can rebuild the group. One that is unreachable delays no change of
+// the voters, and the call only by observerTimeout.
+func (n *Node) SetMembers(ctx context.Context, group ids.GroupID, hosts []ids.HostID, observers ...ids.HostID) error {
+	_, err := n.routeRequest(ctx, groupRequest{Operation: operationSetMembers, Group: group, Hosts: slices.Clone(hosts), Observers: slices.Clone(observers)})
 	return err
 }
 

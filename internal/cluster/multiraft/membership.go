@@ -15,12 +15,15 @@ import (
 // targetTimeout is the time for which a leader pursues a target that no caller waits for.
 const targetTimeout = time.Second
 
+// observerTimeout is the time for which a target is pursued only for an observer that has no replica yet.
+const observerTimeout = time.Second
+
 // knownSilence covers the failure detection of a caller of SetMembers, and the time from its choice to the call.
 const knownSilence = 2 * liveness.FailureTimeout
 
 // membershipTarget is the latest SetMembers call that a leader has seen.
 type membershipTarget struct {
-	hosts []ids.HostID
+	hosts, observers []ids.HostID
 	// sender is the caller, or its relay.
 	sender ids.HostID
 	// callTime orders competing calls. adoptionTime is when the leader learned of hosts.
@@ -39,15 +42,19 @@ type writeBarrier struct {
 
 func (t membershipTarget) isActive() bool { return time.Now().Before(t.expiryTime) }
 
+func (t membershipTarget) isObserver(m member) bool {
+	return m.isLearner() && slices.Contains(t.observers, m.Host)
+}
+
 // processSetMembers updates the leader's target and reports whether q was answered.
 func (r *replica) processSetMembers(q *request) bool {
 	target, now := &r.leadership.target, time.Now()
-	if !isSameHostSet(target.hosts, q.Hosts) {
+	if !isSameHostSet(target.hosts, q.Hosts) || !isSameHostSet(target.observers, q.Observers) {
 		if q.callTime.Before(target.callTime) || q.adoptedTerm == r.leadership.term {
 			q.respond(response{Done: true, Error: wire.ConvertError(ErrSuperseded)})
 			return true
 		}
-		*target = membershipTarget{hosts: q.Hosts}
+		*target = membershipTarget{hosts: q.Hosts, observers: q.Observers}
 	}
 	if !target.isActive() {
 		target.adoptionTime, target.barrier = now, writeBarrier{}
@@ -73,8 +80,16 @@ func (r *replica) processSetMembers(q *request) bool {
 }
 
 func (r *replica) isTargetReached() bool {
-	config, hosts := r.storage.Config, r.leadership.target.hosts
-	return !r.leadership.changePending && len(config.Members) == len(hosts) && isSameHostSet(config.listAllHosts(), hosts) &&
+	target, members := r.leadership.target, r.storage.Config.listAllHosts()
+	lacksObserver := slices.ContainsFunc(target.observers, func(host ids.HostID) bool { return !slices.Contains(members, host) })
+	return r.hasTargetVoters() && (!lacksObserver || time.Since(target.adoptionTime) >= r.node.scaleTimeout(observerTimeout))
+}
+
+// hasTargetVoters reports whether the members, apart from the target's observers, are exactly its voters.
+func (r *replica) hasTargetVoters() bool {
+	config, target := r.storage.Config, r.leadership.target
+	config.Members = slices.DeleteFunc(slices.Clone(config.Members), target.isObserver)
+	return !r.leadership.changePending && len(config.Members) == len(target.hosts) && isSameHostSet(config.listAllHosts(), target.hosts) &&
 		!slices.ContainsFunc(config.Members, func(m member) bool { return m.Role != roleVoter || r.isUnverified(m) })
 }
 
@@ -110,6 +125,8 @@ func (r *replica) advanceMembership() {
 	r.detectStalls(selected, absentHosts)
 	if next := r.planLearners(selected, absentHosts); !slices.Equal(next.Members, config.Members) {
 		r.proposeConfiguration(next)
+	} else if r.hasTargetVoters() {
+		return // Only an observer is missing.
 	} else if len(absentHosts) == 0 {
 		r.enterJoint(selected)
 	} else if l.hasStalledHost && slices.Contains(config.listHosts(member.isLearner), l.target.sender) {
@@ -121,13 +138,15 @@ func (r *replica) advanceMembership() {
 	}
 }
 
-// planLearners removes the learners that are not selected, and adds one for each absent host whose
+// planLearners removes the learners that are neither selected nor observers, and adds one for each absent host or observer whose
 // current boot is known. It probes the other absent hosts.
 func (r *replica) planLearners(selected map[uint64]bool, absentHosts []ids.HostID) configuration {
 	l, next := r.leadership, r.storage.Config
-	next.Members = slices.DeleteFunc(slices.Clone(next.Members), func(m member) bool { return m.isLearner() && !selected[m.ID] })
+	next.Members = slices.DeleteFunc(slices.Clone(next.Members), func(m member) bool { return m.isLearner() && !selected[m.ID] && !l.target.isObserver(m) })
+	members := next.listAllHosts()
+	absentObservers := slices.DeleteFunc(slices.Clone(l.target.observers), func(host ids.HostID) bool { return slices.Contains(members, host) })
 	var silentHosts []ids.HostID
-	for _, host := range absentHosts {
+	for _, host := range slices.Concat(absentHosts, absentObservers) {
 		if p := r.node.getPeer(host); p.lastBatchTime.Before(l.target.adoptionTime) || !r.isClearedBy(host) {
 			silentHosts = append(silentHosts, host)
 		} else {
@@ -150,6 +169,7 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 	next.Members = slices.Clone(next.Members)
 	for index, m := range next.Members {
 		switch {
+		case r.leadership.target.isObserver(m):
 		case m.isLearner() && !isCurrent(m):
 			return
 		case m.isLearner():

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -53,6 +54,8 @@ type groupRequest struct {
 	// RelayTargets are hosts that the caller cannot reach. If there are any, the recipient only forwards
 	// the request, and only if one of them is its leader.
 	RelayTargets []ids.HostID `cbor:"22,keyasint,omitempty"`
+	// Observers are the hosts beside Hosts that are to be learners.
+	Observers []ids.HostID `cbor:"60,keyasint,omitempty"`
 }
 
 func (q groupRequest) validateFields() error {
@@ -62,7 +65,7 @@ func (q groupRequest) validateFields() error {
 	case len(q.Payload) > MaxCommandBytes:
 		return fmt.Errorf("payload of %d bytes exceeds %d: %w", len(q.Payload), MaxCommandBytes, ErrInvalidRequest)
 	case q.Operation == operationSetMembers:
-		return validateHosts(q.Hosts)
+		return cmp.Or(validateHosts(q.Hosts), validateHosts(slices.Concat(q.Hosts, q.Observers)))
 	}
 	return nil
 }

@@ -214,12 +214,19 @@ func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []
 			hosts = hosts[len(sample):]
 		}
 	}
-	if bestCost > concedesLeavingHost {
+	excluded := slices.Concat(request.Keep, request.Excluded)
+	askLeavingHosts := func(hosts []OutlastingHost) {
 		var leaving []membership.Member
-		for _, host := range p.ListOutlastingHosts(ctx, request.MinLifetime, nil, slices.Concat(request.Keep, request.Excluded)) {
-			leaving = append(leaving, host.Member)
+		for _, host := range hosts {
+			leaving, excluded = append(leaving, host.Member), append(excluded, host.ID)
 		}
 		askHosts(leaving)
+	}
+	if bestCost > concedesLeavingHost {
+		askLeavingHosts(p.ListOutlastingHosts(ctx, request.MinLifetime, nil, excluded))
+	}
+	if bestCost > concedesLeavingHost {
+		askLeavingHosts(p.ListLastResortHosts(ctx, request.MinLifetime, excluded))
 	}
 	return p.sortDiskCandidates(best, request)
 }

@@ -17,7 +17,8 @@ import (
 
 // If too few hosts stay, a leaving host takes the copies and the votes of hosts that end before it. An operator may terminate
 // a released host at any moment, so the host must first promise to delay its release. From then on, the copy or the vote delays it.
-// See journal/disks/last-copy-without-a-host.md.
+// A host that is already released promises nothing. As a last resort it gets a copy that replaces no other, and Raft replicas without votes.
+// See journal/disks/last-copy-without-a-host.md and journal/disks/copies-on-released-hosts.md.
 
 const (
 	// minLifetimeGain is the least time by which a host must outlast another to take its place.
@@ -33,9 +34,12 @@ type RetentionRequest struct {
 	MinLifetime time.Duration `cbor:"1,keyasint,omitempty"`
 	// IsQuery is false if the host must also delay its release for RetentionTime.
 	IsQuery bool `cbor:"2,keyasint,omitempty"`
+	// AcceptsRelease is true if the caller needs no promise of a host that is already released.
+	AcceptsRelease bool `cbor:"3,keyasint,omitempty"`
 }
 
-// RetentionMethod returns the remaining lifetime of the called host. That is zero if the host is released, or its agent is exiting.
+// RetentionMethod returns the remaining lifetime of the called host. That is zero if its agent is exiting, if it is retired, or if it
+// is released and the request does not accept that.
 // The host delays its release only if the result is at least RetentionRequest.MinLifetime.
 var RetentionMethod = transport.Method[RetentionRequest, time.Duration]{Name: "placement.retention", Class: linksched.ClassControl}
 
@@ -55,27 +59,37 @@ func ComputeMinLifetime(lifetimes []time.Duration, requiredCount int) time.Durat
 	return 0
 }
 
-// RetainHost returns nil if host has a remaining lifetime of minLifetime, and will not be released for RetentionTime.
-func RetainHost(ctx context.Context, t *transport.Transport, host ids.HostID, minLifetime time.Duration) error {
+// RetainHost returns nil if host has the remaining lifetime of request, and will not be released for RetentionTime, unless request accepts
+// that it already is.
+func RetainHost(ctx context.Context, t *transport.Transport, host ids.HostID, request RetentionRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	lifetime, err := RetentionMethod.Call(ctx, t, host, RetentionRequest{MinLifetime: minLifetime})
-	if err == nil && lifetime < minLifetime {
-		return fmt.Errorf("host %s has a remaining lifetime of %v, expected at least %v", host, lifetime, minLifetime)
+	lifetime, err := RetentionMethod.Call(ctx, t, host, request)
+	if err == nil && lifetime < request.MinLifetime {
+		return fmt.Errorf("host %s has a remaining lifetime of %v, expected at least %v", host, lifetime, request.MinLifetime)
 	}
 	return err
 }
 
-// OutlastingHost is a leaving host that is not released.
+// OutlastingHost is a leaving host.
 type OutlastingHost struct {
 	membership.Member
 	Lifetime time.Duration
 }
 
 // ListOutlastingHosts returns leaving hosts that report a remaining lifetime of at least minLifetime, longest first. It asks those of preferred and
-// a random sample of the others, and returns none if minLifetime is zero.
+// a random sample of the others, and returns none if minLifetime is zero. None of them is released.
 func (p *Placer) ListOutlastingHosts(ctx context.Context, minLifetime time.Duration, preferred, excluded []ids.HostID) []OutlastingHost {
-	if minLifetime == 0 {
+	return p.queryLeavingHosts(ctx, RetentionRequest{MinLifetime: minLifetime, IsQuery: true}, preferred, excluded)
+}
+
+// ListLastResortHosts is ListOutlastingHosts with the released hosts.
+func (p *Placer) ListLastResortHosts(ctx context.Context, minLifetime time.Duration, excluded []ids.HostID) []OutlastingHost {
+	return p.queryLeavingHosts(ctx, RetentionRequest{MinLifetime: minLifetime, IsQuery: true, AcceptsRelease: true}, nil, excluded)
+}
+
+func (p *Placer) queryLeavingHosts(ctx context.Context, request RetentionRequest, preferred, excluded []ids.HostID) []OutlastingHost {
+	if request.MinLifetime == 0 {
 		return nil
 	}
 	hosts := hoststate.ListGossipedMembers(p.Members, func(state hoststate.State) bool { return state.IsRunningAgent() && state.IsLeaving() })
@@ -85,9 +99,9 @@ func (p *Placer) ListOutlastingHosts(ctx context.Context, minLifetime time.Durat
 	}
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	slices.SortStableFunc(hosts, func(a, b membership.Member) int { return comparePreference(a.ID, b.ID) })
-	isOutlasting := func(host OutlastingHost) bool { return host.Lifetime >= minLifetime }
+	isOutlasting := func(host OutlastingHost) bool { return host.Lifetime >= request.MinLifetime }
 	answers := fetchAnswers(ctx, p.Transport, hosts[:min(len(hosts), outlastingSampleSize)], func(ctx context.Context, host membership.Member) (OutlastingHost, error) {
-		lifetime, err := RetentionMethod.Call(ctx, p.Transport, host.ID, RetentionRequest{IsQuery: true})
+		lifetime, err := RetentionMethod.Call(ctx, p.Transport, host.ID, request)
 		return OutlastingHost{host, lifetime}, err
 	}, isOutlasting)
 	answers = slices.DeleteFunc(answers, func(host OutlastingHost) bool { return !isOutlasting(host) })

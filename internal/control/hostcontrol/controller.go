@@ -20,7 +20,10 @@
 // # Release
 //
 // A host is released when it has no guest, no replica file and no vote, and no disk record names it. A drained host in a
-// cluster of three is released with its votes, until one of the other two fails.
+// cluster of three is released with its votes, until one of the other two fails. copyrank.Removal says when the files may go.
+//
+// A released host that still runs can get copies and Raft replicas without votes, if no other host outlasts the notices. It then does not
+// report Status.Released, but nothing relies on it, because an operator may already be turning it off. A retired host gets neither.
 //
 // # Faults
 //

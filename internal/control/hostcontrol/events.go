@@ -70,6 +70,7 @@ func (r *reportedState) deriveEvents(state State, isReleased bool, now time.Time
 // reportChangesLocked passes the events that are due to the outbox.
 func (c *Controller) reportChangesLocked(isReleased bool) {
 	events := c.inputs.Reported.deriveEvents(c.inputs.getState(), isReleased, time.Now())
+	c.Disks.SetReleased(c.retention.isReleased || c.inputs.Reported.IsReleased)
 	for index := range events {
 		event := &events[index]
 		event.ID, event.Host, event.HostID = catalog.NewEventID(), c.Name, c.Transport.GetHost()
@@ -117,7 +118,10 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 	}
 	checkTime, isReleased, deadline := time.Now(), inputs.Reported.IsReleased, inputs.getState().Deadline
 	if !isReleased && c.buildStatus(StatusRequest{}).Released {
-		c.runWhileLeaving(inputs.Reported.LeavingSince, func() { isReleased = c.retention.tryRelease(checkTime) })
+		c.runWhileLeaving(inputs.Reported.LeavingSince, func() {
+			isReleased = c.retention.tryRelease(checkTime)
+			c.Disks.SetReleased(isReleased)
+		})
 	}
 	// The drain of a shutdown sets none of these fields: that host is expected back.
 	isEnding := time.Until(deadline) < discardLeadTime && time.Since(deadline) < discardLagTime

@@ -26,7 +26,8 @@ func (r *retention) tryRelease(checkTime time.Time) bool {
 func (c *Controller) handleRetention(_ context.Context, _ ids.HostID, request placement.RetentionRequest) (time.Duration, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.retention.isReleased || c.inputs.Reported.IsReleased || c.isRequestingExit.Load() {
+	isReleased := c.retention.isReleased || c.inputs.Reported.IsReleased
+	if isReleased && !request.AcceptsRelease || c.inputs.Retired || c.isRequestingExit.Load() {
 		return 0, nil
 	}
 	lifetime := c.getHostState(c.Transport.GetHost()).GetRemainingLifetime(time.Now())

@@ -130,7 +130,7 @@ func (r *Reconciler) reconcileShard(ctx context.Context, shard catalog.Shard) er
 	request := r.classifyVoters(info)
 	request.Count = catalog.VoterCount
 	voters, shortage := r.chooseVoters(ctx, request, info)
-	if err := errors.Join(r.setVoters(ctx, info.Group, voters), shortage); err != nil {
+	if err := errors.Join(r.setVoters(ctx, info.Group, voters, r.chooseObservers(ctx, info, voters)), shortage); err != nil {
 		return err
 	}
 	// Every commit in the shard triggers this step, and choosing voters reads the whole fleet.

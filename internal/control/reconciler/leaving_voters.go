@@ -16,6 +16,9 @@ import (
 // covers the backoff of the queue, diskRepairDelay, a leader transfer and two commits.
 const voteReleaseMargin = 5 * time.Second
 
+// observerCount replicas survive one crash.
+const observerCount = 2
+
 // leavingVoter is a leaving host that has a vote, or has promised to stay for one.
 type leavingVoter struct {
 	host             ids.HostID
@@ -60,9 +63,36 @@ func (r *Reconciler) chooseLeavingVoters(ctx context.Context, info multiraft.Gro
 	for _, host := range r.Placer.ListOutlastingHosts(ctx, minLifetime, info.Learners, slices.Concat(info.Voters, staying, stalled)) {
 		extended := append(slices.Clip(candidates), leavingVoter{host: host.ID, lifetime: host.Lifetime, isNew: true})
 		isUseful := !hoststate.FromGossip(host.Member).IsUnfitVoter() && slices.Contains(selectLeavingVoters(extended, len(staying)), host.ID)
-		if isUseful && placement.RetainHost(ctx, r.Transport, host.ID, minLifetime) == nil {
+		if isUseful && placement.RetainHost(ctx, r.Transport, host.ID, placement.RetentionRequest{MinLifetime: minLifetime}) == nil {
 			candidates = extended
 		}
 	}
 	return selectLeavingVoters(candidates, len(staying))
+}
+
+// chooseObservers returns the hosts that follow a group without a vote, because notices leave it fewer than observerCount voters. They are
+// released, so a vote could cost the group its majority at any moment. A recovery rebuilds the group from them.
+func (r *Reconciler) chooseObservers(ctx context.Context, info multiraft.GroupInfo, voters []ids.HostID) []ids.HostID {
+	var lifetimes []time.Duration
+	hasNotice := false
+	for _, host := range slices.Concat(voters, info.Voters) {
+		hasNotice = hasNotice || r.getHostState(host).Departure == hoststate.Terminating
+	}
+	for _, host := range voters {
+		lifetimes = append(lifetimes, r.getHostState(host).GetRemainingLifetime(time.Now()))
+	}
+	minLifetime := placement.ComputeMinLifetime(lifetimes, observerCount)
+	if minLifetime == 0 {
+		return nil
+	}
+	observers := slices.DeleteFunc(slices.Clone(info.Learners), func(host ids.HostID) bool {
+		state := r.getHostState(host)
+		return slices.Contains(voters, host) || !state.IsLeaving() || state.GetRemainingLifetime(time.Now()) < minLifetime
+	})
+	if hasNotice && len(observers) < observerCount {
+		for _, host := range r.Placer.ListLastResortHosts(ctx, minLifetime, slices.Concat(voters, info.Voters, observers)) {
+			observers = append(observers, host.ID)
+		}
+	}
+	return observers[:min(len(observers), observerCount)]
 }

@@ -56,11 +56,12 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 			})
 		}
 	}
+	observers := r.chooseObservers(ctx, info, voters)
 	// The VM group goes last: this host reconciles the other two only while it leads that one.
 	var changes sync.WaitGroup
 	var errs [2]error
 	for index, kind := range vmGroupKinds[1:] {
-		changes.Go(func() { errs[index] = r.setVoters(ctx, vm.GetGroup(kind), voters) })
+		changes.Go(func() { errs[index] = r.setVoters(ctx, vm.GetGroup(kind), voters, observers) })
 	}
 	// It does not wait longer than diskRepairDelay for them, though, because they may lack a quorum.
 	finished := make(chan struct{})
@@ -72,7 +73,7 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 	case <-finished:
 	case <-time.After(diskRepairDelay):
 	}
-	err = r.setVoters(ctx, info.Group, voters)
+	err = r.setVoters(ctx, info.Group, voters, observers)
 	<-finished
 	return errors.Join(errs[0], errs[1], err, shortage)
 }
@@ -256,10 +257,10 @@ func hasVoters(info multiraft.GroupInfo, voters []ids.HostID) bool {
 		!slices.ContainsFunc(voters, func(host ids.HostID) bool { return !slices.Contains(info.Voters, host) })
 }
 
-func (r *Reconciler) setVoters(ctx context.Context, group ids.GroupID, voters []ids.HostID) error {
+func (r *Reconciler) setVoters(ctx context.Context, group ids.GroupID, voters, observers []ids.HostID) error {
 	// A replica that is neither settled nor led may be unverified, which only its leader reports.
-	if info, ok := r.Groups.GetLocalInfo(group); ok && hasVoters(info, voters) && (info.Settled || info.Leader != 0) {
+	if info, ok := r.Groups.GetLocalInfo(group); ok && len(observers) == 0 && hasVoters(info, voters) && (info.Settled || info.Leader != 0) {
 		return nil
 	}
-	return r.Groups.SetMembers(ctx, group, voters)
+	return r.Groups.SetMembers(ctx, group, voters, observers...)
 }

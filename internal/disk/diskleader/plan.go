@@ -75,7 +75,7 @@ func (r replicaObservation) isExpiring() bool {
 // canSucceed reports whether r can keep the writes of leaving. Shortly before the deadline the writer need not reach it.
 func (r replicaObservation) canSucceed(leaving replicaObservation) bool {
 	canFill := r.hasAnswered() && !r.status.IsReadOnly && !r.isCutFromSources
-	return copyrank.Outlasts(r.lifetime, leaving.lifetime) && (r.isWritable() || canFill && leaving.isExpiring())
+	return copyrank.Outlasts(r.lifetime, leaving.lifetime) && !r.status.IsReleased && (r.isWritable() || canFill && leaving.isExpiring())
 }
 
 func (o observation) selectReplicas(isIncluded func(replicaObservation) bool) []replicaObservation {
@@ -322,7 +322,7 @@ func (o observation) listDeletableHosts() []ids.HostID {
 
 // listSuccessors returns the replicas that stay and have answered.
 func (o observation) listSuccessors() []replicaObservation {
-	return o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && !r.IsLeaving })
+	return o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && !r.IsLeaving && !r.status.IsReleased })
 }
 
 // listCopyReports returns the evidence of the successors.

@@ -70,6 +70,8 @@ type Status struct {
 	HasOnlyBlockHoles bool `cbor:"51,keyasint,omitempty"`
 	// HasOnlyShortHoles reports that those blocks are too few in a row to be the rest of an interrupted fill.
 	HasOnlyShortHoles bool `cbor:"52,keyasint,omitempty"`
+	// IsReleased reports that the host may be turned off without a notice. No other copy is given up for this one.
+	IsReleased bool `cbor:"60,keyasint,omitempty"`
 	// Backing is zero without a hole.
 	Backing Backing `cbor:"50,keyasint,omitzero"`
 }

@@ -212,10 +212,11 @@ func (c *capacity) freeSpace(ctx context.Context, claim spaceClaim, demand copyr
 func (c *capacity) admitReplica(ctx context.Context, claim *spaceClaim, request diskprotocol.PrepareRequest) error {
 	r := c.replicas
 	state := r.config.Node.Hosts.GetState(r.host)
+	retention := placement.RetentionRequest{MinLifetime: request.MinLifetime, AcceptsRelease: true}
 	switch demand := request.Demand.AdjustToHost(state.GetRemainingLifetime(time.Now())); {
 	case request.Version == (diskrecord.Version{}):
 		return c.claimSpace(claim, c.getReserveBytes())
-	case state.IsLeaving() && (request.MinLifetime == 0 || placement.RetainHost(ctx, r.config.Node.Transport, r.host, request.MinLifetime) != nil):
+	case state.IsLeaving() && (request.MinLifetime == 0 || placement.RetainHost(ctx, r.config.Node.Transport, r.host, retention) != nil):
 		return fmt.Errorf("host %s is leaving: %w", r.host, replicastore.ErrNoCapacity)
 	case !demand.Rank.IsUrgent() && r.storageBackoff.isActive():
 		return fmt.Errorf("host %s takes no third copy during the backoff after a failure of its storage: %w", r.host, replicastore.ErrNoCapacity)

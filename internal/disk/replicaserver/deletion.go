@@ -239,7 +239,7 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 ) (removal.Redundancy, diskpeers.Statuses) {
 	listComplete := func(statuses diskpeers.Statuses) (hosts []ids.HostID) {
 		for host, status := range statuses {
-			if status.HasFullHistory(record) && status.HasLaterWrites(record, host, last) {
+			if !status.IsReleased && status.HasFullHistory(record) && status.HasLaterWrites(record, host, last) {
 				hosts = append(hosts, host)
 			}
 		}
@@ -248,6 +248,7 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 	statuses, _ := r.config.Node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk}, func(statuses diskpeers.Statuses) bool {
 		return len(listComplete(statuses)) >= requiredCount
 	})
+	maps.DeleteFunc(statuses, func(_ ids.HostID, status diskprotocol.Status) bool { return status.IsReleased })
 	return removal.Redundancy{Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: listComplete(statuses)}, statuses
 }
 

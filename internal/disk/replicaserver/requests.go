@@ -123,7 +123,7 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
 	described.Backing = t.describeBacking(status)
 	described.IsReadOnly = described.IsReadOnly || h.replicas.engine.GetSyncLatency() >= stalledSyncLatency || !t.tryGrowth(local, request.SizeBytes)
-	described.IsFilling = h.replicas.receiver.HasFill(request.Disk)
+	described.IsFilling, described.IsReleased = h.replicas.receiver.HasFill(request.Disk), h.replicas.isReleased.Load()
 	if mark := h.replicas.marks.getMark(request.Disk); status.HasOlderFiles() && described.Applied.IsBefore(mark) {
 		described.RolledBackFrom = mark
 	}

@@ -99,6 +99,8 @@ type replicaSet struct {
 	storageBackoff storageBackoff
 	// isReturning is set by ExpectReturn.
 	isReturning atomic.Bool
+	// isReleased is set by SetReleased.
+	isReleased atomic.Bool
 	// outdatedExtentCount counts the extents that a comparison with another replica has repaired.
 	outdatedExtentCount atomic.Int64
 	damageScrubs        *semaphore.Weighted
@@ -170,6 +172,9 @@ func (s *Server) ObserveRecord(disk ids.VMID, record diskrecord.Record) {
 // ExpectReturn makes the host keep the files of the replicas that leave their records although it is leaving, so that they
 // need only the missed writes after its restart.
 func (s *Server) ExpectReturn() { s.replicas.isReturning.Store(true) }
+
+// SetReleased says whether the host has been released since it began to leave; see diskprotocol.Status.IsReleased.
+func (s *Server) SetReleased(isReleased bool) { s.replicas.isReleased.Store(isReleased) }
 
 // GetSyncLatency returns how long the local replicas currently wait for a sync.
 func (s *Server) GetSyncLatency() time.Duration { return s.engine.GetSyncLatency() }

@@ -133,32 +133,6 @@ func TestLeavingHostsOutlastReplicaHostsAndVoters(t *testing.T) {
 	}
 }
 
-// An operator may terminate a released host at any moment. The revoked hosts here return with their data.
-func TestReleasedHostGetsNoVoteAndNoCopy(t *testing.T) {
-	runParallelCluster(t, Options{HostCount: 3}, func(t *testing.T, c *Cluster) {
-		createVMs(c, 1)
-		revoked, released := c.ListHosts(), c.AddHost()
-		c.WaitUntilConverged()
-		drainHost(released)
-		waitUntilReleased(c, time.Minute, released)
-		c.AllowRestart(subjectVM)
-		for _, host := range revoked {
-			c.RequireNoError(host.Revoke(30 * time.Second))
-		}
-		for range 30 {
-			if time.Sleep(time.Second); !isReleased(released) || len(released.GetNode().Groups.ListLocalGroups()) > 0 {
-				t.Fatalf("host %s has got a replica after its release", released.Name)
-			}
-		}
-		released.Terminate()
-		for _, host := range revoked {
-			host.Crash()
-		}
-		time.Sleep(time.Second)
-		restoreCluster(c)
-	})
-}
-
 func TestPlanListsVMWithoutCapacityInItsHostsRow(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 3, HostCount: 3}, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
