@@ -44,6 +44,7 @@ func (h *requestHandler) registerHandlers() {
 	canUploadMethod.Handle(t, h.replicas.handleCanUpload)
 	diskprotocol.DeleteMethod.Handle(t, h.replicas.handleDelete)
 	diskprotocol.SurveyMethod.Handle(t, h.replicas.handleSurvey)
+	rescueMethod.Handle(t, h.replicas.handleRescue)
 	diskprotocol.DeleteForkMethod.Handle(t, h.replicas.handleDeleteFork)
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	GetObjectStore func() *objectstore.Store
 	// CheckpointInterval is checkpointer.Config.Interval.
 	CheckpointInterval time.Duration
+	// RankHosts, if set, returns usable hosts, best first, for the rescue of a disk without a majority.
+	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
 	// Failpoints is nil unless failpoints are enabled.
 	Failpoints *failpoint.Set
 	// ReportDamage, if set, is called when a replica has damaged extents, at most once per damageReportInterval and disk.
@@ -149,6 +151,9 @@ func Open(config Config) (*Server, error) {
 	replicas.goroutines.Go(replicas.runScrub)
 	replicas.goroutines.Go(replicas.runOrphanCollection)
 	replicas.goroutines.Go(replicas.runCheckpoints)
+	if config.RankHosts != nil {
+		replicas.goroutines.Go(replicas.runRescues)
+	}
 	repair.ServeFills(ctx, config.Node, engine)
 	repair.ServeVerifications(config.Node, replicas.checkpointClient.GetObjectStore)
 	s.requests.registerHandlers()

@@ -54,6 +54,9 @@ type tracker struct {
 	isFillBlocked atomic.Bool
 	// branchLock is held while the copy enters a branch.
 	branchLock *semaphore.Weighted
+	// rescueLock is held while the copy receives a rescue. isRescuing is set while rescueCopy runs.
+	rescueLock *semaphore.Weighted
+	isRescuing atomic.Bool
 	seal       atomic.Pointer[recoverySeal]
 	// readTime is when the record was last read. Only followRecord uses it and hasAnnouncedFailure.
 	readTime            time.Time
@@ -76,7 +79,7 @@ func (r *replicaSet) startTrackerLocked(disk ids.VMID) *tracker {
 	t := r.trackers[disk]
 	if t == nil {
 		t = &tracker{
-			replicaSet: r, disk: disk, startTime: time.Now(), namedTime: time.Now(), branchLock: semaphore.NewWeighted(1),
+			replicaSet: r, disk: disk, startTime: time.Now(), namedTime: time.Now(), branchLock: semaphore.NewWeighted(1), rescueLock: semaphore.NewWeighted(1),
 			recordWake: workqueue.NewSignal(), fillWake: workqueue.NewSignal(), verifyWake: workqueue.NewSignal(),
 		}
 		t.checkpoints = r.scheduler.NewDisk(disk, checkpointReplica{t})
