@@ -7,6 +7,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -219,8 +220,14 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		return err
 	}
 	n.cleanup.pushFallible(ballast.Close)
+	var keptWords []uint64
+	if config.Keeper != nil {
+		if keptWords, err = config.Keeper.GetHostWords(multiraft.KeptWordCount); err != nil {
+			return fmt.Errorf("share the progress of the consensus store with the keeper: %w", err)
+		}
+	}
 	n.Groups, err = multiraft.Open(multiraft.Config{
-		FS: ballast.WrapFS(config.FS), Directory: raftDirectory, Transport: t, Liveness: monitor, Logger: logger,
+		FS: ballast.WrapFS(config.FS), Directory: raftDirectory, Transport: t, Liveness: monitor, Logger: logger, KeptWords: keptWords,
 		Removals: config.Removals, ListAgents: func() []ids.HostID { return membership.ListAgents(config.Members) },
 		Machines: map[ids.GroupKind]multiraft.Machine{
 			ids.KindVM: vmrecord.Type.GetMachine(), ids.KindDisk: diskrecord.Type.GetMachine(),

@@ -55,6 +55,8 @@ type testHost struct {
 	versions *version.Tracker
 	// injectFault runs before each file operation.
 	injectFault func(errorfs.Op) error
+	// keptWords outlive killProcess, but not crashHost.
+	keptWords []uint64
 }
 
 type testCluster struct {
@@ -108,8 +110,11 @@ func (c *testCluster) startHost(index int) {
 		return injectFault(operation)
 	}))
 	machine := cmp.Or(h.machine, register.GetMachine())
+	if h.keptWords == nil {
+		h.keptWords = make([]uint64, KeptWordCount)
+	}
 	node, err := Open(Config{
-		FS: fs, Directory: testDirectory, Transport: peerTransport, Liveness: h.monitor,
+		FS: fs, Directory: testDirectory, Transport: peerTransport, Liveness: h.monitor, KeptWords: h.keptWords,
 		Machines: map[ids.GroupKind]Machine{ids.KindVM: machine, ids.KindDisk: machine, ids.KindCatalog: tableMachine{}},
 		Locate:   func(context.Context, ids.GroupID) []ids.HostID { return c.listHostIDs() }, ListAgents: c.listHostIDs,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("host", index),
@@ -134,7 +139,7 @@ func (c *testCluster) crashHost(index int) {
 	h := c.hosts[index]
 	c.mu.Lock()
 	node := h.node
-	h.node = nil
+	h.node, h.keptWords = nil, nil
 	c.mu.Unlock()
 	if node == nil {
 		return

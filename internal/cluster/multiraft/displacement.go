@@ -13,7 +13,8 @@ import (
 
 // The restart rule assumes that earlier boots of a host have ended. That is false if a copy of its store
 // is started while the original is cut off: each then lacks what the other has acknowledged. A host that
-// helps to verify one boot therefore drops the batches of the others, and tells them to stop.
+// helps to verify one boot therefore drops the batches of the others, and tells them to stop. Boots of one origin
+// continue each other, so in this file the origin stands for all of them.
 
 // displacementNoticeTimeout bounds a displacementNotice, and is the minimum time between two to one host.
 const displacementNoticeTimeout = time.Second
@@ -60,7 +61,7 @@ func (n *Node) admitBoot(host ids.HostID, boot bootID) bool {
 }
 
 func (n *Node) serveDisplacement(ctx context.Context, _ ids.HostID, notice displacementNotice) (bool, error) {
-	if notice.Displaced != n.boot {
+	if notice.Displaced != n.origin {
 		return false, nil
 	}
 	return callOnLoop(ctx, n, func(respond func(bool)) {

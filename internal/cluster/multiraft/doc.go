@@ -48,6 +48,12 @@
 // A replica whose ID was allocated for the current boot needs no verification, so a member that
 // cannot be verified is repaired by giving its host a new replica ID.
 //
+// # Restarts of the process alone
+//
+// Config.KeptWords holds the current boot and the number of its last synced batch, which is updated before any message depends on
+// that batch. A store that has reached both lacks no write of that boot, so the next boot has the same origin. A replica that was
+// created, or had ended its verification, under that origin participates at once, as in plain Raft. Any other start is its own origin.
+//
 // # Sole voters
 //
 // A sole voter has nobody to verify it, and an old copy of it cannot tell that the group has grown since.

@@ -235,6 +235,7 @@ func (n *Node) runWriter() {
 			n.postTask(func() {
 				if w.mustSync {
 					n.syncedSequence++
+					n.keptWords.setWord(keptSequenceIndex, n.syncedSequence)
 					n.lastSyncDuration = time.Since(n.writeStart)
 					if n.lastSyncDuration >= n.peakSyncDuration || time.Since(n.peakSyncTime) > slowSyncValidity {
 						n.peakSyncDuration, n.peakSyncTime = n.lastSyncDuration, time.Now()

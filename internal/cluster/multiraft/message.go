@@ -25,6 +25,8 @@ type messageBatch struct {
 	Boot      bootID        `cbor:"3,keyasint"`
 	Witness   witnessHeader `cbor:"4,keyasint"`
 	Envelopes []envelope    `cbor:"5,keyasint"`
+	// Origin is that of Boot, or 0 if they are equal.
+	Origin bootID `cbor:"6,keyasint,omitempty"`
 }
 
 type envelopeKind uint8
@@ -190,9 +192,11 @@ func (n *Node) flushOutbox() {
 			for ; count < len(envelopes) && totalBytes < maxBatchBytes; count++ {
 				totalBytes += envelopeOverheadBytes + len(envelopes[count].Payload)
 			}
-			n.config.Transport.Send(host, batchMessageName, wire.Encode(messageBatch{
-				Version: protocolVersion, Cluster: n.cluster, Boot: n.boot, Witness: n.createWitnessHeader(host), Envelopes: envelopes[:count],
-			}))
+			batch := messageBatch{Version: protocolVersion, Cluster: n.cluster, Boot: n.boot, Witness: n.createWitnessHeader(host), Envelopes: envelopes[:count]}
+			if n.origin != n.boot {
+				batch.Origin = n.origin
+			}
+			n.config.Transport.Send(host, batchMessageName, wire.Encode(batch))
 			envelopes = envelopes[count:]
 		}
 	}

@@ -35,8 +35,11 @@ type Config struct {
 	GetGenerationBound func(group ids.GroupID) Generation
 	// ListFenceArchives returns the live nodes that run RunFenceArchive. It may be nil.
 	ListFenceArchives func() []ids.HostID
-	Removals          removal.Gate
-	Logger            *slog.Logger
+	// KeptWords, unless it is nil, is KeptWordCount words of memory that outlive this process but not a reboot, and that no
+	// backup contains. They are zero at first, and must stay valid until Close.
+	KeptWords []uint64
+	Removals  removal.Gate
+	Logger    *slog.Logger
 }
 
 // bootID identifies one call of Open. It is random, because a counter repeats after a rollback.
@@ -48,13 +51,16 @@ type Node struct {
 	host    ids.HostID
 	cluster string
 	boot    bootID
-	logger  *slog.Logger
-	store   *store
-	fences  *fenceTable
-	hints   hintCache
-	views   viewRegistry
-	stats   statCounters
-	budgets requestBudgets
+	// origin is the first of the consecutive boots, up to this one, between which the store has provably lost no write.
+	origin    bootID
+	keptWords keptWords
+	logger    *slog.Logger
+	store     *store
+	fences    *fenceTable
+	hints     hintCache
+	views     viewRegistry
+	stats     statCounters
+	budgets   requestBudgets
 	// probeAnswerTimes maps an ids.HostID to the time.Time of its last answer to listUnreachableHosts.
 	probeAnswerTimes sync.Map
 	// stallTimes maps an ids.HostID to the time.Time at which detectStalls last found it stalled.
@@ -83,6 +89,9 @@ func Open(config Config) (*Node, error) {
 	if config.Transport == nil || config.Liveness == nil {
 		return nil, errors.New("open consensus node: Config.Transport and Config.Liveness are required")
 	}
+	if wordCount := len(config.KeptWords); wordCount != 0 && wordCount != KeptWordCount {
+		return nil, fmt.Errorf("open consensus node: Config.KeptWords has %d words, expected %d", wordCount, KeptWordCount)
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -92,7 +101,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, host: config.Transport.GetHost(), cluster: config.Transport.GetClusterID(),
-		boot: ids.New[bootID](), logger: config.Logger, store: s, budgets: newRequestBudgets(),
+		boot: ids.New[bootID](), keptWords: config.KeptWords, logger: config.Logger, store: s, budgets: newRequestBudgets(),
 		failed: make(chan struct{}), taskSignal: make(chan struct{}, 1), writeQueue: make(chan *writeBatch, 1),
 		loopState: loopState{
 			replicas: map[ids.GroupID]*replica{}, peers: map[ids.HostID]*peer{}, recoveryLocks: map[ids.GroupID]recoveryLock{},
@@ -114,7 +123,7 @@ func Open(config Config) (*Node, error) {
 	n.tombstones = contents.tombstones
 	for host, witnessed := range contents.watermarks {
 		p := n.getPeer(host)
-		p.watermark, p.displacers[witnessed.Boot] = witnessed, 0
+		p.watermark, p.displacers[contents.origins[host]] = witnessed, 0
 	}
 	for group, generation := range contents.fences {
 		n.fences.insertFence(fence{group, generation}, false)
@@ -189,6 +198,7 @@ func (n *Node) reportFailure(err error) {
 		return
 	}
 	n.logger.Error("consensus node failed", "error", err)
+	n.keptWords.setProgress(keptProgress{})
 	n.withdrawViews()
 	n.config.Liveness.Close()
 	n.stop(err)

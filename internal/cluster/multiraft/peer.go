@@ -22,6 +22,8 @@ type peer struct {
 	// boot is the sender of the latest batch, which arrived at lastBatchTime.
 	boot          bootID
 	lastBatchTime time.Time
+	// origin is that of boot.
+	origin bootID
 	// Batches from previousBoot are dropped for staleBootTimeout after bootChangeTime.
 	previousBoot   bootID
 	bootChangeTime time.Time
@@ -29,7 +31,7 @@ type peer struct {
 	watermark     watermark
 	confirmedBoot bootID
 
-	// displacers has a key for each known boot of the peer. Its value is the boot that has displaced it, or 0.
+	// displacers has a key for each known origin of the peer. Its value is the origin that has displaced it, or 0.
 	displacers             map[bootID]bootID
 	displacementNoticeTime time.Time
 }
@@ -127,12 +129,12 @@ func (n *Node) handleLivenessChange(host ids.HostID) {
 }
 
 // recordSender returns false for a delayed batch from a boot that has ended.
-func (n *Node) recordSender(host ids.HostID, boot bootID) bool {
+func (n *Node) recordSender(host ids.HostID, boot, origin bootID) bool {
 	p, now := n.getPeer(host), time.Now()
 	if boot == p.previousBoot && now.Sub(p.bootChangeTime) < staleBootTimeout {
 		return false
 	}
-	p.lastBatchTime = now
+	p.lastBatchTime, p.origin = now, origin
 	if boot != p.boot {
 		p.previousBoot, p.boot, p.bootChangeTime = p.boot, boot, now
 		n.handlePeerRestart(host, p)

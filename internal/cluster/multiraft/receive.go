@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -30,7 +31,7 @@ func (n *Node) receiveBatch(from ids.HostID, payload []byte) {
 		return
 	}
 	n.postTask(func() {
-		if !n.admitBoot(from, batch.Boot) || !n.recordSender(from, batch.Boot) {
+		if origin := cmp.Or(batch.Origin, batch.Boot); !n.admitBoot(from, origin) || !n.recordSender(from, batch.Boot, origin) {
 			return
 		}
 		n.recordWitnessHeader(from, batch.Boot, batch.Witness)

@@ -64,11 +64,16 @@ func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool
 	r := &replica{node: n, group: group, id: stored.ID, verified: isNew, storage: replicaStorage{
 		replicaRecord: stored.replicaRecord, tree: newItemTree(stored.items), compacted: stored.Applied, entries: stored.entries,
 	}}
-	if !isNew {
+	switch {
+	case isNew:
+		r.storeVerification()
+	case r.canResume():
+		r.verified, r.abstentionTerm = true, stored.AbstentionTerm
+	default:
 		r.verification = &verification{reports: map[ids.HostID]*report{}}
-		if r.isSoleVoter() {
-			r.inquiry = newInquiry()
-		}
+	}
+	if !isNew && r.isSoleVoter() {
+		r.inquiry = newInquiry()
 	}
 	n.replicas[group] = r
 	n.setWatchedHosts(r, stored.Config.listAllHosts())
@@ -127,6 +132,8 @@ func (r *replica) runGuarded(action func()) {
 		default:
 			r.node.logger.Error("replica disabled", "group", r.group, "cause", cause, "stack", string(debug.Stack()))
 			r.node.stats.disabledCount.Add(1)
+			// The state in memory may be inconsistent, so nothing of it is stored.
+			r.node.keptWords.setProgress(keptProgress{})
 			r.deactivateReplica()
 		}
 	}()

@@ -18,7 +18,7 @@ import (
 //
 //	h                  hostRecord
 //	q                  sequence number of the last synced batch (8 bytes)
-//	w HOST             []watermark, of which the last is the one witnessed of that peer
+//	w HOST             []watermark: the first names the origin of the last, which is the one witnessed of that peer
 //	f GROUP            Generation of a group that has been recovered
 //	t GROUP            tombstone
 //	g GROUP a          replicaRecord
@@ -60,6 +60,10 @@ type replicaRecord struct {
 	Commit  uint64        `cbor:"4,keyasint" v1:"Commit"`
 	Applied logPosition   `cbor:"5,keyasint" v1:"Applied"`
 	Config  configuration `cbor:"6,keyasint" v1:"Config"`
+	// VerifiedOrigin is the origin of the boot in which the replica was created or ended its verification, or 0.
+	VerifiedOrigin bootID `cbor:"7,keyasint,omitempty"`
+	// AbstentionTerm is the highest term in which a boot of an earlier origin may have voted.
+	AbstentionTerm uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 type tombstone struct {
@@ -79,6 +83,7 @@ type storedReplica struct {
 type storeContents struct {
 	sequence   uint64
 	watermarks map[ids.HostID]watermark
+	origins    map[ids.HostID]bootID
 	fences     map[ids.GroupID]Generation
 	tombstones map[ids.GroupID]tombstone
 	replicas   map[ids.GroupID]*storedReplica
@@ -135,6 +140,7 @@ func (w *writeBatch) setHostRecord(record hostRecord) {
 func (s *store) loadContents() (*storeContents, error) {
 	contents := &storeContents{
 		watermarks: map[ids.HostID]watermark{},
+		origins:    map[ids.HostID]bootID{},
 		fences:     map[ids.GroupID]Generation{},
 		tombstones: map[ids.GroupID]tombstone{},
 		replicas:   map[ids.GroupID]*storedReplica{},
@@ -168,7 +174,8 @@ func (c *storeContents) addRecord(key, value []byte) (err error) {
 	case len(key) == 9 && key[0] == prefixWatermark:
 		var watermarks []watermark
 		if watermarks, err = wire.Decode[[]watermark](value); len(watermarks) > 0 {
-			c.watermarks[ids.HostID(binary.BigEndian.Uint64(key[1:]))] = watermarks[len(watermarks)-1]
+			host := ids.HostID(binary.BigEndian.Uint64(key[1:]))
+			c.watermarks[host], c.origins[host] = watermarks[len(watermarks)-1], watermarks[0].Boot
 		}
 	case len(key) == groupKeyLength && key[0] == prefixFence:
 		c.fences[group], err = wire.Decode[Generation](value)

@@ -65,6 +65,7 @@ func (r *replica) advanceVerification() {
 	}
 	if r.verified && r.canSupportCandidate(r.storage.getLastPosition()) {
 		r.verification = nil
+		r.storeVerification()
 	} else if v.isRequested != nil {
 		for _, config := range r.listVerifyingConfigurations() {
 			r.requestReports(config.listAllHosts())
@@ -190,7 +191,8 @@ func (r *replica) canSupportCandidate(last logPosition) bool {
 // answerVerification syncs the requested term, and then reports to the given boot of host.
 func (n *Node) answerVerification(host ids.HostID, boot bootID, e *envelope) {
 	if e.verifyRequest.Term != 0 {
-		n.getPeer(host).displaceOtherBoots(boot)
+		p := n.getPeer(host)
+		p.displaceOtherBoots(p.origin)
 	}
 	reporter, syncedTerm := n.replicas[e.Group], uint64(0)
 	if reporter != nil {

@@ -61,6 +61,7 @@ func (s *witnessState) mayBeRolledBack() bool { return s.isRolledBack || s.isAsk
 func (n *Node) beginBoot(sequence uint64) error {
 	record := &n.store.host
 	n.isRolledBack = len(record.LostBoots) > 0
+	n.origin = selectOrigin(n.boot, n.keptWords.getProgress(), record.Boots, sequence)
 	if count := len(record.Boots); count > 0 {
 		record.Boots[count-1].Sequence = sequence
 		n.isAskingWitnesses = n.config.ListAgents != nil
@@ -68,7 +69,11 @@ func (n *Node) beginBoot(sequence uint64) error {
 	n.syncedSequence, record.Boots = sequence, append(record.Boots, watermark{Boot: n.boot, Sequence: sequence})
 	var w writeBatch
 	w.setHostRecord(*record)
-	return n.store.commitBatch(&w)
+	if err := n.store.commitBatch(&w); err != nil {
+		return err
+	}
+	n.keptWords.setProgress(keptProgress{boot: n.boot, origin: n.origin, sequence: sequence})
+	return nil
 }
 
 // askWitnesses also reaches the hosts that share no group with this one, which may be the only ones
@@ -157,7 +162,11 @@ func (n *Node) recordWitnessHeader(host ids.HostID, boot bootID, header witnessH
 	if updated != p.watermark {
 		// A new boot is synced, so that a power loss of the witness does not hide a later rollback.
 		n.pending.mustSync = n.pending.mustSync || updated.Boot != p.watermark.Boot
-		n.pending.setValue(binary.BigEndian.AppendUint64([]byte{prefixWatermark}, uint64(host)), wire.Encode([]watermark{updated}))
+		stored := []watermark{updated}
+		if updated.Boot == boot && p.origin != boot {
+			stored = []watermark{{Boot: p.origin}, updated}
+		}
+		n.pending.setValue(binary.BigEndian.AppendUint64([]byte{prefixWatermark}, uint64(host)), wire.Encode(stored))
 		p.watermark = updated
 	}
 }

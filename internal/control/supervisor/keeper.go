@@ -18,7 +18,7 @@ import (
 	"evac/internal/vm/keeper"
 )
 
-// Keeper makes guests outlive the agent.
+// Keeper makes guests, and a few words of the host, outlive the agent.
 type Keeper interface {
 	standby.Keeper
 	// KeepGuest stores description with the guest, its memory and wordCount words that are zero.
@@ -27,6 +27,9 @@ type Keeper interface {
 	ListOrphans() []Orphan
 	// ClaimOrphans reports that the agent has started. Until then the orphans end after a timeout.
 	ClaimOrphans()
+	// GetHostWords returns wordCount words that have the content at the end of the previous agent, or zeros. They are valid
+	// for the life of the agent, which calls it once.
+	GetHostWords(wordCount int) ([]uint64, error)
 }
 
 // KeptGuest is a guest that a later agent can adopt.
@@ -50,7 +53,8 @@ const (
 	memoryFileName = "guest-memory"
 	wordsFileName  = "guest-words"
 	// dataFileName is the only file of an entry of KeepData.
-	dataFileName = "kept-data"
+	dataFileName      = "kept-data"
+	hostWordsFileName = "host-words"
 )
 
 // keeperEntry is the data of a guest's entry, encoded with package wire.
@@ -65,9 +69,12 @@ type ProcessKeeper struct {
 	client   *keeper.Client
 	orphans  []Orphan
 	keptData []standby.KeptData
+	// hostWords is nil until it is found or created. keepsHostWords is true while those of an earlier agent are not claimed.
+	hostWords      *keptProcess
+	keepsHostWords bool
 }
 
-// OpenKeeper discards the entries that are neither guests nor those of KeepData.
+// OpenKeeper discards the entries that are neither guests nor those of KeepData and GetHostWords.
 func OpenKeeper(config keeper.Config) *ProcessKeeper {
 	client, entries := keeper.Connect(config)
 	k := &ProcessKeeper{client: client}
@@ -79,6 +86,10 @@ func OpenKeeper(config keeper.Config) *ProcessKeeper {
 			continue
 		}
 		kept := &keptProcess{client: client, id: entry.ID, files: entry.Files}
+		if entry.Files[hostWordsFileName] != nil && k.hostWords == nil {
+			k.hostWords, k.keepsHostWords = kept, true
+			continue
+		}
 		var err error
 		if kept.entry, err = wire.Decode[keeperEntry](entry.Data); err == nil {
 			err = kept.files.RequireFiles(memoryFileName, wordsFileName)
@@ -150,10 +161,44 @@ func createMemfd(name string) (*os.File, error) {
 func (k *ProcessKeeper) ListOrphans() []Orphan { return k.orphans }
 
 // ClaimOrphans implements Keeper.
-func (k *ProcessKeeper) ClaimOrphans() { k.client.ClaimEntries() }
+func (k *ProcessKeeper) ClaimOrphans() {
+	k.keepsHostWords = false
+	k.client.ClaimEntries()
+}
 
-// Close leaves the guests that have not been discarded to the next agent.
-func (k *ProcessKeeper) Close() { k.client.Close() }
+// GetHostWords implements Keeper.
+func (k *ProcessKeeper) GetHostWords(wordCount int) ([]uint64, error) {
+	if k.hostWords == nil {
+		file, err := createMemfd(hostWordsFileName)
+		if err != nil {
+			return nil, err
+		}
+		id, err := k.client.PutEntry(nil, map[string]syscall.Conn{hostWordsFileName: file})
+		if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		k.hostWords = &keptProcess{client: k.client, id: id, files: driver.Files{hostWordsFileName: file}}
+	}
+	kept := k.hostWords
+	kept.entry.WordCount = wordCount
+	if err := kept.files[hostWordsFileName].Truncate(8 * int64(wordCount)); err != nil {
+		return nil, err
+	}
+	if err := kept.mapWords(kept.files[hostWordsFileName]); err != nil {
+		return nil, err
+	}
+	return kept.GetWords(), nil
+}
+
+// Close leaves the guests that have not been discarded to the next agent. The host's words remain only after a failed start, so
+// that the keeper ends with an agent that exits in order.
+func (k *ProcessKeeper) Close() {
+	if k.hostWords != nil && !k.keepsHostWords {
+		k.hostWords.files.Close()
+		k.client.RemoveEntry(k.hostWords.id)
+	}
+	k.client.Close()
+}
 
 // KeepGuest implements Keeper.
 func (k *ProcessKeeper) KeepGuest(description []byte, wordCount int, guest driver.Instance, region *memory.Region) (KeptGuest, error) {

@@ -58,8 +58,9 @@ type Host struct {
 	mu sync.Mutex
 	id ids.HostID
 	// orphans are the guests that wait for an agent. The oracle's mutex guards it.
-	orphans  []*keptGuest
-	keptData []*[]byte
+	orphans   []*keptGuest
+	keptData  []*[]byte
+	keptWords []uint64
 }
 
 // process is one start of a host's agent.
@@ -84,6 +85,7 @@ type process struct {
 	// keptGuests is guarded by the oracle's mutex.
 	keptGuests []*keptGuest
 	keptData   []*[]byte
+	keptWords  []uint64
 
 	mu sync.Mutex
 	// regions holds the size of each region by its Released channel.

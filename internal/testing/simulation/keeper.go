@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"evac/internal/control/supervisor"
 	"evac/internal/memory"
@@ -38,6 +39,11 @@ type keptGuest struct {
 func (o *oracle) recordAgentKill(p *process, captureFiles func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	// The process runs on for a moment, so the next one gets a copy.
+	p.host.keptWords = make([]uint64, len(p.keptWords))
+	for index := range p.keptWords {
+		p.host.keptWords[index] = atomic.LoadUint64(&p.keptWords[index])
+	}
 	captureFiles()
 	p.crash()
 	p.host.keptData = p.keptData
@@ -74,7 +80,7 @@ func (o *oracle) recordOrphanFault(h *Host, isFatal bool) {
 		orphan.guest.vm.mayRestart = true
 	}
 	if isFatal {
-		h.orphans, h.keptData = nil, nil
+		h.orphans, h.keptData, h.keptWords = nil, nil, nil
 		o.allowLossOfSavedStatesLocked()
 	}
 }
@@ -98,6 +104,7 @@ func newGuestKeeper(p *process) *guestKeeper {
 	defer o.mu.Unlock()
 	p.keptGuests, p.host.orphans = p.host.orphans, nil
 	p.keptData, p.host.keptData = p.host.keptData, nil
+	p.keptWords, p.host.keptWords = p.host.keptWords, nil
 	for _, orphan := range p.keptGuests {
 		orphan.process, k.orphans = p, append(k.orphans, orphan)
 		p.regions[orphan.region.Released()] = orphan.region.GetSize()
@@ -107,6 +114,16 @@ func newGuestKeeper(p *process) *guestKeeper {
 
 func (k *guestKeeper) ListOrphans() []supervisor.Orphan { return k.orphans }
 func (*guestKeeper) ClaimOrphans()                      {}
+
+func (k *guestKeeper) GetHostWords(wordCount int) ([]uint64, error) {
+	p := k.process
+	p.cluster.oracle.mu.Lock()
+	defer p.cluster.oracle.mu.Unlock()
+	if len(p.keptWords) != wordCount {
+		p.keptWords = make([]uint64, wordCount)
+	}
+	return p.keptWords, nil
+}
 
 func (k *guestKeeper) KeepGuest(description []byte, wordCount int, instance driver.Instance, region *memory.Region) (supervisor.KeptGuest, error) {
 	p := k.process

@@ -61,6 +61,16 @@ func addSnapshots(b bounds) bounds {
 	return b
 }
 
+func addProvenRestarts(b bounds, restartCount uint8) bounds {
+	b.hasProvenRestarts, b.maxRestartCount = true, restartCount
+	return b
+}
+
+// boundLosses checks that a leader can be elected after deathCount permanent failures and one restart.
+func boundLosses(voterSets []uint8, deathCount uint8) bounds {
+	return bounds{voterSets: voterSets, maxTerm: 2, maxDeathCount: deathCount, maxRestartCount: 1, checksRecovery: true}
+}
+
 // search must end with expectedViolation, which is empty if every invariant must hold.
 type search struct {
 	bounds
@@ -94,6 +104,13 @@ func TestRestartRuleKeepsInvariants(t *testing.T) {
 		"three/entries":             {bounds: addSnapshots(boundEntries(three, 3, 2))},
 		"three/two-replacements":    {bounds: boundChanges(threeWithReplacements, 1)},
 		"three/growth-and-decrease": {bounds: boundChanges(threeToFiveToThree, 1)},
+
+		"five/proven-restart-and-elections":  {bounds: addProvenRestarts(boundElections(five, 3, 1), 1)},
+		"five/proven-restart-and-losses":     {bounds: addProvenRestarts(boundLosses(five, 2), 1)},
+		"three/proven-restart-and-elections": {bounds: addProvenRestarts(boundElections(three, 3, 1), 2)},
+		"three/proven-restart-and-entries":   {bounds: addProvenRestarts(boundEntries(three, 3, 1), 2)},
+		"three/proven-restart-and-changes":   {bounds: addProvenRestarts(boundChanges(threeWithReplacements, 1), 1)},
+		"three/proven-restart-and-losses":    {bounds: addProvenRestarts(boundLosses(three, 1), 2)},
 	})
 }
 
@@ -120,9 +137,6 @@ func TestRemovalOfAnyRuleViolatesInvariant(t *testing.T) {
 	twoRollbacks := bounds{
 		voterSets: five, maxTerm: 4, maxCampaignCount: 2, maxRollbackCount: 2, omitsTermMessages: true, hasAbstractTermChanges: true, hasAtomicReports: true,
 	}
-	deadAndRestarted := func(voterSets []uint8, deathCount uint8) bounds {
-		return bounds{voterSets: voterSets, maxTerm: 2, maxDeathCount: deathCount, maxRestartCount: 1, checksRecovery: true}
-	}
 	runSearches(t, map[string]search{
 		"durable-pre-vote":           {elections, variant{noDurablePreVote: true}, twoLeaders},
 		"boot-in-answers":            {elections, variant{acceptsEarlierBootAnswers: true}, twoLeaders},
@@ -142,13 +156,16 @@ func TestRemovalOfAnyRuleViolatesInvariant(t *testing.T) {
 		"verification-of-snapshot":   {boundChanges(fiveWithReplacement, 0), variant{trustsSnapshot: true}, lostEntry},
 		"replica-of-reporter":        {boundChanges(fiveWithReplacement, 0), variant{countsAbsentReporter: true}, lostEntry},
 		"catch-up-between-rollbacks": {twoRollbacks, variant{rollbackEndsAtVerification: true}, lostEntry},
+		"catch-up-before-resumption": {addProvenRestarts(boundEntries(three, 3, 1), 1), variant{resumesUnsettledVoter: true}, lostEntry},
+		"vote-in-resumption":         {addProvenRestarts(boundElections(three, 3, 1), 1), variant{resumesWithoutVote: true}, twoLeaders},
+		"sequence-of-keeper":         {boundEntries(three, 3, 1), variant{trustsAnyKeeper: true}, lostEntry},
 
 		"reports-of-unverified-voters": {boundPowerLoss(five, 2, 0), variant{onlyVerifiedVotersReport: true}, noRecovery},
 		"any-three-positions":          {boundPowerLoss(five, 2, 0), variant{requiresEveryPosition: true}, noRecovery},
 		"report-refresh":               {boundPowerLoss(five, 1, 1), variant{noReportRefresh: true}, noRecovery},
 		"learner-position-zero":        {boundPowerLoss(fiveWithReplacement, 1, 0), variant{countsLearnerPosition: true}, noRecovery},
 		"no-erasure":                   {boundPowerLoss(five, 1, 1), variant{rollbackErasesVoter: true}, noRecovery},
-		"at-most-one-dead-of-five":     {deadAndRestarted(five, 2), variant{}, noRecovery},
-		"no-dead-of-four":              {deadAndRestarted(four, 1), variant{}, noRecovery},
+		"at-most-one-dead-of-five":     {boundLosses(five, 2), variant{}, noRecovery},
+		"no-dead-of-four":              {boundLosses(four, 1), variant{}, noRecovery},
 	})
 }

@@ -31,7 +31,9 @@ type bounds struct {
 	// hasSnapshots enables the steps of snapshot.go. The last initial voter then misses the creation.
 	hasSnapshots bool
 	// omitsTermMessages lets a voter learn a term only by voting, appending or reporting.
-	omitsTermMessages            bool
+	omitsTermMessages bool
+	// hasProvenRestarts gives each of the maxRestartCount restarts a keeper, which proves that the store lacks no synced write.
+	hasProvenRestarts            bool
 	hasPowerLoss, checksRecovery bool
 }
 
@@ -45,6 +47,9 @@ type variant struct {
 	acceptsEarlierBootAnswers, ignoresReportedConfigurations                    bool
 	rollbackEndsAtVerification, onlyVerifiedVotersReport, requiresEveryPosition bool
 	noReportRefresh, countsLearnerPosition, rollbackErasesVoter                 bool
+	// resumesUnsettledVoter lets a proven restart end a verification, resumesWithoutVote makes it forget the vote or the
+	// abstention in the current term, and trustsAnyKeeper takes a rollback for a proven restart.
+	resumesUnsettledVoter, resumesWithoutVote, trustsAnyKeeper bool
 	// trustsSnapshot skips the verification of a replica that a snapshot has created again.
 	trustsSnapshot bool
 	// countsAbsentReporter lets a host without a replica report, although it cannot store a term.
