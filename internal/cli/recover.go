@@ -20,10 +20,10 @@ can return, wait for them instead. Only --source selects a copy of the disk that
 	catalogRecoveryWarning = `Recovery rebuilds the catalog shards that have no majority from their survivors, if any, and from the
 groups of the VMs. Older events that only the lost hosts stored are gone. No VM restarts. If those
 hosts can return, wait for them instead.`
-	fullRecoveryWarning = `Recovery rebuilds every catalog shard and every VM group that has no majority, trusts the remaining
-copy of every disk that blocks its VM, and restarts those VMs. Other VMs are not affected. Disk writes
-and changes that only the lost hosts stored are gone, although they were acknowledged. If those hosts
-can return, wait for them instead.`
+	fullRecoveryWarning = `Recovery rebuilds every catalog shard and every VM group that has no majority, and restarts those VMs.
+Other VMs are not affected. Disk writes and changes that only the lost hosts stored are gone, although
+they were acknowledged. If those hosts can return, wait for them instead. A disk whose remaining copy
+may be outdated needs evac vm recover --source.`
 	forkDeletionWarning = `The copy has disk writes that a recovery has not kept, and that no other copy has. Deleting it
 destroys them for good.`
 )

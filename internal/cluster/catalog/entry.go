@@ -105,6 +105,8 @@ type Summary struct {
 	LaggingHosts []ids.HostID `cbor:"480,keyasint,omitempty"`
 	// ForkedHosts have quarantined copies with writes that a forced recovery has not kept.
 	ForkedHosts []ids.HostID `cbor:"430,keyasint,omitempty"`
+	// ReplicaSetVersion is that of DiskReplicas; see diskrecord.Record.GetReplicaSetVersion.
+	ReplicaSetVersion uint64 `cbor:"520,keyasint,omitempty"`
 }
 
 // DiskReplica summarizes one replica.
@@ -117,7 +119,7 @@ type DiskReplica struct {
 // SetDisk copies the replica set of disk.
 func (s *Summary) SetDisk(disk diskrecord.Record) {
 	s.DiskLost, s.DiskReplicas, s.BackedHosts, s.ForkedHosts = disk.Lost, nil, nil, disk.ForkedHosts
-	s.LaggingHosts = disk.ListLaggingHosts()
+	s.LaggingHosts, s.ReplicaSetVersion = disk.ListLaggingHosts(), disk.GetReplicaSetVersion()
 	for _, replica := range disk.Replicas {
 		s.DiskReplicas = append(s.DiskReplicas, DiskReplica{Host: replica.Host, Complete: replica.Complete})
 		if replica.IsBacked() {

@@ -1,6 +1,6 @@
 // Package backup builds snapshots and the restore of a lost cluster on the checkpoints of disks.
 //
-// A snapshot is a pin in its disk's record. It ends with its VM, unless a replacement inherits it (inheritance.go). A
+// A snapshot is a pin in its disk's record, and has a copy in its VM's head for a recovery. It ends with its VM, unless a replacement inherits it (inheritance.go). A
 // restore copies a checkpoint over a stopped VM's disk as an import: the VM cannot start until it is complete, and
 // afterwards depends on no object of the source.
 //
@@ -74,7 +74,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -124,7 +123,6 @@ type Service struct {
 	publishQueue, scheduleQueue, scrubQueue *workqueue.Queue[ids.VMID]
 	// scrubSlot is held by the scrub of one checkpoint.
 	scrubSlot chan struct{}
-	latestVMs atomic.Pointer[latestVMSet]
 	// sourceWatches has a *sourceWatch for each URL and directory that this agent has read as a Source.
 	sourceWatches sync.Map
 

@@ -92,7 +92,6 @@ type restoration struct {
 	stored  *storedVM
 	// copiedName is the storedDisk.name of the latest import into the VM, or empty if that had another source.
 	copiedName string
-	isRenamed  bool
 }
 
 // RestoreVM creates a VM of source with its latest whole checkpoint, and starts it if it was running and no later
@@ -106,8 +105,7 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, new
 		return RestoredVM{}, err
 	}
 	stored, err := loadStoredVM(ctx, store, vm)
-	isRenamed := err == nil && newName != "" && newName != stored.document.Spec.Name
-	if isRenamed {
+	if err == nil && newName != "" && newName != stored.document.Spec.Name {
 		stored.document.Spec.Name, stored.document.Spec.Address = newName, ""
 		err = stored.document.Spec.Validate()
 	}
@@ -121,7 +119,7 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, new
 	} else if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return RestoredVM{}, err
 	}
-	r := &restoration{service: s, source: source, stored: stored, isRenamed: isRenamed}
+	r := &restoration{service: s, source: source, stored: stored}
 	disk, err := stored.findNextDisk(ctx)
 	if err == nil && disk.name == "" && errors.Is(stored.defect, errImportUnfinished) {
 		err = fmt.Errorf("VM %s is skipped: %w: %w", stored.document.Spec.Name, stored.defect, vmrecord.ErrConflict)
@@ -190,26 +188,23 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 	if !existing.Equal(spec) {
 		return fmt.Errorf("VM %s: %w", spec.Name, provision.ErrExists)
 	}
-	isOther, err := r.isOtherVM(ctx, record)
-	if err == nil && isOther {
-		err = fmt.Errorf("another VM has the name %s, and its disk is not from VM %v of the bucket; delete it if its disk and snapshots are not needed: %w", spec.Name, r.stored.document.ID, vmrecord.ErrConflict)
+	if !isRestoreTarget(record, r.stored.document.ID) {
+		return fmt.Errorf("another VM has the name %s, and nothing shows that its disk is from VM %v of the bucket; "+
+			"delete it if its disk and snapshots are not needed: %w", spec.Name, r.stored.document.ID, vmrecord.ErrConflict)
 	}
-	return err
+	return nil
 }
 
-// isOtherVM takes a VM with the name and spec of the stored one, whose ImportSource is none of its checkpoints.
-func (r *restoration) isOtherVM(ctx context.Context, record vmrecord.Record) (bool, error) {
+// isRestoreTarget takes a VM whose ImportSource is no checkpoint of source. It reports whether that VM has no disk yet, or
+// its record proves that a restore of source has written its disk.
+func isRestoreTarget(record vmrecord.Record, source ids.VMID) bool {
 	switch {
 	case record.ImportState == vmrecord.ImportNone, record.ImportState == vmrecord.ImportIncomplete, vmrecord.ParseSourceVM(record.ID, record.ImportSource) != 0:
-		return true, nil
+		return false
 	case record.ImportID.IsCopy():
-		return !record.ImportID.IsCopyOf(r.stored.document.ID), nil
-	case record.ImportState == vmrecord.ImportAwaited, r.isRenamed:
-		return false, nil
+		return record.ImportID.IsCopyOf(source)
 	}
-	// The previous release records no source, and restores only the latest VM of a name.
-	isLatest, err := r.service.isLatestOfItsName(ctx, r.source, r.stored.document.ID)
-	return !isLatest, err
+	return record.ImportState == vmrecord.ImportAwaited
 }
 
 func wasNeverStarted(record vmrecord.Record) bool {

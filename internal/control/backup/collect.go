@@ -141,13 +141,18 @@ func (s *Service) collectUnlistedVM(ctx context.Context, vm ids.VMID) (state unl
 	head, err := vmhead.Load(ctx, store, vm)
 	// Only a tombstone proves a deletion. A recovered catalog can lack a VM whose hosts are down. A head that cannot be
 	// read may have retained objects, so it is left to the operator.
-	if err == nil && head.Damage == nil && (head.IsDeleted() || catalog.LocateVM(ctx, s.Transport, s.Provisioner.Catalog.Members, vm).IsRemoved) {
+	var location catalog.Location
+	if err == nil && head.Damage == nil && !head.IsDeletionCommitted() {
+		location = catalog.LocateVM(ctx, s.Transport, s.Provisioner.Catalog.Members, vm)
+	}
+	if err == nil && (head.IsDeletionCommitted() || location.IsRemoved) {
 		head, err = vmhead.RecordDeletion(ctx, store, vm, func(head *vmhead.Head) { expireRetention(head, time.Now()) })
 	}
 	if err != nil {
 		return unlistedVM{recordErr: fmt.Errorf("store the deletion of VM %v: %w", vm, err)}
 	}
-	if state.head = head; !head.IsDeleted() {
+	// A VM whose hosts have returned since its objects were discarded may need those that are left, or upload new ones.
+	if state.head = head; !head.IsDeleted() || head.IsDiscarded && len(location.Voters) > 0 {
 		return state
 	} else if state.collectErr = collectDeletedVM(ctx, store, vm, head); state.collectErr == nil {
 		state.dueTime = computeCollectionTime(head, time.Now())
@@ -173,7 +178,7 @@ func collectDeletedVM(ctx context.Context, store *objectstore.Store, vm ids.VMID
 	}
 	_, err = vmhead.Update(ctx, store, vm, func(head *vmhead.Head) error {
 		if head.IsDeleted() && head.Retention.IsZero() {
-			*head = vmhead.Head{Sequence: head.Sequence, DeletionTime: head.DeletionTime}
+			*head = vmhead.Head{Sequence: head.Sequence, DeletionTime: head.DeletionTime, IsDiscarded: head.IsDiscarded}
 		}
 		return nil
 	})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/disk/checkpoint"
@@ -138,27 +137,4 @@ func hasOwnCheckpoint(names []string) bool {
 	return slices.ContainsFunc(names, checkpoint.IsManifestName) && slices.ContainsFunc(names, func(name string) bool {
 		return !checkpoint.IsManifestName(name) || checkpoint.GetVersion(name) > 1
 	})
-}
-
-// latestVMSet has the IDs of Listing.Documents as of listTime.
-type latestVMSet struct {
-	isLatest map[ids.VMID]bool
-	listTime time.Time
-}
-
-// isLatestOfItsName reports whether Listing.Documents has vm. The calls for the VMs of one source share a listing.
-func (s *Service) isLatestOfItsName(ctx context.Context, source Source, vm ids.VMID) (bool, error) {
-	if cached := s.latestVMs.Load(); cached != nil && cached.isLatest[vm] && time.Since(cached.listTime) < readBackInterval {
-		return true, nil
-	}
-	listing, err := s.ListBackups(ctx, source)
-	if err != nil {
-		return false, err
-	}
-	isLatest := map[ids.VMID]bool{}
-	for _, document := range listing.Documents {
-		isLatest[document.ID] = true
-	}
-	s.latestVMs.Store(&latestVMSet{isLatest, time.Now()})
-	return isLatest[vm], nil
 }

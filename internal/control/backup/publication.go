@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -71,13 +72,18 @@ func replaceDocument(head *vmhead.Head, document vmhead.Document) {
 		document.ImportTime = head.Document.ImportTime
 	}
 	head.Document, head.Checkpoint = document, diskrecord.Checkpoint{}
-	head.DeletionTime, head.IsCopied, head.CopiedVersion = time.Time{}, false, 0
+	head.DeletionTime, head.IsDiscarded, head.IsCopied, head.CopiedVersion = time.Time{}, false, false, 0
 }
 
 func (s *Service) publishChangedHead(ctx context.Context, record vmrecord.Record, state *leaderState) error {
 	expected := s.buildDocument(ctx, record, record.HasUnfinishedImport())
-	return state.head.publishIfDue(wire.Encode(expected), func() error {
+	disk, _, _ := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
+	pins := provision.SelectSnapshotPins(disk.Checkpoints.Pins)
+	return state.head.publishIfDue(wire.Encode(vmhead.Head{Document: expected, SnapshotPins: pins}), func() error {
 		head, err := s.publishHead(ctx, expected)
+		if err == nil && !hasEqualPins(head.SnapshotPins, pins) {
+			err = s.publishSnapshots(ctx, record.ID)
+		}
 		if err == nil && state.divergence.observeSilence(head.Divergence, time.Now()) >= divergenceTimeout {
 			err = s.endDivergence(ctx, record.ID, head.Divergence)
 		}
@@ -147,6 +153,36 @@ func (s *Service) validateReplacement(ctx context.Context, vm ids.VMID, stored v
 		return err
 	}
 	return nil
+}
+
+func hasEqualPins(first, second []diskrecord.Pin) bool {
+	return slices.EqualFunc(first, second, func(a, b diskrecord.Pin) bool { return bytes.Equal(wire.Encode(a), wire.Encode(b)) })
+}
+
+// publishSnapshots gives the head of vm the snapshots of its disk's committed record, which it reads after that head.
+// It leaves the head as it is while that may have snapshots which a recovery has yet to restore.
+func (s *Service) publishSnapshots(ctx context.Context, vm ids.VMID) error {
+	_, err := vmhead.Update(ctx, s.Objects.GetStore(), vm, func(head *vmhead.Head) error {
+		readCtx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
+		defer cancel()
+		disk, err := diskrecord.Type.Read(readCtx, s.Provisioner.Groups, vm)
+		if err != nil {
+			return err
+		}
+		pins := provision.SelectSnapshotPins(disk.Checkpoints.Pins)
+		awaitsRecovery := disk.Log.History.IsUndecided || disk.AreCheckpointsBlocked()
+		if awaitsRecovery || disk.Deleted || head.IsDeleted() || hasEqualPins(head.SnapshotPins, pins) {
+			return errNothingToPublish
+		} else if err := s.Provisioner.Disks.ValidateHistory(ctx, vm); errors.Is(err, checkpointer.ErrOutdatedRecord) {
+			return err
+		}
+		head.SnapshotPins = pins
+		return nil
+	})
+	if errors.Is(err, errNothingToPublish) {
+		return nil
+	}
+	return err
 }
 
 // divergenceObservation is the report of another history that a leader has read last, and the time of its first read.

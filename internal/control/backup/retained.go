@@ -153,7 +153,7 @@ func (s *Service) selectObjectsBeforeRecovery(ctx context.Context, store *object
 }
 
 // DeleteRetainedObjects commits the deletion of what ListRetainedObjects returns for vm. The next collection deletes the
-// objects of a VM that does not exist.
+// objects of a VM that does not exist. The VM itself is not deleted, so a host that returns can bring it back.
 func (s *Service) DeleteRetainedObjects(ctx context.Context, vm ids.VMID) error {
 	store, err := s.Objects.RequireStore(ctx)
 	if err != nil {
@@ -172,7 +172,7 @@ func (s *Service) DeleteRetainedObjects(ctx context.Context, vm ids.VMID) error 
 			return fmt.Errorf("a host still has a record of VM %v, which may need its objects; see evac vm recover: %w", vm, vmrecord.ErrConflict)
 		}
 	}
-	_, err = vmhead.RecordDeletion(ctx, store, vm, func(head *vmhead.Head) {
+	_, err = vmhead.DiscardObjects(ctx, store, vm, func(head *vmhead.Head) {
 		if head.IsAbandoned, head.Retention.EndTime = true, (time.Time{}); !use.isInherited[vm] {
 			head.Retention.Pins = nil
 		}

@@ -83,6 +83,9 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, sn
 	} else if err == nil {
 		err = s.confirmSnapshot(ctx, record, snapshot)
 	}
+	if err == nil { // Without its entry in the head, the snapshot would end with the disk's group.
+		err = s.publishSnapshots(ctx, record.ID)
+	}
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("snapshot the disk of VM %s: %w", record.Spec.Name, err)
 	}

@@ -46,8 +46,8 @@ func (p *Provisioner) RetainObjects(ctx context.Context, vm ids.VMID) (endTime t
 	return endTime, updateRetention(ctx, store, vm, func(retention *vmhead.Retention) { retention.EndTime = endTime })
 }
 
-// selectInheritablePins returns the pins of snapshots, without the reservations of the VM that has had them.
-func selectInheritablePins(pins []diskrecord.Pin) (selected []diskrecord.Pin) {
+// SelectSnapshotPins returns the pins of snapshots, without the reservations of the VM that has had them.
+func SelectSnapshotPins(pins []diskrecord.Pin) (selected []diskrecord.Pin) {
 	for _, pin := range pins {
 		if pin.ReservedEpoch = 0; strings.HasPrefix(pin.ID, checkpoint.SnapshotPinPrefix) {
 			selected = append(selected, pin)
@@ -60,7 +60,7 @@ func (p *Provisioner) readInheritablePins(ctx context.Context, vm ids.VMID) ([]d
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
 	disk, err := diskrecord.Type.Read(ctx, p.Groups, vm)
-	return selectInheritablePins(disk.Checkpoints.Pins), err
+	return SelectSnapshotPins(disk.Checkpoints.Pins), err
 }
 
 // inheritance is what the head of a VM keeps for its replacement.

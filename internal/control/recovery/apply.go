@@ -153,9 +153,7 @@ func (r *run) commitPlan(ctx context.Context, e *Evidence, plan Plan) error {
 func (r *run) restoreDisk(ctx context.Context, e *Evidence, plan Plan) error {
 	if plan.Disk != nil {
 		if err := r.Disks.RestoreReplica(ctx, e.Record.ID, *plan.Disk); err != nil {
-			if plan.Disk.Source == nil && len(e.Disk.SalvageHosts) > 0 {
-				return fmt.Errorf("%w; evac vm recover %s --dry-run now also lists the copies that were salvaged", err, e.Record.Spec.Name)
-			} else if advice := adviseSources(e); advice != "" && !plan.Disk.IsNamed {
+			if advice := adviseSources(e); advice != "" && !plan.Disk.IsNamed {
 				return fmt.Errorf("%w; if a repetition fails too, %s", err, advice)
 			}
 			return err

@@ -42,7 +42,7 @@ func (r *run) collectBucket(ctx context.Context, e *Evidence) BucketEvidence {
 	if err != nil {
 		return BucketEvidence{Failure: err.Error()}
 	}
-	bucket := BucketEvidence{IsDeleted: head.IsDeleted()}
+	bucket := BucketEvidence{IsDeleted: head.IsDeletionCommitted(), IsHeadDamaged: head.Damage != nil, SnapshotPins: head.SnapshotPins}
 	if head.Damage != nil {
 		bucket.Damage = fmt.Sprintf("the VM's spec (%v)", head.Damage)
 	} else if head.HasDocument() {
@@ -90,6 +90,8 @@ func collectCheckpoints(ctx context.Context, store *objectstore.Store, e *Eviden
 	}
 	manifestNames := checkpoint.ListManifests(names)
 	bucket.MissingPins = listMissingPins(e.Record.ID, e.Disk.Checkpoints.Pins, manifestNames)
+	bucket.LostSnapshotPins = listMissingPins(e.Record.ID, bucket.SnapshotPins, manifestNames)
+	bucket.SnapshotPins = slices.DeleteFunc(bucket.SnapshotPins, func(pin diskrecord.Pin) bool { return slices.Contains(bucket.LostSnapshotPins, pin.ID) })
 	for batch := range slices.Chunk(manifestNames, maxCheckpointCount) {
 		reports, err := readCheckpoints(ctx, store, batch)
 		if err != nil {

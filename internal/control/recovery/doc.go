@@ -4,6 +4,7 @@
 //
 //  1. collect.go asks every live agent and the object store, and returns one Evidence. It changes nothing.
 //  2. plan.go and source.go derive a Plan from the Evidence and the Request, in pure functions. A dry run ends here.
+//     If the plan depends on quarantined files, they are salvaged, and both stages are repeated.
 //  3. apply.go executes the Plan. Each step is idempotent, and each group changes in one commit.
 //
 // The plan obeys these rules, which a property test checks:
@@ -12,7 +13,9 @@
 //     so nothing is uploaded or deleted. The block remembers the silent hosts, so their death does not end it.
 //   - A block ends when every silent source has answered and the copies agree, or when the operator names a source or
 //     ignores the silent ones.
-//   - Only a source that the operator names may lack a write that any evidence shows to be acknowledged.
+//   - Only a source that the operator names may lack a write that any evidence shows to be acknowledged, or the proof that it
+//     has the last one. If the VM's summary or record shows that every surviving record of the disk is outdated, no group
+//     changes without such a source, because that evidence would be lost.
 //   - The VM gets the spec with the highest revision, and the largest size of any copy.
 //
 // The plan sees the copies of a disk only as diskcopy.Report, and leaves their protocol to Disks.
@@ -25,8 +28,8 @@
 //   - A blocked VM can be deleted, but not changed.
 //   - A VM needs a recovery if one of its groups has no majority, its disk is lost, or its start has waited 15 s for its
 //     disk.
-//   - A disk with only a part of an import leaves the VM stopped. A VM whose deletion the store has is deleted again. A
-//     snapshot that the store no longer has is dropped from the list, with a note.
+//   - A disk with only a part of an import leaves the VM stopped. A VM whose committed deletion the store has is deleted
+//     again. A rebuilt disk gets the snapshots that its head lists. One that the store no longer has is dropped, with a note.
 //   - A second source is needed for a replica that reads its older blocks from a checkpoint of version 2.
 //   - A VM that was about to replace a deleted one is reported as missing, and must be created again.
 //   - Concurrent recoveries of one group run in turn if they reach a common survivor.

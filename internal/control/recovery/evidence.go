@@ -52,8 +52,12 @@ type Evidence struct {
 	// IsDiskDestroyed is true if an agent has a tombstone of the disk's group, which only a deletion of the VM leaves.
 	IsDiskDestroyed bool
 
+	// ReplicaSetVersion is the latest that a summary in the catalog or on a voter has.
+	ReplicaSetVersion uint64
 	// Disk has the reports of the live agents.
 	Disk diskcopy.Survey
+	// IsSalvaged is true if this recovery has attempted the salvage of the disk's quarantined files.
+	IsSalvaged bool
 	// LiveAgents is the set of agents that Disk and Record rest on, including Disk.SilentHosts.
 	LiveAgents []ids.HostID
 	// HostNames has the name of each host in the other fields.
@@ -69,9 +73,11 @@ type BucketEvidence struct {
 	Failure string
 	// Damage, unless it is empty, names the head, or a latest manifest that the disk's record lacks, which the store lists but does not return intact.
 	Damage string
+	// IsHeadDamaged is true if the store has a head, and does not return it intact.
+	IsHeadDamaged bool
 	// Acknowledged is the stamp that the head or the disk's record has of a checkpoint that is later than all of Checkpoints, or zero.
 	Acknowledged diskrecord.Stamp
-	// IsDeleted is true if the store has the VM's deletion.
+	// IsDeleted is true if the store has the VM's committed deletion.
 	IsDeleted bool
 	// Settings has a zero Revision if the store has no spec, or none of a known revision.
 	Settings vmrecord.Settings
@@ -83,6 +89,9 @@ type BucketEvidence struct {
 	LastVersion uint64
 	// MissingPins has the IDs of those pins of the disk's record whose manifests the store lacks.
 	MissingPins []string
+	// SnapshotPins has the snapshots that the head lists, and whose manifests the store has. LostSnapshotPins has the IDs of the others.
+	SnapshotPins     []diskrecord.Pin
+	LostSnapshotPins []string
 }
 
 func (e *Evidence) lacksMajority(kind ids.GroupKind) bool {
@@ -123,6 +132,12 @@ func (e *Evidence) listSilentHosts(request Request) []ids.HostID {
 	}
 	slices.Sort(hosts)
 	return slices.DeleteFunc(slices.Compact(hosts), func(host ids.HostID) bool { return request.isIgnored(host, e.getHostName(host)) })
+}
+
+// isDiskRecordOutdated reports whether the VM's summary or record proves a change of the disk's record that no survivor has.
+func (e *Evidence) isDiskRecordOutdated() bool {
+	hasLaterState := e.Disk.ReplicaSetVersion < e.ReplicaSetVersion || e.Disk.Epoch < e.getAttachedEpoch()
+	return e.Disk.HasRecord && !e.Disk.IsRecordCurrent && hasLaterState
 }
 
 // getAttachedEpoch returns the latest epoch under which the VM is known to have run, or zero.

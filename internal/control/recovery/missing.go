@@ -85,7 +85,7 @@ func (r *run) findMissingVMs(ctx context.Context, discovery catalog.Discovery, s
 	}
 	deleted = map[ids.VMID]bool{}
 	for vm, head := range heads {
-		deleted[vm] = head.IsDeleted()
+		deleted[vm] = head.IsDeletionCommitted()
 	}
 	return deleted
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/replicastore"
@@ -29,6 +30,7 @@ var (
 	// ErrNoSource reports that no copy of the disk can be used without the operator's consent.
 	ErrNoSource = errors.New("the disk is lost")
 
+	errNeedsSalvage   = fmt.Errorf("%w: some hosts have quarantined files, which only a recovery without --dry-run salvages and compares", ErrNoSource)
 	errMissedRecovery = fmt.Errorf("its running hosts have missed an earlier recovery; start a host that took part in it, "+
 		"or discard every change since then with evac catalog recover and evac vm recover: %w", ErrBlocked)
 )
@@ -69,6 +71,8 @@ type Plan struct {
 	// Voters form a group that has no replica left. If it is empty, such a group is not created again,
 	// because that would only fence the hosts that may still return.
 	Voters []ids.HostID
+	// SalvageHosts is empty unless the plan is to be computed again after the salvage of the files on those hosts.
+	SalvageHosts []ids.HostID
 	// Losses describes what the plan discards beyond the changes that only the lost hosts stored.
 	Losses []string
 }
@@ -101,7 +105,9 @@ func ComputePlan(e *Evidence, request Request) Plan {
 			"evac vm recover %s lists it again, to be used or deleted: %w", e.Record.ID, ErrBlocked)}
 	}
 	choice, err := chooseSource(e, request)
-	if errors.Is(err, ErrInvalidSource) {
+	if needsSalvage(e, request, choice) {
+		return Plan{Action: ActionRefuse, Err: errNeedsSalvage, SalvageHosts: e.Disk.SalvageHosts}
+	} else if errors.Is(err, ErrInvalidSource) {
 		return Plan{Action: ActionRefuse, Err: err}
 	}
 	if !needsRecovery(e, request) {
@@ -113,6 +119,10 @@ func ComputePlan(e *Evidence, request Request) Plan {
 	if e.Record.Intent == vmrecord.IntentDeleted { // The leader of the VM's group finishes the deletion.
 		plan.Groups, plan.Voters = vmGroup, sourceChoice{}.listVoters(e)
 		return plan
+	}
+	if err != nil && e.isDiskRecordOutdated() {
+		// A rebuilt group would publish the outdated record over the summary that exposes it.
+		return Plan{Action: ActionRefuse, Err: err}
 	}
 	if block := findBlock(e, request, choice); block != nil {
 		plan.Action, plan.Outcome.Block, plan.Groups = ActionBlock, block, vmGroup
@@ -133,6 +143,14 @@ func ComputePlan(e *Evidence, request Request) Plan {
 		plan.Losses = describeLosses(e, *plan.Disk)
 	}
 	return plan
+}
+
+// needsSalvage reports whether quarantined files may change choice.
+func needsSalvage(e *Evidence, request Request, choice sourceChoice) bool {
+	if e.IsSalvaged || choice.keepsDisk || e.Record.Intent == vmrecord.IntentDeleted || !needsRecovery(e, request) {
+		return false
+	}
+	return slices.ContainsFunc(e.Disk.SalvageHosts, func(host ids.HostID) bool { return choice.source == nil || choice.source.Host == host })
 }
 
 // findBlock returns nil if the evidence is complete and consistent, or the operator has decided without it.
@@ -220,7 +238,15 @@ func buildSelection(e *Evidence, plan Plan, choice sourceChoice) *diskcopy.Selec
 	if e.lacksMajority(ids.KindDisk) {
 		selection.DroppedPins = e.Bucket.MissingPins
 	}
+	if mayLackSnapshots(e) {
+		selection.RestoredPins = e.Bucket.SnapshotPins
+	}
 	return selection
+}
+
+// mayLackSnapshots reports whether the disk's record may have missed the creation of a snapshot.
+func mayLackSnapshots(e *Evidence) bool {
+	return e.lacksMajority(ids.KindDisk) || !e.Disk.IsRecordCurrent
 }
 
 func describeLosses(e *Evidence, selection diskcopy.Selection) (losses []string) {
@@ -237,9 +263,21 @@ func describeLosses(e *Evidence, selection diskcopy.Selection) (losses []string)
 		if doubt := findDoubt(e, *source); doubt != "" {
 			losses = append(losses, name+" "+doubt)
 		}
+		if !diskrecord.OriginStamp.IsBefore(selection.GetEnd()) {
+			losses = append(losses, name+" "+noWritesDescription)
+		}
 	}
-	for _, pin := range selection.DroppedPins {
-		losses = append(losses, fmt.Sprintf("%s is dropped, because the object store does not have it", pin))
+	droppedPins := selection.DroppedPins
+	if mayLackSnapshots(e) {
+		droppedPins = slices.Compact(slices.Sorted(slices.Values(slices.Concat(droppedPins, e.Bucket.LostSnapshotPins))))
+		if e.Bucket.Failure != "" || e.Bucket.IsHeadDamaged {
+			losses = append(losses, "the snapshots that only the lost hosts knew are dropped, because the object store did not return their list")
+		}
+	}
+	for _, pin := range droppedPins {
+		if !slices.ContainsFunc(selection.RestoredPins, func(restored diskrecord.Pin) bool { return restored.ID == pin }) {
+			losses = append(losses, fmt.Sprintf("%s is dropped, because the object store does not have it", pin))
+		}
 	}
 	return losses
 }

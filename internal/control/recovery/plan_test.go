@@ -99,6 +99,9 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 	}
 	heal := func(e *Evidence) { e.UnavailableGroups, e.Disk.IsUsable = nil, true }
 	markStale := func(e *Evidence) { e.Disk.Replicas[0].IsStale = true }
+	markUnproven := func(e *Evidence) { e.Disk.Replicas[0].IsUnproven = true }
+	changeReplicaSet := func(e *Evidence) { e.ReplicaSetVersion = e.Disk.ReplicaSetVersion + 1 }
+	removeWrites := func(e *Evidence) { e.Disk.Replicas[0] = diskcopy.Report{Host: 1, FenceEpoch: 1} }
 	removeReplicas := func(e *Evidence) { e.Disk.Replicas = nil }
 	// The replica and the checkpoint are from a recovery at format version 2, and no record has survived.
 	removeLineages := func(e *Evidence) {
@@ -124,7 +127,8 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 		{"one survivor", nil, Request{}, ActionRecover, "host-1", ""},
 		{"later replica", []change{addReplicas(makeReplica(2, 20))}, Request{}, ActionRecover, "host-2", ""},
 		{"replica with the later writes only", []change{addReplicas(addHole(makeReplica(2, 20), 0, 10))}, Request{}, ActionRecover, "host-2", ""},
-		{"later checkpoint", []change{addCheckpoints(makeCheckpoint(7, 20))}, Request{}, ActionRecover, "checkpoint", ""},
+		{"later checkpoint that the record proves current", []change{addCheckpoints(makeCheckpoint(7, 20)), func(e *Evidence) { e.Disk.Acknowledged = makeStamp(20) }}, Request{}, ActionRecover, "checkpoint", ""},
+		{"checkpoint with writes that bypassed the replica", []change{addCheckpoints(makeCheckpoint(7, 20))}, Request{}, ActionAwaitDisk, "", "[checkpoint host-1]"},
 		{"equal checkpoint", []change{addCheckpoints(makeCheckpoint(7, 10))}, Request{}, ActionRecover, "host-1", ""},
 		{"quarantined fork", []change{addReplicas(forked)}, Request{}, ActionRecover, "host-1", ""},
 		{"branch of an earlier recovery", []change{addReplicas(moveToBranch(makeReplica(2, 0), 5, 10))}, Request{}, ActionRecover, "host-2", ""},
@@ -152,6 +156,22 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 		{"later partial import", []change{addCheckpoints(importing)}, one, ActionAwaitDisk, "", "part of an import"},
 		{"later damaged checkpoint", []change{addCheckpoints(damaged)}, one, ActionAwaitDisk, "", "lacks acknowledged"},
 		{"stale replica", []change{markStale}, one, ActionAwaitDisk, "", "had left the replica set"},
+		{"unproven replica", []change{markUnproven}, one, ActionAwaitDisk, "", "may have been rolled back"},
+		{"quarantined files", []change{removeReplicas, func(e *Evidence) { e.Disk.SalvageHosts = []ids.HostID{2} }}, one, ActionRefuse, "", "quarantined"},
+		{"files that cannot be salvaged", []change{removeReplicas, func(e *Evidence) { e.Disk.SalvageHosts, e.IsSalvaged = []ids.HostID{2}, true }}, one, ActionAwaitDisk, "", ""},
+		{"named unproven replica", []change{markUnproven}, nameSources("host-1"), ActionRecover, "host-1", "may have been rolled back"},
+		{"later replica set in the catalog", []change{changeReplicaSet}, Request{}, ActionRefuse, "", "has missed a change"},
+		{"later replica set beside a silent host", []change{changeReplicaSet, silenceHost}, Request{}, ActionRefuse, "", "has missed a change"},
+		{"later replica set beside a checkpoint", []change{changeReplicaSet, addCheckpoints(makeCheckpoint(7, 10))}, one, ActionRefuse, "", "--source"},
+		{"later replica set beside a committed record", []change{changeReplicaSet, func(e *Evidence) { e.Disk.IsRecordCurrent = true }}, Request{}, ActionRecover, "host-1", ""},
+		{"named replica of an earlier set", []change{changeReplicaSet}, nameSources("host-1"), ActionRecover, "host-1", "has missed a change"},
+		{"later start than the record knows", []change{func(e *Evidence) { e.Record.Epoch = 2 }}, Request{}, ActionRefuse, "", "last start"},
+		{"replica from after the loss", []change{removeWrites, markStale}, one, ActionAwaitDisk, "", "no running host has a copy with any"},
+		{"named replica from after the loss", []change{removeWrites, markStale}, nameSources("host-1"), ActionRefuse, "", "no whole image"},
+		{"named empty replica of a written disk", []change{removeWrites, proveWrite(1)}, nameSources("host-1"), ActionRefuse, "", "no whole image"},
+		{"named empty member", []change{removeWrites, markUnproven}, nameSources("host-1"), ActionRecover, "host-1", "has no write"},
+		{"snapshot without a manifest", []change{func(e *Evidence) { e.Bucket.LostSnapshotPins = []string{"snapshot/a"} }}, one, ActionRecover, "host-1", "snapshot/a is dropped"},
+		{"snapshots in an ignored store", []change{silenceStore}, ignoreStore, ActionRecover, "host-1", "snapshots that only the lost hosts knew"},
 		{"consent to a stale replica", []change{markStale}, Request{IsForOneVM: true, AllowsStaleCopy: true}, ActionRecover, "host-1", "had left the replica set"},
 		{"consent covers no proven loss", []change{markStale, func(e *Evidence) { e.Disk.Acknowledged = makeStamp(11) }}, Request{IsForOneVM: true, AllowsStaleCopy: true}, ActionAwaitDisk, "", "lacks acknowledged"},
 		{"unfinished copy of the later writes", []change{removeReplicas, addReplicas(addHole(makeReplica(2, 20), 10, 15))}, one, ActionAwaitDisk, "", "lacks writes after 1.a"},

@@ -34,6 +34,8 @@ const (
 type Disks interface {
 	// SurveyCopies asks each of agents once, and changes nothing.
 	SurveyCopies(ctx context.Context, disk ids.VMID, agents []ids.HostID) diskcopy.Survey
+	// SalvageCopies makes a copy of the files of disk that no manifest names on each of hosts. The next survey has the result.
+	SalvageCopies(ctx context.Context, disk ids.VMID, hosts []ids.HostID, sizeBytes int64)
 	// RebuildGroup is multiraft.Node.ForceRecover with selection in the first state of the new generation. If no replica of the
 	// group is left, it creates the group again unless voters is empty.
 	RebuildGroup(ctx context.Context, disk ids.VMID, agents, voters []ids.HostID, selection diskcopy.Selection) error
@@ -170,6 +172,12 @@ func (r *run) recoverCluster(ctx context.Context, includesVMs bool) Result {
 func (r *run) recoverVM(ctx context.Context, summary catalog.Summary, discover func() catalog.Discovery, onlyDeletes bool) VMResult {
 	evidence := r.collectEvidence(ctx, summary, discover)
 	result := VMResult{Name: summary.Record.Spec.Name, ID: summary.Record.ID, Plan: ComputePlan(evidence, r.request)}
+	if hosts := result.Plan.SalvageHosts; len(hosts) > 0 && !r.request.IsDryRun && !onlyDeletes {
+		r.Disks.SalvageCopies(ctx, result.ID, hosts, max(getLargestSize(evidence), selectSettings(evidence).Spec.DiskBytes))
+		evidence = r.collectEvidence(ctx, summary, discover)
+		evidence.IsSalvaged = true
+		result.Plan = ComputePlan(evidence, r.request)
+	}
 	if ctx.Err() != nil { // The evidence is incomplete.
 		result.Plan = Plan{Action: ActionRefuse, Err: ctx.Err()}
 	} else if onlyDeletes && result.Plan.Action != ActionDelete {

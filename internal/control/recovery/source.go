@@ -18,6 +18,8 @@ import (
 // maxInitialVoterCount bounds the voters of a group that is created again. The reconciler adds the rest.
 const maxInitialVoterCount = 3
 
+const noWritesDescription = "has no write, so it is the disk as it was created"
+
 type sourceChoice struct {
 	// keepsDisk is true if the disk needs no recovery. The other fields are then zero.
 	keepsDisk bool
@@ -42,14 +44,14 @@ func chooseSource(e *Evidence, request Request) (sourceChoice, error) {
 	current := slices.DeleteFunc(listCandidates(e), func(c sourceChoice) bool { return c.isPartial() || c.getEnd().IsBefore(choice.acknowledged) })
 	index := slices.IndexFunc(current, func(c sourceChoice) bool { return findDoubt(e, *c.source) == "" })
 	if index < 0 && request.AllowsStaleCopy {
-		index = slices.IndexFunc(current, func(c sourceChoice) bool { return c.source.IsStale && !c.source.IsForked })
+		index = slices.IndexFunc(current, func(c sourceChoice) bool { return mayBeOutdated(e, *c.source) && !c.source.IsForked })
 		choice.isNamed = index >= 0
 	}
 	if index >= 0 {
 		choice.source, choice.merge = current[index].source, current[index].merge
 		return choice, nil
 	}
-	if isDiskUnused(e) && e.Disk.HasRecord || len(e.Disk.SalvageHosts) > 0 {
+	if isDiskUnused(e) && e.Disk.HasRecord && !e.isDiskRecordOutdated() {
 		return choice, nil
 	}
 	return choice, describeLostDisk(e, choice.acknowledged)
@@ -112,15 +114,29 @@ func findDoubt(e *Evidence, report diskcopy.Report) string {
 		return "lacks the writes since its upload"
 	case report.IsCheckpoint():
 		return ""
-	case !e.Disk.HasRecord && report.FenceEpoch < e.getAttachedEpoch():
-		return "has missed the last start of the VM"
+	case hasMissedLastStart(e, report):
+		return "has missed the last start of the VM, so acknowledged writes may have bypassed it"
+	case e.isDiskRecordOutdated():
+		return "has missed a change of the disk's replicas, so acknowledged writes may have bypassed it"
+	case report.IsUnproven && (e.Disk.HasRecord || !isDiskUnused(e)): // Without a survivor of the groups, the catalog vouches for an unused disk.
+		return "may have been rolled back or bypassed, because no second replica and no record proves that it has the last write"
 	}
 	return ""
 }
 
+func hasMissedLastStart(e *Evidence, replica diskcopy.Report) bool {
+	return !e.Disk.IsRecordCurrent && replica.FenceEpoch < e.getAttachedEpoch()
+}
+
+// mayBeOutdated reports whether report is a replica that later writes may have bypassed.
+func mayBeOutdated(e *Evidence, report diskcopy.Report) bool {
+	return !report.IsCheckpoint() && (report.IsStale || report.IsUnproven || e.isDiskRecordOutdated() || hasMissedLastStart(e, report))
+}
+
 // canAdvanceReplica reports whether checkpoint is the latest, and better than a replica that would otherwise be chosen.
+// One with a write that the record lacks instead proves that writes have bypassed that replica.
 func canAdvanceReplica(e *Evidence, checkpoint diskcopy.Report) bool {
-	return e.getCopyName(checkpoint) == LatestCheckpointName && slices.ContainsFunc(e.Disk.Replicas, func(replica diskcopy.Report) bool {
+	return e.getCopyName(checkpoint) == LatestCheckpointName && !e.Disk.Acknowledged.IsBefore(checkpoint.Last) && slices.ContainsFunc(e.Disk.Replicas, func(replica diskcopy.Report) bool {
 		return replica.Last.IsBefore(checkpoint.Last) && findDoubt(e, replica) == ""
 	})
 }
@@ -150,14 +166,15 @@ func listDonors(e *Evidence) []diskcopy.Report {
 }
 
 // mergeSource returns the latest state of the disk that report yields together with donors.
-func mergeSource(report diskcopy.Report, donors []diskcopy.Report) (_ sourceChoice, isUsable bool) {
+func mergeSource(e *Evidence, report diskcopy.Report, donors []diskcopy.Report) (_ sourceChoice, isUsable bool) {
 	merge := diskcopy.ComputeMerge(report, donors)
 	if !merge.IsExact() {
 		report.Defect = fmt.Sprintf("lacks writes after %s that no copy has, and yields the newest surviving value of each block, "+
 			"which is no crash-consistent image", merge.Lost.GetBounds().After)
 	}
-	// A replica that has not received any of the disk's writes adds nothing to the others.
-	hasContent := diskrecord.OriginStamp.IsBefore(merge.End) || merge.End == report.Last
+	// A copy without a write is a state of the disk only if it has been in the replica set while no write is known.
+	mayBeWholeDisk := merge.End == report.Last && !report.IsStale && !diskrecord.OriginStamp.IsBefore(findAcknowledged(e))
+	hasContent := diskrecord.OriginStamp.IsBefore(merge.End) || mayBeWholeDisk
 	return sourceChoice{source: &report, merge: &merge}, hasContent && !report.IsUnreadable
 }
 
@@ -175,7 +192,7 @@ func (c sourceChoice) isImporting(e *Evidence) bool {
 // listCandidates returns the usable copies, exact states first, and then the latest. Among equals, those come first that need no other copy.
 func listCandidates(e *Evidence) (candidates []sourceChoice) {
 	for _, report := range e.listCopies() {
-		if candidate, isUsable := mergeSource(report, listDonors(e)); isUsable {
+		if candidate, isUsable := mergeSource(e, report, listDonors(e)); isUsable {
 			candidates = append(candidates, candidate)
 		}
 	}
@@ -203,11 +220,11 @@ func resolveNamedSources(e *Evidence, names []string) (sourceChoice, error) {
 		return sourceChoice{}, fmt.Errorf("%w: %v names more than one host or more than one checkpoint", ErrInvalidSource, names)
 	}
 	named := slices.Concat(replicas, checkpoints)
-	choice, isUsable := mergeSource(named[0], listDonors(e))
+	choice, isUsable := mergeSource(e, named[0], listDonors(e))
 	if len(named) == 2 {
 		base := named[1]
 		base.Defect = "" // The operator vouches for its history.
-		choice, isUsable = mergeSource(named[0], append(slices.Clone(e.Disk.Replicas), base))
+		choice, isUsable = mergeSource(e, named[0], append(slices.Clone(e.Disk.Replicas), base))
 	}
 	choice.isNamed = true
 	switch {
@@ -268,6 +285,9 @@ func (c sourceChoice) listVoters(e *Evidence) []ids.HostID {
 // describeCandidate is the predicate of a sentence about the copy of candidate.
 func describeCandidate(e *Evidence, candidate sourceChoice) string {
 	description := "has the writes up to " + candidate.getEnd().String()
+	if !diskrecord.OriginStamp.IsBefore(candidate.getEnd()) {
+		description = noWritesDescription
+	}
 	if checkpoint := candidate.source.Checkpoint; !checkpoint.Time.IsZero() {
 		description += ", of " + checkpoint.Time.UTC().Format("2006-01-02 15:04:05 MST")
 	}
@@ -300,8 +320,10 @@ func describeLostDisk(e *Evidence, acknowledged diskrecord.Stamp) error {
 	reason := "no running host has a copy"
 	if candidates := listCandidates(e); len(candidates) > 0 {
 		reason = fmt.Sprintf("its best copy, %s, %s", e.getCopyName(*candidates[0].source), describeCandidate(e, candidates[0]))
-	} else if len(e.listCopies()) > 0 {
+	} else if slices.ContainsFunc(e.listCopies(), diskcopy.Report.IsWritten) {
 		reason = fmt.Sprintf("no copy has a whole image, and the writes up to %s were acknowledged", acknowledged)
+	} else if len(e.listCopies()) > 0 {
+		reason = "no running host has a copy with any of its writes"
 	}
 	remedy := "start a host that has a current copy, with its data directory"
 	if advice := adviseSources(e); advice != "" {

@@ -41,7 +41,10 @@ func TestForcedRecoveryOpensTheOnlyReplicaThatAnswers(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		r := c.loadState("filled")
 		c.startHosts(append(slices.Clone(c.controlHosts), c.hosts[0])...)
-		c.requireSuccess(c.recoverDisk())
+		if err := c.recoverDisk(); !errors.Is(err, recovery.ErrNoSource) {
+			c.Fatalf("the recovery without a source returned %v, expected ErrNoSource", err)
+		}
+		c.requireSuccess(c.recoverDisk(c.hosts[0]))
 		r.requireUniformValues(c.hosts[0], 0, testBlockCount, 1)
 		c.startHosts(c.hosts...)
 		c.waitUntilRecord("the disk is at full strength", func(record diskrecord.Record) bool { return len(record.ListCompleteHosts()) == 3 })

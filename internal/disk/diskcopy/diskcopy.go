@@ -52,6 +52,8 @@ type Report struct {
 	NeedsCheckpoint bool
 	// IsStale is true for a replica that had left the replica set, so that acknowledged writes may have bypassed it.
 	IsStale bool
+	// IsUnproven is true for a replica if the surviving copies and records do not prove which write was acknowledged last.
+	IsUnproven bool
 	// IsForked is true for a replica that is quarantined because an earlier recovery has discarded some of its writes.
 	IsForked bool
 	// Defect, unless it is empty, says why the copy may be no state that the disk ever had.
@@ -113,6 +115,10 @@ type Survey struct {
 	Epoch        ids.Epoch
 	Acknowledged diskrecord.Stamp
 	Checkpoints  diskrecord.Checkpoints
+	// ReplicaSetVersion is the result of diskrecord.Record.GetReplicaSetVersion.
+	ReplicaSetVersion uint64
+	// IsRecordCurrent is true if that record is committed, and no recovery has left its history undecided.
+	IsRecordCurrent bool
 	// IsUsable is true if the group has a majority, and a replica provably has every acknowledged write.
 	IsUsable bool
 }
@@ -134,6 +140,8 @@ type Selection struct {
 	LastCheckpointVersion uint64
 	// DroppedPins has the IDs of the pins whose manifests are not in the object store.
 	DroppedPins []string
+	// RestoredPins has those of the VM's head that the record may lack.
+	RestoredPins []diskrecord.Pin
 
 	// Source is the copy from which the disk continues, or nil if there is none.
 	Source *Report

@@ -57,6 +57,7 @@ type CopySurvey struct {
 	MayLackEntries bool                 `cbor:"6,keyasint,omitempty"`
 	LastMember     ids.Incarnation      `cbor:"7,keyasint,omitempty"`
 	IsRolledBack   bool                 `cbor:"8,keyasint,omitempty"`
+	Incarnation    ids.Incarnation      `cbor:"520,keyasint,omitempty"`
 	// FenceEpoch is the result of replicastore.Copy.GetLatestEpoch.
 	FenceEpoch ids.Epoch `cbor:"5,keyasint,omitempty"`
 }

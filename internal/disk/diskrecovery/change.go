@@ -13,7 +13,7 @@ import (
 )
 
 // selectMerge repeats the merge of selection with the sealed copies, which may have received writes since. It returns nil if
-// selection has no source, and no salvaged or unused state replaces one.
+// selection has no source, and no proven or unused state replaces one.
 func (e evidence) selectMerge(selection diskcopy.Selection) (*diskcopy.Merge, error) {
 	replicas, checkpoints := e.listReports(), e.listRecordedCheckpoint()
 	if selection.Merge != nil {
@@ -47,7 +47,8 @@ func (e evidence) listSources(selection diskcopy.Selection, replicas []diskcopy.
 	}
 	for _, report := range replicas {
 		isPlanned := planned != nil && planned.Host == report.Host
-		isBeyondDoubt := !report.IsForked && !report.IsStale && (e.hasRecord() || report.FenceEpoch >= selection.AttachedEpoch)
+		hasSeenLastStart := e.isRecordCurrent() || report.FenceEpoch >= selection.AttachedEpoch
+		isBeyondDoubt := !report.IsForked && !report.IsStale && !report.IsUnproven && hasSeenLastStart
 		if isPlanned || !selection.IsNamed && isBeyondDoubt && (planned == nil || !planned.HasWritesMissingFrom(report)) {
 			sources = append(sources, report)
 		}
@@ -63,7 +64,8 @@ func (e evidence) listSources(selection diskcopy.Selection, replicas []diskcopy.
 func (e evidence) buildChange(selection diskcopy.Selection, merge *diskcopy.Merge, branchID uint64, now time.Time) diskrecord.RecoveryChange {
 	recovery := &diskrecord.LogRecovery{History: diskrecord.History{BranchID: branchID, IsUndecided: true}}
 	change := diskrecord.RecoveryChange{
-		Epoch: selection.Epoch, Acknowledged: selection.Acknowledged, SizeBytes: selection.SizeBytes, DroppedPins: selection.DroppedPins, Log: recovery,
+		Epoch: selection.Epoch, Acknowledged: selection.Acknowledged, SizeBytes: selection.SizeBytes, Log: recovery,
+		DroppedPins: selection.DroppedPins, RestoredPins: selection.RestoredPins,
 		// The time keeps the versions after two recoveries from one state apart. The clock of an earlier one may have been ahead.
 		FirstVersion: max(uint64(max(now.UnixNano(), 0)), selection.LastCheckpointVersion+uint64(time.Second)),
 	}

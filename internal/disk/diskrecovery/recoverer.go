@@ -118,16 +118,15 @@ func (r *Recoverer) collectRequiredAnswers(ctx context.Context, hosts, requiredH
 	}
 }
 
-// commitChange seals the copies, and passes their recovery to commit. It first salvages the files on the host of the source,
-// or without a source all that it can. It takes the outcome of a linearizable read.
+// SalvageCopies implements recovery.Disks.
+func (r *Recoverer) SalvageCopies(ctx context.Context, disk ids.VMID, hosts []ids.HostID, sizeBytes int64) {
+	r.collectAnswers(ctx, hosts, diskprotocol.SurveyRequest{Disk: disk, SalvageBytes: sizeBytes})
+}
+
+// commitChange seals the copies, and passes their recovery to commit. It takes the outcome of a linearizable read.
 func (r *Recoverer) commitChange(ctx context.Context, disk ids.VMID, selection diskcopy.Selection, record diskrecord.Record, readErr error,
 	commit func(diskrecord.RecoveryChange) error,
 ) error {
-	salvageHosts := selection.RequiredHosts
-	if selection.Source != nil {
-		salvageHosts = listHosts([]diskcopy.Report{*selection.Source})
-	}
-	r.collectAnswers(ctx, salvageHosts, diskprotocol.SurveyRequest{Disk: disk, SalvageBytes: selection.SizeBytes})
 	if err := r.verifyCheckpoint(ctx, selection.Merge); err != nil {
 		return err
 	}

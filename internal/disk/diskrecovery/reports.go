@@ -23,9 +23,11 @@ type evidence struct {
 
 func (e evidence) hasRecord() bool { return e.record.SetVersion > 0 }
 
+func (e evidence) listAnsweredHosts() []ids.HostID { return slices.Sorted(maps.Keys(e.answers)) }
+
 // listReports returns the replicas in ascending order of host.
 func (e evidence) listReports() (reports []diskcopy.Report) {
-	for _, host := range slices.Sorted(maps.Keys(e.answers)) {
+	for _, host := range e.listAnsweredHosts() {
 		answer := e.answers[host]
 		var report diskcopy.Report
 		switch {
@@ -40,8 +42,9 @@ func (e evidence) listReports() (reports []diskcopy.Report) {
 		report.Acknowledged = replicastore.GetLaterStamp(report.Acknowledged, answer.HighWaterMark)
 		reports = append(reports, report)
 	}
+	isEndProven := e.isEndProven(reports)
 	for index, report := range reports {
-		reports[index].IsStale = e.isStale(report, reports)
+		reports[index].IsStale, reports[index].IsUnproven = e.isStale(report, reports), !isEndProven
 	}
 	return reports
 }
@@ -97,7 +100,7 @@ func (e evidence) listWrittenHosts() []ids.HostID {
 		return isFormerCopy || record.Log.IsOpen() && !record.Log.HasMember(host)
 	})
 	// The volume of a member may have returned under another host ID.
-	for _, host := range slices.Sorted(maps.Keys(e.answers)) {
+	for _, host := range e.listAnsweredHosts() {
 		surveyed := e.answers[host].Copy
 		isMember := func(member diskrecord.Member) bool { return member.Incarnation == surveyed.LastMember }
 		if surveyed != nil && !slices.Contains(hosts, host) && slices.ContainsFunc(record.Log.Members, isMember) {
@@ -167,7 +170,8 @@ func (e evidence) buildSurvey(agents []ids.HostID) diskcopy.Survey {
 	survey := diskcopy.Survey{
 		Replicas: e.listReports(), RecordedCheckpoint: e.listRecordedCheckpoint(),
 		HasRecord: e.hasRecord(), Checkpoints: record.Checkpoints, Epoch: max(record.Epoch, record.Recovery.Epoch),
-		Acknowledged: replicastore.GetLaterStamp(record.Acknowledged, record.Log.Start),
+		Acknowledged:    replicastore.GetLaterStamp(record.Acknowledged, record.Log.Start),
+		IsRecordCurrent: e.isRecordCurrent(), ReplicaSetVersion: record.GetReplicaSetVersion(),
 	}
 	for _, host := range agents {
 		answer, hasAnswered := e.answers[host]

@@ -80,6 +80,11 @@ func (c *recoveryCluster) planRecovery(ctx context.Context, operator *testHost, 
 		request.Sources = append(request.Sources, source.id.String())
 	}
 	plan := recovery.ComputePlan(evidence, request)
+	if len(plan.SalvageHosts) > 0 {
+		operator.service.SalvageCopies(ctx, testDisk, plan.SalvageHosts, testSizeBytes)
+		evidence.Disk, evidence.IsSalvaged = operator.service.SurveyCopies(ctx, testDisk, agents), true
+		plan = recovery.ComputePlan(evidence, request)
+	}
 	c.epoch = max(c.epoch, plan.Epoch)
 	return plan
 }
@@ -234,8 +239,8 @@ func TestRecoveryMergesAnyNumberOfCopies(t *testing.T) {
 		for index, entryNumbers := range [][]int{{1}, {2, 4}, {5}, {3}} {
 			c.storeCopy(c.hosts[3+index], blockIndexes, entryNumbers...)
 		}
-		if plan := c.requireRecovery(); len(plan.Losses) > 0 {
-			c.Errorf("the plan reports the losses %q", plan.Losses)
+		if plan := c.requireRecovery(c.hosts[5]); !plan.Disk.Merge.IsExact() || len(plan.Losses) != 1 || !strings.Contains(plan.Losses[0], "may have been") {
+			c.Errorf("the plan has the merge %+v and the losses %q, expected only that no record proves it current", plan.Disk.Merge, plan.Losses)
 		}
 		c.requireBlocks(c.attachNextWriter(c.hosts[3]), 5, 2, 3, 4)
 	})
@@ -397,7 +402,8 @@ func TestRecoverySalvagesTheLastCopy(t *testing.T) {
 				}
 				c.startHosts(holder)
 				c.waitUntilRecord("the disk is lost", func(record diskrecord.Record) bool { return record.Lost })
-				c.requireRecovery()
+				c.requireErrorClass(c.planRecovery(c.newContext(), c.controlHosts[0]).Err, recovery.ErrNoSource)
+				c.requireRecovery(holder)
 				c.crashHosts(holder)
 				c.startHosts(holder)
 				c.requireBlocks(c.attachNextWriter(holder), expected...)

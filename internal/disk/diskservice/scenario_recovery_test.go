@@ -2,7 +2,9 @@ package diskservice_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -13,15 +15,25 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 )
 
-var testPriority = objectstore.FixedPriority(linksched.ClassControl)
+var (
+	testPriority    = objectstore.FixedPriority(linksched.ClassControl)
+	bestCopyPattern = regexp.MustCompile(`its best copy, ([^,]+),`)
+)
 
 func (r *scenarioRun) runRecoveryCommand(name string, arguments []string) bool {
 	switch name {
 	case "recover": // [SOURCE...]; as evac vm recover, with --source for each
 		r.requireSuccess(r.recoverDisk(arguments))
+	case "advised-recover": // as recover, and then with the copy that a refusal advises
+		err := r.recoverDisk(nil)
+		if advice := bestCopyPattern.FindStringSubmatch(fmt.Sprint(err)); advice != nil {
+			err = r.recoverDisk(advice[1:])
+		}
+		r.requireSuccess(err)
 	case "failed-recover":
 		r.requireFailure(r.recoverDisk(arguments))
 	case "damaged-recover": // SOURCE
@@ -64,7 +76,14 @@ func (r *scenarioRun) getObserver() *scenarioHost {
 // recoverDisk executes the disk's part of the plan of package recovery.
 func (r *scenarioRun) recoverDisk(sources []string) error {
 	evidence, service, disk, ctx := r.collectEvidence(), r.getObserver().service, r.disk.id, r.newContext(2*time.Minute)
-	plan := recovery.ComputePlan(evidence, recovery.Request{IsForOneVM: true, Sources: sources})
+	request := recovery.Request{IsForOneVM: true, Sources: sources}
+	plan := recovery.ComputePlan(evidence, request)
+	if len(plan.SalvageHosts) > 0 {
+		service.SalvageCopies(ctx, disk, plan.SalvageHosts, int64(len(r.disk.blocks))*replicastore.BlockSize)
+		evidence = r.collectEvidence()
+		evidence.IsSalvaged = true
+		plan = recovery.ComputePlan(evidence, request)
+	}
 	if plan.Action != recovery.ActionRecover {
 		return errors.Join(errors.New("the action is "+string(plan.Action)), plan.Err)
 	}

@@ -55,7 +55,7 @@ func (r *replicaSet) surveyCopy(ctx context.Context, request diskprotocol.Survey
 	t.releaseSeal(request.ReleasedSealID)
 	status, err := local.GetStatus()
 	return &diskprotocol.CopySurvey{
-		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue,
+		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue, Incarnation: status.Incarnation,
 		MayLackEntries: status.MayLackEntries, IsRolledBack: status.IsRolledBack, LastMember: status.LastMember, FenceEpoch: local.GetLatestEpoch(),
 	}, err
 }

@@ -1,5 +1,5 @@
 // Package vmhead stores the head of each VM: the one mutable object that says what the VM's immutable checkpoints mean.
-// It has the spec with its revision, the latest checkpoint, the lineage of the disk and the deletion.
+// It has the spec with its revision, the latest checkpoint, the snapshots, the lineage of the disk and the deletion.
 //
 //	vms/VM.head        CBOR of a Head, with the VM's ID in hexadecimal
 //	vms/VM.copy.head   the same
@@ -50,8 +50,12 @@ type Head struct {
 	// Verifications has the results for the snapshots whose objects have been read. Package backup defines the keys.
 	Verifications map[string]Verification `cbor:"7,keyasint,omitempty"`
 	Retention     Retention               `cbor:"8,keyasint,omitzero"`
-	// DeletionTime is zero unless the deletion of the VM is committed.
+	// DeletionTime is zero unless the objects of the VM are to be deleted.
 	DeletionTime time.Time `cbor:"9,keyasint,omitzero"`
+	// IsDiscarded limits DeletionTime to those objects: an operator has given them up, and no deletion of the VM is known.
+	IsDiscarded bool `cbor:"520,keyasint,omitempty"`
+	// SnapshotPins has the snapshots of a committed record of the disk, from which a recovery restores them.
+	SnapshotPins []diskrecord.Pin `cbor:"521,keyasint,omitempty"`
 
 	// Damage is the reason why the store has objects of the head, but none can be read. The other fields are then zero.
 	Damage error `cbor:"-"`
@@ -144,5 +148,8 @@ func (r Retention) IsZero() bool { return r.EndTime.IsZero() && len(r.Pins) == 0
 // HasDocument reports whether h has the VM's spec.
 func (h Head) HasDocument() bool { return h.Document.ID != 0 }
 
-// IsDeleted reports whether h records the deletion of the VM.
+// IsDeleted reports whether the bucket gives up the objects of the VM that h does not retain.
 func (h Head) IsDeleted() bool { return !h.DeletionTime.IsZero() }
+
+// IsDeletionCommitted reports whether the VM itself was deleted. Only that justifies the removal of a replica.
+func (h Head) IsDeletionCommitted() bool { return h.IsDeleted() && !h.IsDiscarded }

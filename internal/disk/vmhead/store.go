@@ -212,6 +212,17 @@ func RecordDeletion(ctx context.Context, store *objectstore.Store, vm ids.VMID, 
 		if amend(head); !head.IsDeleted() {
 			head.DeletionTime = time.Now()
 		}
+		head.IsDiscarded = false
+		return nil
+	})
+}
+
+// DiscardObjects is RecordDeletion for only the objects of vm. It leaves a committed deletion in place.
+func DiscardObjects(ctx context.Context, store *objectstore.Store, vm ids.VMID, amend func(*Head)) (Head, error) {
+	return Update(ctx, store, vm, func(head *Head) error {
+		if amend(head); !head.IsDeleted() {
+			head.DeletionTime, head.IsDiscarded = time.Now(), true
+		}
 		return nil
 	})
 }

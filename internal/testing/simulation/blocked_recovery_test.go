@@ -44,11 +44,7 @@ func (b *backupCluster) requireBlocked(response *evacv1.RecoverGroupsResponse, r
 	}
 }
 
-func (b *backupCluster) requireRecovered(response *evacv1.RecoverGroupsResponse) {
-	b.t.Helper()
-	if !slices.Equal(response.RecoveredVms, []string{subjectVM}) || len(response.Failures) > 0 {
-		b.t.Fatalf("the recovery returned %v, expected VM %s and no failure", response, subjectVM)
-	}
+func (b *backupCluster) requireUnblocked() {
 	waitUntilProblem(b.Cluster, problems.KindRecoveryBlocked, false)
 }
 
@@ -116,7 +112,7 @@ func TestRecoveryWaitsForALiveHostThatDoesNotAnswer(t *testing.T) {
 		}
 		s.Heal()
 		time.Sleep(15 * time.Minute)
-		s.requireRecovered(s.sendRecovery(&evacv1.RecoverGroupsRequest{}))
+		s.requireAdvisedSource(s.sendRecovery(&evacv1.RecoverGroupsRequest{}), s.current.Name)
 		s.requireDisk(2)
 	})
 }
@@ -127,7 +123,7 @@ func TestDeathOfASilentHostEndsNoBlock(t *testing.T) {
 		s.current.Crash()
 		time.Sleep(2 * gossipTimeout)
 		s.requireBlocked(s.sendRecovery(&evacv1.RecoverGroupsRequest{}), s.current.Name)
-		s.requireRecovered(s.sendRecovery(&evacv1.RecoverGroupsRequest{Ignored: []string{s.current.Name}}))
+		s.requireAdvisedSource(s.sendRecovery(&evacv1.RecoverGroupsRequest{Ignored: []string{s.current.Name}}), s.survivor.Name)
 		s.requireDisk(1)
 	})
 }
@@ -219,7 +215,7 @@ func TestRecoveryBesideTwoHistoriesNeedsANamedSource(t *testing.T) {
 	runSilentVolumeCluster(t, func(_ *testing.T, s silentVolumeCluster) {
 		s.current.Crash()
 		time.Sleep(gossipTimeout)
-		s.requireRecovered(s.sendRecovery(&evacv1.RecoverGroupsRequest{}))
+		s.requireAdvisedSource(s.sendRecovery(&evacv1.RecoverGroupsRequest{}), s.survivor.Name)
 		s.fillDisk(3)
 		time.Sleep(time.Minute)
 		for _, host := range listOtherHosts(s.Cluster, s.survivor) {
@@ -251,12 +247,14 @@ func TestHostThatFallsSilentAfterThePlanBlocksTheVM(t *testing.T) {
 				s.BlockLink(s.survivor, s.current)
 			}
 		})
-		response := s.sendRecovery(&evacv1.RecoverGroupsRequest{})
+		response, err := CallAPI(s.survivor, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: subjectVM, Sources: []string{s.current.Name}})
 		unsubscribe()
+		response.Failures = []string{fmt.Sprint(err)}
 		s.requireBlocked(response, s.current.Name)
 		s.Heal()
 		time.Sleep(gossipTimeout)
-		s.requireRecovered(s.sendRecovery(&evacv1.RecoverGroupsRequest{}))
+		s.RequireNoError(getError(s.recoverFromSource(s.current.Name)))
+		s.requireUnblocked()
 		s.requireDisk(2)
 	})
 }

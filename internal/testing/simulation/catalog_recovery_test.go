@@ -397,7 +397,7 @@ func TestVMWithoutGroupsIsRecoveredFromCatalogAndDiskCopies(t *testing.T) {
 		}
 		startWithOnlyDisks(c, holders)
 		time.Sleep(time.Minute)
-		requireRecovery(c, subjectVM)
+		followSourceAdvice(c, recoverAll(c))
 		waitUntilEvent(c, subjectVM, vmrecord.EventRecovered, vmrecord.CauseRecovery)
 		c.WaitUntilConverged()
 	})

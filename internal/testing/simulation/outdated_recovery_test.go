@@ -56,13 +56,12 @@ func (b *backupCluster) restoreGrownDisk() {
 	b.requireGrownDisk()
 }
 
-func TestRecoveryFromOutdatedHolderTakesTheLaterCheckpoint(t *testing.T) {
+func TestRecoveryFromOutdatedHolderAdvisesTheLaterCheckpoint(t *testing.T) {
 	t.Parallel()
 	bucket := runBackupClusterWithOptions(t, Options{HostCount: 5, GroupSize: 5}, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
-		if response := b.recoverFromOutdatedHost(true, nil); len(response.Failures) > 0 {
-			b.t.Fatalf("the recovery has the failures %v", response.Failures)
-		}
+		b.requireAdvisedSource(b.recoverFromOutdatedHost(true, nil), "checkpoint")
+		time.Sleep(3 * time.Minute)
 		b.requireGrownDisk()
 	})
 	runBackupCluster(t, bucket, (*backupCluster).restoreGrownDisk)
@@ -88,7 +87,7 @@ func TestRecoveryBesideASilentStoreServesNoOutdatedHolder(t *testing.T) {
 						b.t.Errorf("the blocked VM has stored the object %s", object.Name)
 					}
 				}
-				b.requireRecovered(recoverAll(b.Cluster))
+				b.requireAdvisedSource(recoverAll(b.Cluster), "checkpoint")
 				b.requireGrownDisk()
 				b.requireUpdatedSpec()
 				time.Sleep(3 * time.Minute)
@@ -113,7 +112,7 @@ func TestRecoveryBesideUnreadableObjectsServesNoOutdatedHolder(t *testing.T) {
 				b.requireBlocked(b.recoverFromOutdatedHost(true, func() { injectFault(b.bucket) }), "object store")
 				b.bucket.SetFaults(objectstoretest.Faults{})
 				setInterrupted(b.bucket, func(string) bool { return false })
-				b.requireRecovered(recoverAll(b.Cluster))
+				b.requireAdvisedSource(recoverAll(b.Cluster), "checkpoint")
 				b.requireGrownDisk()
 				b.requireUpdatedSpec()
 			})
@@ -141,7 +140,7 @@ func TestRecoveryReadsManyCheckpointsFromASlowStore(t *testing.T) {
 			createSnapshot(b.Cluster, subjectVM, fmt.Sprint("snapshot-", index))
 			b.fillDisk(1)
 		}
-		b.requireRecovered(b.recoverFromOutdatedHost(true, func() { b.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second}) }))
+		b.requireAdvisedSource(b.recoverFromOutdatedHost(true, func() { b.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second}) }), "checkpoint")
 		b.bucket.SetFaults(objectstoretest.Faults{})
 		b.requireGrownDisk()
 	})

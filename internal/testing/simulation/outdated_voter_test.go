@@ -22,7 +22,9 @@ func (b *backupCluster) recoverFromOutdatedVoter(change func()) *evacv1.VM {
 	startWithOnlyDisks(b.Cluster, others)
 	time.Sleep(time.Minute)
 	b.AllowLostChanges()
-	recoverAll(b.Cluster)
+	if response := recoverAll(b.Cluster); len(response.Failures) > 0 { // The voter's record knows nothing of a later writer.
+		followSourceAdvice(b.Cluster, response)
+	}
 	vm, err := voter.GetVM(subjectVM)
 	b.RequireNoError(err)
 	return vm

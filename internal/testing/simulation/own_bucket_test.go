@@ -99,12 +99,11 @@ func TestCopyKeepsItsSourceThroughASnapshotRestore(t *testing.T) {
 	})
 }
 
-// A client's import leaves the same record as a restore by the previous release.
 func TestRestoreOfAnEarlierVMRefusesADiskWithoutASource(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, buildBucketWithReusedName(t), func(b *backupCluster) {
 		b.createFilledVM(2)
-		b.RequireNoError(getError(b.restoreBackup()))
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
 		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, b.restoreByID(b.listBackups().EarlierVms[0]))
 	})
 }

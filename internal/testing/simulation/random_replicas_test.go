@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/control/recovery"
 	"evac/internal/disk/replicastore"
 	"evac/internal/operator/apiserver"
 )
@@ -248,14 +250,20 @@ func (e *episode) recoverLeaderlessGroups() {
 	e.t.Logf("an operator recovers the groups without a leader: %v, error %v", response, err)
 }
 
-// recoverDisk runs `evac vm recover`.
+// recoverDisk runs `evac vm recover`, and then names the best copy if nothing proves one current.
 func (e *episode) recoverDisk(id ids.VMID) error {
 	e.oracle.mu.Lock()
 	name := e.oracle.vms[id].name
 	e.oracle.mu.Unlock()
 	e.t.Logf("an operator recovers the disk of %s", name)
 	e.AllowRestart(name)
-	return getError(CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: name, VmId: id.String()}))
+	request := &evacv1.RecoverGroupsRequest{Vm: name, VmId: id.String()}
+	response, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, request)
+	if errors.Is(err, recovery.ErrNoSource) && len(response.Plans[0].Copies) > 0 {
+		request.Sources = []string{response.Plans[0].Copies[0].Name}
+		_, err = CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, request)
+	}
+	return err
 }
 
 // findMissingBlock returns the first block of disk whose value none of copies has.

@@ -178,8 +178,18 @@ func TestRecoveryFromCurrentSurvivorKeepsWritesAndIsReported(t *testing.T) {
 					t.Errorf("GetVM returned %v without a majority", vm)
 				}
 				requireRecovery(c, "")
-				if groups := requireRecovery(c, subjectVM); len(groups) != len(vmGroupKinds) {
-					t.Errorf("groups %v were rebuilt, expected all three", groups)
+				request := &evacv1.RecoverGroupsRequest{Vm: subjectVM, DryRun: true}
+				planned, err := CallAPI(getAPIHost(c), (*apiserver.Server).RecoverGroups, request)
+				if c.RequireNoError(err); hasFailure(planned, "may have been rolled back") != restartsSurvivor {
+					t.Errorf("the dry run returned %v, expected a doubt exactly about a restarted survivor", planned)
+				}
+				if request.DryRun = false; restartsSurvivor {
+					request.Sources = []string{replicas[0].Name}
+				}
+				c.AllowRestart(subjectVM)
+				response, err := CallAPI(getAPIHost(c), (*apiserver.Server).RecoverGroups, request)
+				if c.RequireNoError(err); len(response.RecoveredGroups) != len(vmGroupKinds) {
+					t.Errorf("groups %v were rebuilt, expected all three", response.RecoveredGroups)
 				}
 				waitUntilEvent(c, subjectVM, vmrecord.EventRecovered, vmrecord.CauseRecovery)
 				c.WaitUntilConverged()
@@ -189,7 +199,7 @@ func TestRecoveryFromCurrentSurvivorKeepsWritesAndIsReported(t *testing.T) {
 }
 
 // The survivor missed its removal from the disk and many writes. Nothing that is left can show
-// that, so the recovery succeeds, and must say that it may have lost writes.
+// that, so the recovery needs a named source, and must say that it may have lost writes.
 func TestRecoveryFromStaleSurvivorWarnsOfOldData(t *testing.T) {
 	runParallelCluster(t, Options{HostCount: 3}, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
@@ -207,7 +217,7 @@ func TestRecoveryFromStaleSurvivorWarnsOfOldData(t *testing.T) {
 		requireBootCount(c, subjectVM, 1)
 		c.AllowLostWrites(subjectVM)
 		requireRecovery(c, "")
-		requireRecovery(c, subjectVM)
+		recoverFromUnprovenCopy(c, subjectVM, survivor)
 		c.WaitUntilConverged()
 		events, err := survivor.ListEvents(subjectVM)
 		c.RequireNoError(err)

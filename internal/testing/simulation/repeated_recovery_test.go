@@ -36,7 +36,8 @@ func TestLaterOfTwoRecoveriesWithoutCommonAgentPrevails(t *testing.T) {
 			for _, host := range listOtherHosts(c, survivor) {
 				host.Crash()
 			}
-			if !survivor.IsRunning() {
+			isRestarted := !survivor.IsRunning()
+			if isRestarted {
 				for _, name := range names {
 					c.AllowLostWrites(name)
 				}
@@ -44,7 +45,8 @@ func TestLaterOfTwoRecoveriesWithoutCommonAgentPrevails(t *testing.T) {
 				survivor.Start()
 			}
 			time.Sleep(gossipTimeout)
-			if response := recoverAll(c); len(response.RecoveredVms) != len(names) || len(response.Failures) > 0 {
+			response := recoverAll(c)
+			if isRestarted && len(followSourceAdvice(c, response)) != len(names) || !isRestarted && (len(response.RecoveredVms) != len(names) || len(response.Failures) > 0) {
 				t.Fatalf("the recovery on %s returned %v, expected %d VMs", survivor.Name, response, len(names))
 			}
 			time.Sleep(restartLimit)
@@ -195,7 +197,7 @@ func TestVMThatCatalogDoesNotListIsRecoveredByID(t *testing.T) {
 		requireRecovery(c, "")
 		survivor.Start()
 		time.Sleep(gossipTimeout)
-		requireRecovery(c, vm.String())
+		recoverFromNamedSource(c, vm.String(), survivor.Name)
 		c.WaitUntilConverged()
 		if id := getSubjectID(c); id != vm {
 			t.Errorf("the name leads to VM %s, expected %s", id, vm)

@@ -28,6 +28,8 @@ func startOnOldVolumes(c *Cluster, restoredCount int) (holders []*Host, current 
 	holders = getVMHosts(c, subjectVM).replicas
 	moveVM(c, subjectVM, holders[0]) // A writer that survives would expose the snapshots.
 	c.WaitUntilConverged()
+	setWorkload(c, subjectVM, BusyWorkload) // A recovery refuses volumes without any write.
+	setWorkload(c, subjectVM, IdleWorkload)
 	var snapshots []*vfs.MemFS
 	for _, host := range holders[:restoredCount] {
 		snapshots = append(snapshots, host.CopyData())

@@ -26,6 +26,8 @@ type RecoveryChange struct {
 	FirstVersion uint64 `cbor:"5,keyasint,omitempty"`
 	// Checkpoint, unless it is zero, is a stored one that becomes the latest, so that it can supply blocks.
 	Checkpoint Checkpoint `cbor:"6,keyasint,omitzero"`
+	// RestoredPins are added, each in place of a pin with its ID and an earlier version.
+	RestoredPins []Pin `cbor:"520,keyasint,omitempty"`
 	// Log gives the record a closed log that ends at Acknowledged.
 	Log *LogRecovery `cbor:"8,keyasint,omitempty"`
 }
@@ -58,11 +60,21 @@ func (r *Record) applyRecovery(change *RecoveryChange) error {
 	r.SetVersion++
 	c.Revision++
 	c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return slices.Contains(change.DroppedPins, pin.ID) })
+	c.restorePins(change.RestoredPins)
 	if r.Log.IsEnabled && !c.IsSuspended() {
 		c.ProvenVersion = c.Latest.Version // An undecided history still descends from it.
 	}
 	c.suspendCheckpoints(change.FirstVersion)
 	return r.applyLogRecovery(*change)
+}
+
+// restorePins modifies c.Pins in place.
+func (c *Checkpoints) restorePins(restored []Pin) {
+	for _, pin := range restored {
+		if existing, exists := c.GetPin(pin.ID); !exists || existing.Version < pin.Checkpoint.Version {
+			c.Pins = append(slices.DeleteFunc(c.Pins, func(other Pin) bool { return other.ID == pin.ID }), pin)
+		}
+	}
 }
 
 func (c *Checkpoints) suspendCheckpoints(firstVersion uint64) {
