@@ -63,3 +63,16 @@ func TestProofOfTheLastWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierRecordProvesAPendingEntryCommitted(t *testing.T) {
+	earlier := diskrecord.NewLogRecord(1<<20, []ids.HostID{1, 2, 3})
+	earlier.Epoch, earlier.Ends = 1, []diskrecord.Stamp{makeStamp(3)}
+	latest := earlier
+	latest.Epoch, latest.Ends, latest.Log.Writer = 2, nil, diskrecord.Writer{Epoch: 2}
+	surveyed := makeCopy(2)
+	surveyed.Pending = []coverage.Interval{{After: makeStamp(2), Through: makeStamp(3)}}
+	e := newEvidence(latest, nil, map[ids.HostID]diskprotocol.HostSurvey{1: {Copy: &surveyed, Record: earlier}})
+	if applied := e.listReports()[0].Coverage.Applied; applied != makeStamp(3) {
+		t.Errorf("the copy has the committed writes up to %s, expected %s", applied, makeStamp(3))
+	}
+}
