@@ -34,6 +34,7 @@ func newVMTopCommand() *cobra.Command {
 	interval := command.Flags().Duration("interval", time.Second, "how long to measure, at most 10s")
 	limit := command.Flags().Uint("limit", 0, "list only the first `count` VMs; 0 lists all")
 	command.Flags().StringVar(&request.Host, "host", "", "only VMs on this `host`")
+	rejectRepetition(command, "host")
 	command.Flags().VarP(newSelectorFlag(&request.Labels), "label", "l", "only VMs with this `key=value`; repeatable")
 	addChoiceFlag(command, &order, "sort", "", "order of the list", slices.Sorted(maps.Keys(activityOrders))...)
 	registerCompletion(command, "host", completeHosts)

@@ -19,7 +19,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/yamlfile"
 	"evac/internal/cli/manifest"
-	"evac/internal/control/backup"
 )
 
 const maxConcurrentChanges, maxConcurrentCreations = 8, 128
@@ -85,9 +84,10 @@ rolled back unless it boots and passes its probe; the command then fails. That n
 update. With update, the changes above roll too, each VM drains first, and --prune takes the VMs with the fewest
 clients. Repeat an interrupted command to continue. See evac rollout.
 
-A change of driver, address or zone replaces the VM. The old VM is deleted only after the new one has been
-allocated, so the hosts need room for both disks. The new VM keeps the snapshots. Unless it boots and passes its
-probe, the command fails and replaces no further VM.
+A change of driver, address or zone, or the removal of image, replaces the VM. It is deleted only after the new one has been
+allocated, so the hosts need room for both disks. If either VM has an image, the old guest is shut down and its disk
+saved as a snapshot first. The new VM keeps the snapshots. Unless it boots and passes its probe, the command fails
+and replaces no further VM. With update, each VM drains, and the first is replaced alone.
 
 The key host_pools creates and updates host pools, before any VM. No pool is deleted.
 
@@ -102,9 +102,10 @@ The key host_pools creates and updates host pools, before any VM. No pool is del
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
 	flags.BoolVar(&options.allowsStop, "allow-stop", false, "stop running VMs, which lose their memory")
 	flags.BoolVar(&options.allowsReplace, "allow-replace", false, "replace VMs or their disks, which keeps their snapshots")
-	flags.BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "also replace or prune VMs whose disks are lost")
+	flags.BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "also replace or prune VMs whose disks are lost or have forked copies")
 	flags.Var(newSelectorFlag(&options.pruneLabels), "prune", "delete the VMs that have this `key=value` label and are not in the manifest")
 	_ = command.MarkFlagRequired("file")
+	rejectRepetition(command, "file")
 	return command
 }
 
@@ -172,7 +173,7 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 		outcome = s.applyHostPools(ctx, parsed.HostPools, poolReports)
 	}
 	if outcome == nil && !options.isDryRun {
-		outcome = (&applier{session: s, options: options, desired: desired, hasDeletion: countKeptChanges(changes) < len(changes)}).
+		outcome = (&applier{session: s, options: options, desired: desired, existing: existing.Vms, hasDeletion: countKeptChanges(changes) < len(changes)}).
 			applyChanges(ctx, changes, reports, listStartedVMs(desired, existing.Vms, changes))
 	}
 	result := map[string]any{"changes": reports, "unchanged_count": unchangedCount}
@@ -238,10 +239,13 @@ type applier struct {
 	*session
 	options applyOptions
 	desired []manifest.VM
+	// existing has the VMs with which desired was compared.
+	existing []*evacv1.VM
 	// hasDeletion makes every VM that should run pass its probe first, because the deleted one may be its predecessor.
 	hasDeletion bool
 	// hasReplacementFailed reports a new VM that is not ready, as the remaining replacements may not be either.
 	hasReplacementFailed atomic.Bool
+	replacements         replacementPacer
 	// messageMu guards session.messages.
 	messageMu sync.Mutex
 }
@@ -249,7 +253,13 @@ type applier struct {
 // applyChanges prunes only after every other change has succeeded and startedVMs are ready, so that a failed rename keeps
 // the old VM, also when it is repeated. It relies on the order of ListChanges.
 func (s *applier) applyChanges(ctx context.Context, changes []manifest.Change, reports []changeReport, startedVMs []*evacv1.VM) error {
-	keptCount := countKeptChanges(changes)
+	keptCount, groups := countKeptChanges(changes), map[string]*manifest.Group{}
+	for _, vm := range s.desired {
+		groups[vm.Spec.Name] = vm.Group
+	}
+	if err := s.requireStartedVMs(ctx, listReplacedVMs(startedVMs, groups, changes), func(*evacv1.VM) bool { return true }); err != nil {
+		return fmt.Errorf("no VM was changed, because one that already has the new spec is not ready: %w", err)
+	}
 	err := s.applyStage(ctx, changes[:keptCount], reports, len(changes))
 	if err == nil {
 		err = s.rollGroups(ctx, changes, reports)
@@ -260,14 +270,20 @@ func (s *applier) applyChanges(ctx context.Context, changes []manifest.Change, r
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(bootTimeout)
-	if err := cmp.Or(mapConcurrently(startedVMs, maxConcurrentChanges, func(vm *evacv1.VM) error {
-		hasFailedRollout := vm.Rollout.GetPhase() == evacv1.RolloutPhase_ROLLOUT_PHASE_FAILED
-		return s.requireProbe(ctx, vm, s.hasDeletion || hasFailedRollout, s.waitUntilRunning(ctx, vm, deadline))
-	})...); err != nil {
+	if err := s.requireStartedVMs(ctx, startedVMs, func(vm *evacv1.VM) bool {
+		return s.hasDeletion || groups[vm.Spec.Name].HasPolicy() || vm.Rollout.GetPhase() == evacv1.RolloutPhase_ROLLOUT_PHASE_FAILED
+	}); err != nil {
 		return err
 	}
 	return s.applyStage(ctx, changes[keptCount:], reports[keptCount:], len(changes))
+}
+
+// requireStartedVMs waits until vms run, and until those that mustBeReady selects are ready.
+func (s *applier) requireStartedVMs(ctx context.Context, vms []*evacv1.VM, mustBeReady func(*evacv1.VM) bool) error {
+	deadline := time.Now().Add(bootTimeout)
+	return cmp.Or(mapConcurrently(vms, maxConcurrentChanges, func(vm *evacv1.VM) error {
+		return s.requireProbe(ctx, vm, mustBeReady(vm), s.waitUntilRunning(ctx, vm, deadline))
+	})...)
 }
 
 // applyStage makes those of changes that are no rollouts, and sets their results in reports. totalCount is for the error.
@@ -386,40 +402,13 @@ func (s *applier) applyChange(ctx context.Context, change manifest.Change) (err 
 func (s *applier) deleteVM(ctx context.Context, change manifest.Change) (err error) {
 	vm, revision := change.Existing, change.Existing.Revision
 	if change.Group.HasPolicy() {
-		if vm.DrainEndTime != nil {
-			revision++ // The end of a drain is one change. Any other was not compared with the manifest.
-		}
-		if _, err = s.waitUntilDrained(ctx, vm); err != nil {
+		if revision, err = s.waitForDrainedRevision(ctx, vm); err != nil {
 			return err
 		}
 	}
 	response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: revision, AcceptDataLoss: s.options.acceptsDataLoss})
 	s.printDeletion(vm, response.GetDeletion())
 	return err
-}
-
-// replaceVM does not create a VM again that was deleted meanwhile: that deletion is the later request.
-func (s *applier) replaceVM(ctx context.Context, change manifest.Change) error {
-	if s.hasReplacementFailed.Load() {
-		return newExitError(exitFailed, "it is unchanged, because another replacement is not ready")
-	}
-	// An image shows that the cluster has an object store, and may not boot.
-	if change.Spec.Image != "" && manifest.HasWholeDisk(change.Existing) {
-		snapshotName := "replaced-" + time.Now().UTC().Format(backup.TimeLayout)
-		if _, err := s.CreateSnapshot(ctx, &evacv1.CreateSnapshotRequest{Name: change.Spec.Name, VmId: change.Existing.Id, Snapshot: snapshotName}); err != nil {
-			return fmt.Errorf("it is unchanged, because its disk could not be saved: %w", err)
-		}
-	}
-	response, err := s.ReplaceVM(ctx, &evacv1.ReplaceVMRequest{
-		Spec: change.Spec, Stopped: change.IsStopped, VmId: change.Existing.Id, Revision: change.Existing.Revision, AcceptDataLoss: s.options.acceptsDataLoss,
-	})
-	if s.printDeletion(change.Existing, response.GetDeletion()); err != nil || change.IsStopped {
-		return err
-	} else if err = s.requireProbe(ctx, response.Vm, true, s.requireBoot(ctx, response.Vm)); err != nil {
-		s.hasReplacementFailed.Store(true)
-		return fmt.Errorf("it was replaced, and evac vm snapshot list %s has its former snapshots: %w", change.Spec.Name, err)
-	}
-	return nil
 }
 
 func (s *applier) printDeletion(vm *evacv1.VM, outcome *evacv1.DeletionOutcome) {

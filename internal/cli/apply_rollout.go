@@ -40,9 +40,10 @@ func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, rep
 			}
 		}
 	}
+	id := rollout.ChooseID(s.listEntries(changes), time.Now())
 	for _, group := range groups {
 		var results map[string]error
-		results, failure = s.rollGroup(ctx, group, changes)
+		results, failure = s.rollGroup(ctx, group, changes, id)
 		for index, change := range changes {
 			if err, isMember := results[change.Spec.Name]; isMember && change.IsInPlace && !errors.Is(err, rollout.ErrSkipped) {
 				reports[index].setResult(err)
@@ -55,8 +56,30 @@ func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, rep
 	return nil
 }
 
+// listEntries describes the groups as they were compared with the manifest.
+func (s *applier) listEntries(changes []manifest.Change) (entries []rollout.Entry) {
+	existing, isOutdated := map[string]*evacv1.VM{}, map[string]bool{}
+	for _, vm := range s.existing {
+		existing[vm.Spec.Name] = vm
+	}
+	for _, change := range changes {
+		isOutdated[change.Spec.Name] = change.IsInPlace
+	}
+	for _, desired := range s.desired { // The VMs of a group are adjacent.
+		if len(entries) == 0 || entries[len(entries)-1].Spec != desired.Group.Spec {
+			entries = append(entries, rollout.Entry{Spec: desired.Group.Spec})
+		}
+		if entry, vm := &entries[len(entries)-1], existing[desired.Spec.Name]; vm != nil {
+			if entry.Members = append(entry.Members, vm); isOutdated[vm.Spec.Name] {
+				entry.Outdated = append(entry.Outdated, vm)
+			}
+		}
+	}
+	return entries
+}
+
 // rollGroup returns the result of each member, and an error unless all have succeeded.
-func (s *applier) rollGroup(ctx context.Context, group *manifest.Group, changes []manifest.Change) (map[string]error, error) {
+func (s *applier) rollGroup(ctx context.Context, group *manifest.Group, changes []manifest.Change, id string) (map[string]error, error) {
 	listing, err := s.ListVMs(ctx, &evacv1.ListVMsRequest{})
 	if err != nil {
 		return nil, err
@@ -65,13 +88,12 @@ func (s *applier) rollGroup(ctx context.Context, group *manifest.Group, changes 
 	for _, vm := range listing.Vms {
 		current[vm.Spec.Name] = vm
 	}
-	update := rollout.Update{API: s.Client, Policy: group.GetPolicy(), Report: s.printMessage}
+	update := rollout.Update{API: s.Client, ID: id, Policy: group.GetPolicy(), Report: s.printMessage}
 	for _, change := range changes {
 		if planned[change.Spec.Name] = change; change.Group == group && change.IsSurge && change.Action != manifest.ActionDelete {
 			update.SurgeNames = append(update.SurgeNames, change.Spec.Name)
 		}
 	}
-	var members []*evacv1.VM
 	for _, vm := range slices.DeleteFunc(slices.Clone(s.desired), func(vm manifest.VM) bool { return vm.Group != group }) {
 		target := rollout.Target{VM: current[vm.Spec.Name], Spec: vm.Spec, IsStopped: vm.IsStopped}
 		if change := planned[vm.Spec.Name]; change.IsInPlace { // Another VM of that name was not compared with the manifest.
@@ -79,9 +101,8 @@ func (s *applier) rollGroup(ctx context.Context, group *manifest.Group, changes 
 		} else if target.VM == nil {
 			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("VM %s has been deleted", vm.Spec.Name))
 		}
-		update.Targets, members = append(update.Targets, target), append(members, target.VM)
+		update.Targets = append(update.Targets, target)
 	}
-	update.ID = rollout.ChooseID(members, group.Spec, time.Now())
 	update.IsOutdated = func(target rollout.Target, vm *evacv1.VM) bool {
 		change := planned[target.Spec.Name]
 		return change.IsInPlace && s.options.getMissingFlag(manifest.CompareVM(change.VM, vm)) == "" && manifest.NeedsRollout(change.VM, vm)
@@ -90,7 +111,7 @@ func (s *applier) rollGroup(ctx context.Context, group *manifest.Group, changes 
 	results := map[string]error{}
 	for index, target := range update.Targets {
 		name, err := target.Spec.Name, errs[index]
-		if change := planned[name]; err == nil && rollout.IsActive(change.Existing.GetRollout()) {
+		if change := planned[name]; err == nil && change.IsInPlace {
 			err = s.applyRemainder(ctx, change)
 		}
 		if results[name] = err; err != nil && !errors.Is(err, rollout.ErrSkipped) {
@@ -100,7 +121,8 @@ func (s *applier) rollGroup(ctx context.Context, group *manifest.Group, changes 
 	return results, failure
 }
 
-// applyRemainder follows a rollout that another command has begun, perhaps for another manifest.
+// applyRemainder compares a VM with the manifest again. Its rollout may have been for another manifest, or another request
+// may have changed the VM so that none began.
 func (s *applier) applyRemainder(ctx context.Context, planned manifest.Change) error {
 	vm, err := s.refreshVM(ctx, planned.Existing)
 	switch change := manifest.CompareVM(planned.VM, vm); {
@@ -109,7 +131,7 @@ func (s *applier) applyRemainder(ctx context.Context, planned manifest.Change) e
 	case change.Action == manifest.ActionUpdate || change.Action == manifest.ActionStart:
 		return s.applyChange(ctx, change)
 	default:
-		return newExitError(exitConflict, "it still differs after its earlier rollout (%s); repeat the command", change.Detail)
+		return newExitError(exitConflict, "it still differs from the manifest (%s); repeat the command", change.Detail)
 	}
 }
 
@@ -141,12 +163,27 @@ func (s *applier) beginDrain(ctx context.Context, change manifest.Change) (manif
 	} else if !isRunning(vm) || vm.DrainEndTime != nil {
 		return change, nil
 	}
-	response, err := s.DrainVM(ctx, &evacv1.DrainVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, Timeout: durationpb.New(change.Group.Policy.DrainTimeout)})
+	drained, err := s.drainVM(ctx, vm, change.Group.Policy.DrainTimeout)
+	change.Existing = cmp.Or(drained, vm)
+	return change, err
+}
+
+// drainVM fails if vm has changed, and returns its new state.
+func (s *applier) drainVM(ctx context.Context, vm *evacv1.VM, timeout time.Duration) (*evacv1.VM, error) {
+	response, err := s.DrainVM(ctx, &evacv1.DrainVMRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, Timeout: durationpb.New(timeout)})
 	if err == nil {
-		change.Existing = response.Vm
 		s.printMessage(vm.Spec.Name + ": draining")
 	}
-	return change, err
+	return response.GetVm(), err
+}
+
+// waitForDrainedRevision is waitUntilDrained, but returns the revision that vm has unless another request has changed it.
+func (s *session) waitForDrainedRevision(ctx context.Context, vm *evacv1.VM) (revision uint64, err error) {
+	if revision = vm.Revision; vm.DrainEndTime != nil {
+		revision++ // The end of a drain is one change.
+	}
+	_, err = s.waitUntilDrained(ctx, vm)
+	return revision, err
 }
 
 // waitUntilDrained returns vm once it has stopped, unless it does not drain. It fails if a request has canceled the drain.

@@ -25,6 +25,7 @@ names (data_dir). A flag overrides a variable, and a variable overrides the file
 // addConfigFlag lets the environment and a file supply the flags of command.
 func addConfigFlag(command *cobra.Command) {
 	path := command.Flags().String("config", "", "YAML `file` with values for the other flags")
+	rejectRepetition(command, "config")
 	command.Long = cmp.Or(command.Long, command.Short+".") + configHelp
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if err := applyEnvironment(command.Flags()); err != nil || *path == "" {

@@ -157,6 +157,7 @@ that drills have measured, and is no bill. Traffic to the internet costs the sam
 	}
 	command.Flags().StringVarP(&path, "file", "f", "", "YAML `file` that describes the fleet")
 	_ = command.MarkFlagRequired("file")
+	rejectRepetition(command, "file")
 	output.registerOutputFlag(command)
 	return command
 }

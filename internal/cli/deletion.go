@@ -26,7 +26,7 @@ func newVMDeleteCommand() *cobra.Command {
 	var isConfirmed, acceptsDataLoss bool
 	command := newSingleVMCommand(&cobra.Command{
 		Use: "delete NAME", Short: "Delete a VM with its disk and snapshots",
-		Long: "Delete a VM with its disk and snapshots. If its disk is lost, that needs --accept-data-loss,\nand the object store keeps its checkpoints for 7 days.",
+		Long: "Delete a VM with its disk and snapshots. If its disk is lost or has a forked copy, that needs --accept-data-loss.\nThe object store keeps the checkpoints of a lost disk for 7 days.",
 	}, func(ctx context.Context, s *session, name string) error {
 		// The confirmation applies to the VM as it is before the prompt.
 		vm, err := s.FindVM(ctx, name)
@@ -48,7 +48,7 @@ func newVMDeleteCommand() *cobra.Command {
 		return s.printResult(response, func(table io.Writer) { printLine(table, "%s deleted", name) })
 	})
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation on a terminal")
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "delete the VM also if its disk is lost")
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "delete the VM also if its disk is lost or has a forked copy")
 	return command
 }
 

@@ -42,6 +42,7 @@ func newEventsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.vm, "vm", "", "only the events of this `VM`")
 	flags.StringVar(&options.host, "host", "", "only the events that involve this `host`")
+	rejectRepetition(command, "vm", "host")
 	flags.StringSliceVar(&options.types, "type", nil, "only events of this `type`, such as migrated or restarted; repeatable")
 	addDurationFlag(command, &options.since, "since", 0, "only events that are at most this old when the command starts")
 	flags.IntVarP(&options.limit, "limit", "n", 100, "number of most recent events to list; 0 lists all")

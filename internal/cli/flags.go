@@ -67,6 +67,41 @@ func (f nonZeroFlag) Set(text string) error {
 	return fmt.Errorf("the value must not be %s", cmp.Or(f.zeroText, "empty"))
 }
 
+// trimListFlags removes the spaces that people type after the commas of a list.
+func trimListFlags(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if list, isList := flag.Value.(pflag.SliceValue); isList && flag.Value.Type() == "stringSlice" {
+			items := list.GetSlice()
+			for index, item := range items {
+				items[index] = strings.TrimSpace(item)
+			}
+			_ = list.Replace(items) // It fails only for a type that parses its items.
+		}
+	})
+}
+
+// singleFlag refuses a second, different value, where pflag would drop the first.
+type singleFlag struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+// rejectRepetition protects flags that select inputs or objects, of which a user may expect to name several.
+func rejectRepetition(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		flag := command.Flags().Lookup(name)
+		flag.Value = singleFlag{flag.Value, flag}
+	}
+}
+
+func (f singleFlag) Set(text string) error {
+	previous := f.String()
+	if err := f.Value.Set(text); err != nil || !f.flag.Changed || f.String() == previous {
+		return err
+	}
+	return fmt.Errorf("the flag already has the value %q, and takes only one", previous)
+}
+
 // choiceFlag is a flag with a fixed set of values.
 type choiceFlag struct {
 	value   *string

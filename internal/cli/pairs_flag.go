@@ -56,7 +56,7 @@ func (f pairsFlag) Set(text string) error {
 	}
 	for _, field := range fields {
 		key, value, ok := strings.Cut(field, "=")
-		if !ok {
+		if key = strings.TrimSpace(key); !ok || strings.HasSuffix(key, "!") {
 			return fmt.Errorf("%s must be formatted as key=value", field)
 		}
 		if previous, exists := (*f.pairs)[key]; exists && previous != value && f.isSelector {

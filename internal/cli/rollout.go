@@ -13,6 +13,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/workqueue"
+	"evac/internal/cli/manifest"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/rollout"
 )
@@ -97,7 +98,8 @@ func newRolloutUndoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "undo {NAME | -l KEY=VALUE}", Short: "Revert the latest rolling update",
 		Long: `Cancel the rollouts in progress, and give each VM that the latest update has changed the spec and the disk
-that it had before. Its current disk goes into a snapshot first. Repeat an interrupted command to continue.`,
+that it had before. Its current disk goes into a snapshot first. Surge VMs are then drained and deleted. The command
+fails if a selected VM was created with the undone image. Repeat an interrupted or failed command to continue.`,
 		Example: "  evac rollout undo -l app=lobby --max-unavailable 5 --drain-timeout 1m",
 	}
 	var policy rollout.Policy
@@ -108,22 +110,41 @@ that it had before. Its current disk goes into a snapshot first. Repeat an inter
 			return newExitError(exitUsage, "--max-unavailable is %d, expected at least 1", policy.MaxUnavailable)
 		} else if err := vmrecord.ValidateDrainTimeout(policy.DrainTimeout); err != nil {
 			return exitError{err, exitUsage}
-		} else if rollout.FindLatest(group.vms) == nil {
-			return newExitError(exitConflict, "nothing was changed, because there has been no rollout")
 		}
-		update, err := rollout.PrepareUndo(ctx, s.Client, group.vms)
-		if err != nil {
-			return err
-		}
-		update.Policy, update.Report = policy, func(line string) { printLine(s.messages, "%s", line) }
-		errs, err := update.Run(ctx)
-		for index, vm := range group.vms {
-			if errors.Is(errs[index], rollout.ErrSkipped) || errs[index] == nil && vm.Rollout.GetId() != update.ID {
-				errs[index] = errSkipped
-			}
-		}
-		return cmp.Or(s.printGroupResults(group, errs), err)
+		return s.undoUpdate(ctx, group, policy)
 	})
+}
+
+// undoUpdate reverts the members of group, and then deletes its surge VMs, which an interrupted update has left.
+func (s *session) undoUpdate(ctx context.Context, group vmGroup, policy rollout.Policy) error {
+	members, surge := slices.DeleteFunc(slices.Clone(group.vms), manifest.IsSurgeVM), slices.DeleteFunc(slices.Clone(group.vms), func(vm *evacv1.VM) bool { return !manifest.IsSurgeVM(vm) })
+	if rollout.FindLatest(members) == nil {
+		return newExitError(exitConflict, "nothing was changed, because there has been no rollout")
+	}
+	update, err := rollout.PrepareUndo(ctx, s.Client, members)
+	if err != nil {
+		return err
+	}
+	update.Policy, update.Report = policy, func(line string) { printLine(s.messages, "%s", line) }
+	errs, err := update.Run(ctx)
+	isReverted := cmp.Or(err, cmp.Or(errs...)) == nil
+	for index, vm := range members {
+		switch {
+		case errs[index] == nil && rollout.KeepsUndoneImage(vm, update.ID, members):
+			errs[index] = newExitError(exitFailed, "it keeps the image %s, because it has no former disk to return to; revert the manifest and apply it", vm.Spec.Image)
+		case errors.Is(errs[index], rollout.ErrSkipped), errs[index] == nil && vm.Rollout.GetId() != update.ID:
+			errs[index] = errSkipped
+		}
+	}
+	deletions, surgeErrs := make([]manifest.Change, len(surge)), slices.Repeat([]error{errSkipped}, len(surge))
+	for index, vm := range surge {
+		deletions[index] = manifest.Change{VM: manifest.VM{Spec: vm.Spec, Group: &manifest.Group{Policy: &policy}}, Action: manifest.ActionDelete, Existing: vm}
+	}
+	if isReverted {
+		surgeErrs = (&applier{session: s}).applyConcurrently(ctx, deletions)
+	}
+	group.vms = append(members, surge...)
+	return cmp.Or(s.printGroupResults(group, append(errs, surgeErrs...)), err)
 }
 
 func newVMDrainCommand() *cobra.Command {

@@ -72,6 +72,7 @@ func prepareSubcommands(parent *cobra.Command, hasStarted *bool) {
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
 				*hasStarted = true
+				trimListFlags(command)
 				return run(command, arguments)
 			}
 		} else if command.HasSubCommands() {

@@ -211,6 +211,7 @@ func newVMListCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Host, "host", "", "only VMs on this `host`")
 	command.Flags().VarP(newSelectorFlag(&request.Labels), "label", "l", "only VMs with this `key=value`; repeatable")
 	addChoiceFlag(command, &state, "state", "", "only VMs in this state", append([]string{""}, listEnumNames(evacv1.VMState_name)...)...)
+	rejectRepetition(command, "host", "state")
 	registerCompletion(command, "host", completeHosts)
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,10 +72,15 @@ func validateSize(sizeBytes, diskBytes int64) error {
 	return nil
 }
 
+// encodedExtensions are those of the supported formats other than raw.
+var encodedExtensions = []string{".qcow2", ".gz", ".zst", ".xz", ".bz2"}
+
 func (i *Image) convertToRaw(ctx context.Context, name string, diskBytes int64) error {
 	for conversionCount := 0; ; conversionCount++ {
 		format, err := detectFormat(i.file, i.SizeBytes)
 		switch {
+		case err == nil && format == nil && slices.Contains(encodedExtensions, strings.ToLower(filepath.Ext(name))):
+			return fmt.Errorf("it is named %s but lacks the signature of that format, as after a failed download; add --raw to import its bytes as they are", filepath.Ext(name))
 		case err != nil || format == nil:
 			return err
 		case filepath.Ext(name) == ".raw":

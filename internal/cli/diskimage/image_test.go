@@ -89,6 +89,16 @@ func TestUnusableImagesAreRefused(t *testing.T) {
 	}
 }
 
+func TestFileWithoutTheSignatureThatItsNamePromisesIsRefused(t *testing.T) {
+	for _, extension := range []string{".qcow2", ".XZ"} {
+		source := createImage(t, "cp disk.raw image"+extension)
+		source.Path += extension
+		if _, err := readImage(t, source, sampleBytes); err == nil || !strings.Contains(err.Error(), "--raw") {
+			t.Errorf("%s: the error is %v, expected a refusal", extension, err)
+		}
+	}
+}
+
 func TestEveryTruncationOfCompressedImageIsRefused(t *testing.T) {
 	const maxSignatureLength = 6
 	for _, program := range []string{"gzip", "zstd", "xz --block-size=100", "bzip2"} {

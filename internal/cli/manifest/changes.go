@@ -128,7 +128,7 @@ func CompareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("zone", spec.Zone == "" || spec.Zone == old.Zone || spec.Zone == existing.HomeZone, `"`+existing.HomeZone+`"`, `"`+spec.Zone+`"`)
 	needsNewVM := len(found) > 0 || old.Image != spec.Image && !canTakeImage(spec, existing)
 	if found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`); needsNewVM {
-		return Change{VM: desired, Action: ActionReplace, Detail: strings.Join(found, ", "), Existing: existing}
+		return Change{VM: desired, Action: ActionReplace, Detail: strings.Join(found, ", ") + ", as a new VM", Existing: existing}
 	}
 	if maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption) {
 		desired.Spec = proto.CloneOf(spec)
@@ -189,7 +189,7 @@ func HasWholeDisk(vm *evacv1.VM) bool {
 
 // canTakeImage reports whether a rollout can save the disk of existing, and give it the image of spec.
 func canTakeImage(spec *evacv1.VMSpec, existing *evacv1.VM) bool {
-	return spec.Image != "" && spec.DiskBytes >= existing.Spec.DiskBytes && HasWholeDisk(existing)
+	return spec.Image != "" && HasWholeDisk(existing)
 }
 
 // NeedsRollout reports whether existing lacks the image of desired or, in a group with a policy, runs with other resources.
@@ -217,8 +217,14 @@ func ListResourceChanges(old, spec *evacv1.VMSpec) []string {
 }
 
 // CreatesVM reports whether the change makes a new VM.
-func (c Change) CreatesVM() bool {
-	return c.Action == ActionCreate || c.Action == ActionReplace && !c.IsInPlace
+func (c Change) CreatesVM() bool { return c.Action == ActionCreate || c.DeletesExistingVM() }
+
+// DeletesExistingVM reports whether the change replaces a VM by another.
+func (c Change) DeletesExistingVM() bool { return c.Action == ActionReplace && !c.IsInPlace }
+
+// SavesDisk reports whether a snapshot precedes a replacement. An image shows that the cluster has an object store.
+func (c Change) SavesDisk() bool {
+	return (c.Spec.Image != "" || c.Existing.Spec.Image != "") && HasWholeDisk(c.Existing)
 }
 
 // ListRefusals returns, for each change, why the existing VMs or an earlier change make the cluster refuse it, or "".

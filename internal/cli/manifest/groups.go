@@ -94,7 +94,12 @@ func (g *Group) listSurgeVMs() (vms []VM) {
 
 // HasSurgeVM reports whether vm is a temporary one of g, for any spec.
 func (g *Group) HasSurgeVM(vm *evacv1.VM) bool {
-	return vm.Spec.Labels[SurgeLabel] == g.Spec.Name && strings.HasPrefix(vm.Spec.Name, g.Spec.Name+"-surge-")
+	return vm.Spec.Labels[SurgeLabel] == g.Spec.Name && IsSurgeVM(vm)
+}
+
+// IsSurgeVM reports whether vm is a temporary one of any group.
+func IsSurgeVM(vm *evacv1.VM) bool {
+	return vm.Spec.Labels[SurgeLabel] != "" && strings.HasPrefix(vm.Spec.Name, vm.Spec.Labels[SurgeLabel]+"-surge-")
 }
 
 // parsePolicy takes the number of VMs to which a percentage refers.
@@ -145,11 +150,7 @@ func (m Manifest) ResolveMembers(existing []*evacv1.VM, pruneLabels map[string]s
 			vms = append(vms, group.listVMs()...)
 			continue
 		}
-		members := slices.DeleteFunc(slices.Clone(existing), func(vm *evacv1.VM) bool {
-			hasGroupLabels := vm.Spec.Labels[MemberLabel] == group.Spec.Name || isSelected(vm, group.Spec.Labels) || isSelected(vm, pruneLabels)
-			isBeyondCount := owners[vm.Spec.Name] == nil && hasGroupLabels
-			return group.parseNumber(vm.Spec.Name) == 0 || vm.State == evacv1.VMState_VM_STATE_DELETING || owners[vm.Spec.Name] != group && !isBeyondCount
-		})
+		members := group.listMembers(existing, owners, pruneLabels)
 		var clientCounts map[string]int
 		if len(members) > group.Count && len(pruneLabels) > 0 {
 			clientCounts = countClients(members)
@@ -159,6 +160,28 @@ func (m Manifest) ResolveMembers(existing []*evacv1.VM, pruneLabels map[string]s
 		}
 	}
 	return vms
+}
+
+// listMembers returns the VMs that g may keep. owners has the group of each name within a count. A name such as db-16 alone makes no
+// member: beyond the count a VM needs MemberLabel, or must be a candidate for pruning with the image and the labels of a member.
+func (g *Group) listMembers(existing []*evacv1.VM, owners map[string]*Group, pruneLabels map[string]string) []*evacv1.VM {
+	var members, candidates []*evacv1.VM
+	for _, vm := range existing {
+		switch owner := owners[vm.Spec.Name]; {
+		case g.parseNumber(vm.Spec.Name) == 0, vm.State == evacv1.VMState_VM_STATE_DELETING:
+		case owner == g, owner == nil && vm.Spec.Labels[MemberLabel] == g.Spec.Name:
+			members = append(members, vm)
+		case owner == nil && isSelected(vm, pruneLabels):
+			candidates = append(candidates, vm)
+		}
+	}
+	return append(members, slices.DeleteFunc(candidates, func(vm *evacv1.VM) bool {
+		return !slices.ContainsFunc(members, func(member *evacv1.VM) bool {
+			labels := maps.Clone(member.Spec.Labels)
+			delete(labels, MemberLabel)
+			return vm.Spec.Image == member.Spec.Image && maps.Equal(vm.Spec.Labels, labels)
+		})
+	})...)
 }
 
 func isSelected(vm *evacv1.VM, labels map[string]string) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,11 @@ type unlistedVM struct {
 // mayUseImage reports whether an object that the head keeps can refer to the image id.
 func (v unlistedVM) mayUseImage(id vmrecord.ImageID) bool {
 	return v.recordErr != nil || v.head.Damage != nil || v.head.Document.ImageID == id
+}
+
+// usesImage reports whether the disk of a VM began as candidate, or is about to get it.
+func usesImage(record *vmrecord.Record, candidate image.Image) bool {
+	return record.ImageID == candidate.ID || record.Rollout.IsActive() && strings.HasPrefix(record.Rollout.Source, candidate.GetPrefix())
 }
 
 // expireRetention removes from the head of a deleted VM what has expired at now.
@@ -92,9 +98,7 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	} else if err := shardErrors.ToError(); err != nil {
 		return err
 	}
-	usedImages := map[vmrecord.ImageID]bool{}
 	for _, entry := range entries {
-		usedImages[entry.Record.ImageID] = true
 		delete(listing, entry.Record.ID)
 	}
 	unlisted := s.collectUnlistedVMs(ctx, listing)
@@ -106,7 +110,8 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	}
 	err = errors.Join(err, s.deletionResult.recordResult(recordErr), collectPacks(ctx, store))
 	for _, candidate := range images {
-		if candidate.IsDeleted() && !usedImages[candidate.ID] && !slices.ContainsFunc(unlisted, func(vm unlistedVM) bool { return vm.mayUseImage(candidate.ID) }) {
+		isUsed := func(entry catalog.Entry) bool { return usesImage(&entry.Record, candidate) }
+		if candidate.IsDeleted() && !slices.ContainsFunc(entries, isUsed) && !slices.ContainsFunc(unlisted, func(vm unlistedVM) bool { return vm.mayUseImage(candidate.ID) }) {
 			err = errors.Join(err, s.collectImage(ctx, store, candidate))
 		}
 	}

@@ -101,7 +101,7 @@ func (s *Service) DeleteSnapshot(ctx context.Context, vm ids.VMID, snapshot Snap
 		if record.ImportState == vmrecord.ImportIncomplete && record.ImportSource == snapshot.Manifest {
 			return fmt.Errorf("snapshot %s is kept until the restore or import of VM %s has finished; wait for it, or repeat it: %w", snapshot.Name, record.Spec.Name, vmrecord.ErrConflict)
 		}
-		if record.Rollout.IsActive() && record.Rollout.Snapshot == snapshot.Name {
+		if record.IsNeededByRollout(snapshot.Name) {
 			return record.ValidateNoRollout()
 		}
 		if err = s.changePins(ctx, snapshot, diskrecord.RemovePinOfVersion(snapshot.getPinID(), snapshot.Version, record.LastEpoch)); !errors.Is(err, diskrecord.ErrPinReserved) {

@@ -39,6 +39,8 @@ type Request struct {
 	AwaitsImport bool
 	// IsRetained reports that RetainObjects has been called for the VM that ReplaceVM deletes.
 	IsRetained bool
+	// IsValidation makes ReplaceVM end after the allocation, which it releases.
+	IsValidation bool
 
 	// replacedVM, unless it is zero, limits the creation to the time in which that VM has a catalog.PendingReplacement.
 	replacedVM ids.VMID

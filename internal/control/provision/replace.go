@@ -49,6 +49,9 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	p.chooseZones(allocationCtx, c)() // The deletion may take too long for other creations to wait.
 	if err := p.allocateResources(allocationCtx, c); err != nil {
 		return catalog.Entry{}, fmt.Errorf("VM %s is unchanged, because its replacement could not be allocated beside it: %w", name, err)
+	} else if request.IsValidation {
+		p.cancelCreation(ctx, c, false)
+		return catalog.Entry{}, nil
 	}
 	// A caller that disconnects must not leave the name without a VM.
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replacementTimeout)

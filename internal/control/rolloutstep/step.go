@@ -142,8 +142,10 @@ func chooseStepAfterFailure(phase vmrecord.RolloutPhase, duration time.Duration,
 	return step{}
 }
 
-// CanUndo reports whether an undo has an effect. It cancels an active rollout, and reverts one that has left its change.
+// CanUndo reports whether an undo has an effect. It cancels an active rollout, reverts one that has left its change, and repeats a failed undo.
 func CanUndo(rollout *vmrecord.Rollout) bool {
-	isReverted := rollout.Phase == vmrecord.RolloutRollingBack || rollout.Phase == vmrecord.RolloutRolledBack
-	return !isReverted && !rollout.IsUndo
+	if rollout.IsUndo {
+		return rollout.Phase == vmrecord.RolloutRolledBack || rollout.Phase == vmrecord.RolloutFailed
+	}
+	return rollout.Phase != vmrecord.RolloutRollingBack && rollout.Phase != vmrecord.RolloutRolledBack
 }

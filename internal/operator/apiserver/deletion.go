@@ -64,8 +64,8 @@ func (s *Server) readDiskRecord(ctx context.Context, vm ids.VMID) (diskrecord.Re
 	return disk, err == nil
 }
 
-// probeDiskCondition falls back on the catalog's copy of the replica set.
-func (s *Server) probeDiskCondition(ctx context.Context, vm catalog.Summary) diskCondition {
+// probeDiskCondition updates the disk's part of vm, unless its group does not answer.
+func (s *Server) probeDiskCondition(ctx context.Context, vm *catalog.Summary) diskCondition {
 	if disk, isRead := s.readDiskRecord(ctx, vm.Record.ID); isRead {
 		vm.SetDisk(disk)
 	}
@@ -82,15 +82,20 @@ func (s *Server) probeDiskCondition(ctx context.Context, vm catalog.Summary) dis
 	for index := 0; index < len(hosts) && !hasAnswer; index++ {
 		hasAnswer = <-errs == nil
 	}
-	return classifyDisk(&vm, hasAnswer, s.hasRunningAgent(hosts))
+	return classifyDisk(vm, hasAnswer, s.hasRunningAgent(hosts))
 }
 
-// protectLostDisk precedes the deletion of vm. Unless its disk works, it requires acceptsDataLoss and retains its
-// objects. retentionEnd is zero if it retains none.
+// protectLostDisk precedes the deletion of vm. A forked copy requires acceptsDataLoss. So does a disk that does not work, whose
+// objects it retains. retentionEnd is zero if it retains none.
 func (s *Server) protectLostDisk(ctx context.Context, vm catalog.Summary, acceptsDataLoss bool) (retentionEnd time.Time, _ error) {
 	name := vm.Record.Spec.Name
-	switch condition := s.probeDiskCondition(ctx, vm); {
-	case condition == diskWorking, vm.Record.Intent == vmrecord.IntentDeleted:
+	switch condition := s.probeDiskCondition(ctx, &vm); {
+	case vm.Record.Intent == vmrecord.IntentDeleted:
+		return retentionEnd, nil
+	case len(vm.ForkedHosts) > 0 && !acceptsDataLoss:
+		return retentionEnd, newError(connect.CodeFailedPrecondition, "VM %s is unchanged, because %d forked copies of its disk have writes that no other copy has; "+
+			"see evac status and evac vm disk delete-fork, or add --accept-data-loss (accept_data_loss in the API)", name, len(vm.ForkedHosts))
+	case condition == diskWorking:
 		return retentionEnd, nil
 	case condition == diskSilent && !acceptsDataLoss:
 		return retentionEnd, newError(connect.CodeUnavailable, "VM %s is unchanged, because no host with a current copy of its disk answers", name)
@@ -154,14 +159,19 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 	if request.Revision != 0 && getRevision(replaced.Record) > request.Revision {
 		return nil, precondition(replaced.Record)
 	}
-	retentionEnd, err := s.protectLostDisk(ctx, replaced.Summary, request.AcceptDataLoss)
-	if err != nil {
-		return nil, err
+	var retentionEnd time.Time
+	if !request.ValidateOnly || !request.AcceptDataLoss { // Only an accepted loss retains objects.
+		if retentionEnd, err = s.protectLostDisk(ctx, replaced.Summary, request.AcceptDataLoss); err != nil {
+			return nil, err
+		}
 	}
-	entry, err := s.Provisioner.ReplaceVM(ctx, replaced.Record, provision.Request{Spec: spec, IsStopped: request.Stopped, IsRetained: !retentionEnd.IsZero()}, precondition)
+	creation := provision.Request{Spec: spec, IsStopped: request.Stopped, IsRetained: !retentionEnd.IsZero(), IsValidation: request.ValidateOnly}
+	entry, err := s.Provisioner.ReplaceVM(ctx, replaced.Record, creation, precondition)
 	if err != nil {
 		s.recordRefusal(ctx, spec, err)
 		return nil, err
+	} else if request.ValidateOnly {
+		return &evacv1.ReplaceVMResponse{Vm: s.convertVM(replaced.Summary)}, nil
 	}
 	confirm := func(ctx context.Context) error { return s.Provisioner.ConfirmReplacement(ctx, replaced.Record.ID) }
 	return &evacv1.ReplaceVMResponse{Vm: s.convertVM(entry.Summary), Deletion: describeDeletion(ctx, retentionEnd, confirm)}, nil
@@ -177,10 +187,14 @@ func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostNa
 		return newError(connect.CodeUnavailable, "host %s is not removed, because the catalog cannot list the disks of which it has copies; %s: %v", hostName, advice, err)
 	}
 	for _, entry := range entries {
-		if entry.Record.Intent == vmrecord.IntentDeleted || !s.mayHaveCopy(ctx, &entry.Summary, host) {
+		if entry.Record.Intent == vmrecord.IntentDeleted {
+			continue
+		} else if slices.Contains(entry.ForkedHosts, host) {
+			return newError(connect.CodeFailedPrecondition, "host %s is not removed, because it has a forked copy of the disk of VM %s; %s", hostName, entry.Record.Spec.Name, advice)
+		} else if !s.mayHaveCopy(ctx, &entry.Summary, host) {
 			continue
 		}
-		switch name := entry.Record.Spec.Name; s.probeDiskCondition(ctx, entry.Summary) {
+		switch name := entry.Record.Spec.Name; s.probeDiskCondition(ctx, &entry.Summary) {
 		case diskWorking:
 		case diskSilent:
 			return newError(connect.CodeUnavailable, "host %s is not removed, because no other host with a current copy of the disk of VM %s answers; %s", hostName, name, advice)

@@ -73,6 +73,7 @@ func (s *Server) BeginRollout(ctx context.Context, request *evacv1.BeginRolloutR
 		return nil, err
 	}
 	rollout.Spec = new(spec.WithSlotsOf(entry.Record.Spec))
+	rollout.AppliedSpec = rollout.Spec
 	if entry.Record, err = s.Provisioner.BeginRollout(ctx, entry, rollout, request.DrainTimeout.AsDuration(), precondition); err != nil {
 		return nil, err
 	}
@@ -114,15 +115,20 @@ func (s *Server) UndoRollout(ctx context.Context, request *evacv1.UndoRolloutReq
 	return &evacv1.UndoRolloutResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
 }
 
-// beginUndo begins a rollout to the spec and the disk that the VM had before its latest one, which has ended.
+// beginUndo begins a rollout that reverts the changes of the latest one, which has ended.
 func (s *Server) beginUndo(ctx context.Context, entry catalog.Entry, drainTimeout time.Duration, precondition provision.Precondition) (vmrecord.Record, error) {
 	record, undone := entry.Record, entry.Record.Rollout
+	target := record.GetUndoTarget()
+	if target == nil {
+		return record, newError(connect.CodeFailedPrecondition, "the failed undo of VM %s is from an earlier release, and cannot be repeated; apply the former manifest, and restore a snapshot", record.Spec.Name)
+	}
 	hasFailedInService := undone.Phase == vmrecord.RolloutFailed && undone.WasRunning
 	rollout := vmrecord.Rollout{
-		ID: undone.ID, IsUndo: true, Spec: undone.FormerSpec, ShouldRun: record.Intent == vmrecord.IntentRunning || record.IsRestarting || hasFailedInService,
+		ID: undone.ID, IsUndo: true, Spec: new(target.RevertSpec(record.GetDesiredSpec()).WithSlotsOf(record.Spec)), Target: target,
+		ShouldRun: record.Intent == vmrecord.IntentRunning || record.IsRestarting || hasFailedInService,
 	}
-	if undone.Source != "" {
-		snapshot, err := s.Backups.FindSnapshot(ctx, record, undone.Snapshot, 0)
+	if target.Snapshot != "" {
+		snapshot, err := s.Backups.FindSnapshot(ctx, record, target.Snapshot, 0)
 		if err != nil {
 			return record, err
 		}

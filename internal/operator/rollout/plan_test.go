@@ -5,12 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
 	"pgregory.net/rapid"
-
-	evacv1 "evac/api/evac/v1"
 )
 
 // memberKinds has a letter for each state. Upper case is outdated.
@@ -96,25 +92,4 @@ func TestNoPlanTakesAServingVMBeyondTheLimit(t *testing.T) {
 			t.Fatalf("the plan %+v leaves %d members unavailable", plan, unavailableCount)
 		}
 	})
-}
-
-func TestChooseIDContinuesOnlyTheLatestUpdateToTheSameSpec(t *testing.T) {
-	first, second, now := &evacv1.VMSpec{Name: "a-1", Image: "v1"}, &evacv1.VMSpec{Name: "a-1", Image: "v2"}, time.Unix(1e9, 0)
-	firstID, secondID := "x-"+HashSpec(&evacv1.VMSpec{Name: "a-2", Image: "v1"}), "y-"+HashSpec(second)
-	newVM := func(id string, second int64, isUndo bool) *evacv1.VM {
-		return &evacv1.VM{Rollout: &evacv1.Rollout{Id: id, StartTime: &timestamppb.Timestamp{Seconds: second}, Undo: isUndo}}
-	}
-	for name, test := range map[string]struct {
-		vms             []*evacv1.VM
-		isFirstExpected bool
-	}{
-		"none":        {[]*evacv1.VM{{}}, false},
-		"interrupted": {[]*evacv1.VM{newVM(secondID, 1, false), newVM(firstID, 2, false), {}}, true},
-		"superseded":  {[]*evacv1.VM{newVM(secondID, 2, false), newVM(firstID, 1, false)}, false},
-		"undone":      {[]*evacv1.VM{newVM(firstID, 1, true), newVM(firstID, 2, false)}, false},
-	} {
-		if id := ChooseID(test.vms, first, now); (id == firstID) != test.isFirstExpected || id == secondID {
-			t.Errorf("%s: the ID is %s", name, id)
-		}
-	}
 }

@@ -197,7 +197,7 @@ func (r *run) findFailure(m *member) error {
 	case isUndoRun && !rollout.GetUndo() && rollout.GetPhase() != evacv1.RolloutPhase_ROLLOUT_PHASE_FAILED:
 		return nil // A rollback is what an undo asks for.
 	case rollout.GetFailure() == "":
-	case isNew, IsActive(rollout), rollout.Undo && rollout.Id == r.ID:
+	case isNew, IsActive(rollout):
 		return errors.New(DescribePhase(rollout))
 	}
 	return nil

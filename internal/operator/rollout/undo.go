@@ -8,10 +8,28 @@ import (
 	evacv1 "evac/api/evac/v1"
 )
 
-// needsUndo reports whether vm has the change of the rolling update id, or is about to get it.
+// needsUndo reports whether vm has the change of the rolling update id, or is about to get it. It still has that after a failed undo.
 func needsUndo(vm *evacv1.VM, id string) bool {
-	isReverted := slices.Contains([]evacv1.RolloutPhase{evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLING_BACK, evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK}, vm.Rollout.GetPhase())
-	return vm.Rollout.GetId() == id && !vm.Rollout.Undo && !isReverted
+	phase := vm.Rollout.GetPhase()
+	switch {
+	case vm.Rollout.GetId() != id:
+		return false
+	case vm.Rollout.Undo:
+		return phase == evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK || phase == evacv1.RolloutPhase_ROLLOUT_PHASE_FAILED
+	}
+	return phase != evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLING_BACK && phase != evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK
+}
+
+// KeepsUndoneImage reports whether vm has an image that the update id has given to one of vms, and has no former disk to return to.
+func KeepsUndoneImage(vm *evacv1.VM, id string, vms []*evacv1.VM) bool {
+	hasReceivedImage := func(rollout *evacv1.Rollout) bool { return rollout.GetImage() != rollout.GetFormerImage() }
+	return !hasReceivedImage(vm.Rollout) && slices.ContainsFunc(vms, func(other *evacv1.VM) bool {
+		image := other.Rollout.GetImage()
+		if other.Rollout.GetUndo() {
+			image = other.Rollout.FormerImage
+		}
+		return other.Rollout.GetId() == id && hasReceivedImage(other.Rollout) && image == vm.Spec.Image
+	})
 }
 
 // cancelActiveRollout does nothing unless vm is about to get the change that u undoes. A rollout that has ended since

@@ -143,6 +143,8 @@ func TestNamedSourceLeavesTheLaterCopyToTheOperator(t *testing.T) {
 		if countReplicas() != 1 || slices.Contains(getVMHosts(s.Cluster, subjectVM).replicas, s.current) {
 			t.Fatalf("%s has %d replicas, expected one outside the replica set", s.current.Name, countReplicas())
 		}
+		requireErrorCode(s.Cluster, connect.CodeFailedPrecondition, getError(s.api.DeleteVM(t.Context(), &evacv1.DeleteVMRequest{Name: subjectVM})))
+		requireErrorCode(s.Cluster, connect.CodeFailedPrecondition, getError(s.api.ReplaceVM(t.Context(), &evacv1.ReplaceVMRequest{Spec: newSubjectSpec()})))
 		s.RequireNoError(getError(s.api.DeleteForkedCopy(t.Context(), &evacv1.DeleteForkedCopyRequest{Name: subjectVM, Host: s.current.Name})))
 		waitUntilProblem(s.Cluster, problems.KindDiskForked, false)
 	})

@@ -129,7 +129,7 @@ func (r *rolloutCluster) newUpdate(policy rollout.Policy, editSpec func(*evacv1.
 		}
 		update.Targets = append(update.Targets, rollout.Target{VM: vm, Spec: spec})
 	}
-	update.ID = rollout.ChooseID(vms, update.Targets[0].Spec, time.Now())
+	update.ID = rollout.ChooseID([]rollout.Entry{{Spec: update.Targets[0].Spec, Members: vms, Outdated: vms}}, time.Now())
 	return update
 }
 
@@ -285,6 +285,30 @@ func TestRolloutWithoutAnObjectStoreLeavesTheDiskAndRefusesOtherChanges(t *testi
 			r.t.Errorf("the update returned %v, expected a rollback", err)
 		}
 		r.bucket.SetFaults(objectstoretest.Faults{})
+		r.requireImages("v1")
+	})
+}
+
+func TestUndoIsRepeatedAfterItsFailure(t *testing.T) {
+	runRolloutCluster(t, getFirstSeed(t), 2, func(r *rolloutCluster) {
+		r.RequireNoError(joinResults(r.newUpdate(rollout.Policy{MaxUnavailable: 1}, nil).Run(r.t.Context())))
+		r.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		if err := r.undoUpdate(); err == nil || !strings.Contains(err.Error(), "rolled back") {
+			r.t.Fatalf("the undo returned %v, expected a rollback", err)
+		}
+		r.bucket.SetFaults(objectstoretest.Faults{})
+		r.requireImages("v2", "v2")
+		r.RequireNoError(r.undoUpdate())
+		r.requireImages("v1", "v1")
+	})
+}
+
+func TestSnapshotThatAnUndoRestoresCannotBeDeleted(t *testing.T) {
+	runRolloutCluster(t, getFirstSeed(t), 1, func(r *rolloutCluster) {
+		r.RequireNoError(joinResults(r.newUpdate(rollout.Policy{MaxUnavailable: 1}, nil).Run(r.t.Context())))
+		deletion := &evacv1.DeleteSnapshotRequest{Name: subjectVM, Snapshot: readSubjectVM(r.Cluster, r.api).Rollout.Snapshot}
+		r.RequireNoError(getError(r.api.UndoRollout(r.t.Context(), &evacv1.UndoRolloutRequest{Name: subjectVM, DrainTimeout: durationpb.New(time.Hour)})))
+		requireErrorCode(r.Cluster, connect.CodeFailedPrecondition, getError(r.api.DeleteSnapshot(r.t.Context(), deletion)))
 		r.requireImages("v1")
 	})
 }

@@ -66,6 +66,10 @@ type Rollout struct {
 	HasStarted bool `cbor:"15,keyasint,omitempty"`
 	// Failure is empty unless the rollout has failed or was canceled.
 	Failure string `cbor:"16,keyasint,omitempty"`
+	// Target lets an undo be repeated after its failure. It is nil for other rollouts, and for an undo of version 4.
+	Target *UndoTarget `cbor:"17,keyasint,omitempty"`
+	// AppliedSpec repeats Spec, and outlasts the rollout. It is nil for an undo, and for a rollout of version 4.
+	AppliedSpec *Spec `cbor:"18,keyasint,omitempty"`
 }
 
 // IsActive accepts nil.

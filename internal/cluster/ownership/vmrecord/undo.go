@@ -1,0 +1,68 @@
+package vmrecord
+
+import (
+	"maps"
+	"reflect"
+)
+
+// UndoTarget is what an undo gives a VM.
+type UndoTarget struct {
+	// Former and Applied are the specs before and after the rollout that it reverts.
+	Former  Spec `cbor:"1,keyasint"`
+	Applied Spec `cbor:"2,keyasint"`
+	// Snapshot is empty if that rollout has kept the disk.
+	Snapshot string `cbor:"3,keyasint,omitempty"`
+}
+
+// GetUndoTarget takes a record with a rollout. It returns nil after an undo of version 4.
+func (r *Record) GetUndoTarget() *UndoTarget {
+	rollout := r.Rollout
+	if rollout.IsUndo {
+		return rollout.Target
+	}
+	target := &UndoTarget{Former: *rollout.FormerSpec, Applied: r.GetDesiredSpec(), Snapshot: rollout.Snapshot}
+	if rollout.AppliedSpec != nil {
+		target.Applied = *rollout.AppliedSpec
+	} else { // Any setting may be that rollout's. Reverting these two could delete snapshots or admit clients.
+		target.Applied.SnapshotSchedule, target.Applied.Ingress = target.Former.SnapshotSchedule, target.Former.Ingress
+	}
+	return target
+}
+
+// RevertSpec returns current with the former value of each setting, label and option that no later request has changed.
+func (t UndoTarget) RevertSpec(current Spec) Spec {
+	reverted, former, applied := current, reflect.ValueOf(t.Former), reflect.ValueOf(t.Applied)
+	for field, value := range reflect.ValueOf(&reverted).Elem().Fields() {
+		if reflect.DeepEqual(value.Interface(), applied.FieldByIndex(field.Index).Interface()) {
+			value.Set(former.FieldByIndex(field.Index))
+		}
+	}
+	reverted.Labels = revertPairs(current.Labels, t.Former.Labels, t.Applied.Labels)
+	reverted.DriverOptions = revertPairs(current.DriverOptions, t.Former.DriverOptions, t.Applied.DriverOptions)
+	return reverted
+}
+
+func revertPairs(current, former, applied map[string]string) map[string]string {
+	isUnchanged := func(key string) bool {
+		value, exists := current[key]
+		appliedValue, wasApplied := applied[key]
+		return value == appliedValue && exists == wasApplied
+	}
+	reverted := map[string]string{}
+	maps.Copy(reverted, current)
+	maps.DeleteFunc(reverted, func(key, _ string) bool { return isUnchanged(key) })
+	for key, value := range former {
+		if isUnchanged(key) {
+			reverted[key] = value
+		}
+	}
+	if len(reverted) == 0 {
+		return nil
+	}
+	return reverted
+}
+
+// IsNeededByRollout reports whether the active rollout may still read the snapshot name.
+func (r *Record) IsNeededByRollout(name string) bool {
+	return r.Rollout.IsActive() && (r.Rollout.Snapshot == name || r.Rollout.Target != nil && r.Rollout.Target.Snapshot == name)
+}

@@ -1,0 +1,89 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	evacv1 "evac/api/evac/v1"
+)
+
+func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
+	const done, rolledBack = evacv1.RolloutPhase_ROLLOUT_PHASE_DONE, evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK
+	type fleet struct {
+		a, b    []*evacv1.VM
+		entries []Entry
+	}
+	roll := func(vm *evacv1.VM, id string, second int64, phase evacv1.RolloutPhase) {
+		vm.Rollout = &evacv1.Rollout{Id: id, StartTime: &timestamppb.Timestamp{Seconds: second}, Phase: phase, Image: "v2", FormerImage: vm.Spec.Image}
+		if phase == done {
+			vm.Spec.Image = "v2"
+		}
+	}
+	// The first update gives the image v2 to both VMs of entry a, and more memory to the first of entry b. It has completed a[0].
+	for name, test := range map[string]struct {
+		edit        func(f fleet, id string)
+		isContinued bool
+	}{
+		"interrupted": {func(fleet, string) {}, true},
+		"interrupted and edited": {func(f fleet, _ string) {
+			f.entries[0].Spec.Priority = 1
+		}, true},
+		"interrupted between entries": {func(f fleet, id string) {
+			roll(f.a[1], id, 11, done)
+			f.entries[0].Outdated = nil
+		}, true},
+		"rolled back": {func(f fleet, id string) { roll(f.a[1], id, 11, rolledBack) }, true},
+		"other image": {func(f fleet, _ string) { f.entries[0].Spec.Image = "v3" }, false},
+		"superseded":  {func(f fleet, _ string) { roll(f.b[0], "other", 11, done) }, false},
+		"undone":      {func(f fleet, _ string) { f.a[0].Rollout.Undo = true }, false},
+		"finished, and a member was resized": {func(f fleet, id string) {
+			roll(f.a[1], id, 11, done)
+			roll(f.b[0], id, 12, done)
+			f.entries[1].Outdated = nil
+		}, false},
+		"finished, and an untouched VM was resized": {func(f fleet, id string) {
+			roll(f.a[1], id, 11, done)
+			roll(f.b[0], id, 12, done)
+			f.entries[0].Outdated, f.entries[1].Outdated = nil, f.b[1:]
+		}, false},
+		"outdated VMs were created later": {func(f fleet, _ string) {
+			f.a[1].CreateTime, f.b[0].CreateTime = &timestamppb.Timestamp{Seconds: 11}, &timestamppb.Timestamp{Seconds: 11}
+		}, false},
+		"another entry gets the same image later": {func(f fleet, id string) {
+			roll(f.a[1], id, 11, done)
+			f.b[0].Spec.Image, f.entries[0].Outdated, f.entries[1].Spec.Priority = "v1", nil, 1
+		}, false},
+	} {
+		var f fleet
+		for range 2 {
+			f.a, f.b = append(f.a, &evacv1.VM{Spec: &evacv1.VMSpec{Image: "v1"}}), append(f.b, &evacv1.VM{Spec: &evacv1.VMSpec{Image: "v2"}})
+		}
+		f.entries = []Entry{{&evacv1.VMSpec{Name: "a", Image: "v2"}, f.a, f.a}, {&evacv1.VMSpec{Name: "b", Image: "v2"}, f.b, f.b[:1]}}
+		firstID := ChooseID(f.entries, time.Unix(9, 0))
+		roll(f.a[0], firstID, 10, done)
+		f.entries[0].Outdated = f.a[1:]
+		test.edit(f, firstID)
+		if id := ChooseID(f.entries, time.Unix(100, 0)); (id == firstID) != test.isContinued || id == "other" {
+			t.Errorf("%s: the ID after %s is %s, expected a continuation: %t", name, firstID, id, test.isContinued)
+		}
+	}
+}
+
+func TestUndoReportsOnlyAVMThatHasItsImageFromNoOtherUpdate(t *testing.T) {
+	newVM := func(image string, rollout *evacv1.Rollout) *evacv1.VM {
+		return &evacv1.VM{Spec: &evacv1.VMSpec{Image: image}, Rollout: rollout}
+	}
+	for _, changed := range []*evacv1.VM{
+		newVM("v2", &evacv1.Rollout{Id: "x", Image: "v2", FormerImage: "v1"}), newVM("v1", &evacv1.Rollout{Id: "x", Undo: true, Image: "v1", FormerImage: "v2"}),
+	} {
+		created, earlier, unrelated := newVM("v2", nil), newVM("v2", &evacv1.Rollout{Id: "w", Image: "v2", FormerImage: "v1"}), newVM("v1", nil)
+		vms := []*evacv1.VM{changed, created, earlier, unrelated}
+		for index, vm := range vms {
+			if actual := KeepsUndoneImage(vm, "x", vms); actual != (vm == created) {
+				t.Errorf("VM %d keeps the undone image: %t", index, actual)
+			}
+		}
+	}
+}
