@@ -13,7 +13,9 @@ fails in just the case that the move was built for. Its tests had separate hosts
 
 ## Fix
 
-A failed read counts as undecided. The host duplicates the replica first, with the record that it has stored, and only then tries to list the duplicate. An unlisted one is found by a recovery,
-which asks every agent, and which the operator must give it as `--source`.
+After a failed read the host duplicates the replica anyway, with the record that it has stored. The duplicate stays unlisted. A recovery asks every agent, so the operator can name it as `--source`.
 
-**Test.** `TestUnconvertedReplicaLeavesItsRevokedHostWithoutAMajority`.
+My first version missed why the move had needed the record: with an outdated one, the target may be a recorded host whose volume was erased. The duplicate would then confirm its own original, and hide
+a rollback. It now has `State.IsUnconfirmed`, and such a report counts like that of a missing replica. If the group returns during the notice, the host makes a second duplicate that it can list.
+
+**Test.** `TestUnconvertedReplicaLeavesItsRevokedHostWithoutAMajority`, and the row "one answer beside its own duplicate" of `TestDecide`.

@@ -44,6 +44,7 @@ var (
 	// errNotConvertible reports that PlanReplica keeps the files as they are.
 	errNotConvertible = errors.New("replica may have acknowledged writes that are not in the history of its disk")
 	errUndecided      = errors.New("the history of the disk has not been decided")
+	errNoRecord       = errors.New("the record of the disk is unreadable")
 )
 
 // Config configures a Converter.
@@ -213,7 +214,8 @@ func (c *Converter) runReplicaConversion(disk ids.VMID) {
 			c.saveReplica(disk, &move)
 		}
 		err := c.convertReplica(disk)
-		switch mayMove = errors.Is(err, errUndecided) && time.Since(startTime) >= moveDelay; {
+		move.lacksRecord = errors.Is(err, errNoRecord)
+		switch mayMove = (move.lacksRecord || errors.Is(err, errUndecided)) && time.Since(startTime) >= moveDelay; {
 		case err == nil, errors.Is(err, replicastore.ErrNotFound):
 			c.config.TrackReplica(disk)
 			return
@@ -251,7 +253,7 @@ func (c *Converter) convertReplica(disk ids.VMID) error {
 			return c.config.Removals.Authorize(removal.NewDiskSubject(disk, host), removal.Deletion{Group: disk.GetGroup(ids.KindDisk)})
 		})
 	case err != nil:
-		return fmt.Errorf("%w, as far as the host can tell: %w", errUndecided, err)
+		return fmt.Errorf("%w: %w", errNoRecord, err)
 	case !record.Log.IsEnabled, record.Log.History.IsUndecided:
 		return fmt.Errorf("record of version %s: %w", record.GetVersion(), errUndecided)
 	}

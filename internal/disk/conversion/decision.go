@@ -81,7 +81,7 @@ func newSurvey(record diskrecord.Record, reports map[ids.HostID]Report) survey {
 	for _, replica := range record.Replicas {
 		report, hasAnswered := reports[replica.Host]
 		// A resync may not have replaced the chain from before a forced recovery yet.
-		if !hasAnswered || report.IsMissing || !replica.Complete && report.State.Progress.Epoch < s.initial.FirstEpoch {
+		if !hasAnswered || !report.describesRecordedReplica() || !replica.Complete && report.State.Progress.Epoch < s.initial.FirstEpoch {
 			continue
 		}
 		if record.IsAcknowledgedFinal() || report.HighWaterMark.Progress.Epoch < s.initial.FirstEpoch {
@@ -112,6 +112,9 @@ func (m member) isVoter() bool {
 	}
 	return !m.State.Progress.IsZero() && (m.State.IsFollowingChain || !m.State.Rebuilding) && !m.isBehindHighWaterMark()
 }
+
+// describesRecordedReplica is false for a duplicate that no record has accepted, which would confirm its own original.
+func (r Report) describesRecordedReplica() bool { return !r.IsMissing && !r.State.IsUnconfirmed }
 
 func (r Report) isBehindHighWaterMark() bool {
 	return r.State.Progress.IsBefore(r.HighWaterMark.Progress)

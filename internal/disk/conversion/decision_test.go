@@ -48,6 +48,7 @@ func TestDecide(t *testing.T) {
 	recovered := modifyValue(makeRecord(2, 1), func(r *diskrecord.Record) { r.Epoch, r.Acknowledged = 1+replicastore.RecoveryEpochGap, makeStamp(1, 5) })
 	behindMark := modifyValue(reportWhole(4, 5), func(r *Report) { r.HighWaterMark.Progress = makeStamp(1, 6) })
 	damaged := modifyValue(reportWhole(4, 5), func(r *Report) { r.State.MayLackRecords = true })
+	duplicate := modifyValue(reportWhole(4, 5), func(r *Report) { r.State.IsUnconfirmed = true })
 	for name, test := range map[string]struct {
 		record        diskrecord.Record
 		reports       reports
@@ -59,6 +60,7 @@ func TestDecide(t *testing.T) {
 		"either of two may be rolled back":        {record: three, reports: reports{1: reportWhole(4, 5), 2: reportWhole(4, 7)}, expectedEnd: 7},
 		"one answer":                              {record: three, reports: reports{1: reportWhole(4, 5)}, expectedErr: ErrEndUnknown},
 		"one answer beside missing replicas":      {record: three, reports: reports{1: reportWhole(4, 5), 2: {IsMissing: true}, 3: {IsMissing: true}}, expectedEnd: 5},
+		"one answer beside its own duplicate":     {record: three, reports: reports{1: reportWhole(4, 5), 2: duplicate}, expectedErr: ErrEndUnknown},
 		"one answer at the final stamp":           {record: detached, reports: reports{1: reportWhole(6, 7)}, expectedEnd: 7},
 		"one answer before the final stamp":       {record: detached, reports: reports{1: reportWhole(5, 6)}, expectedErr: ErrHistoryMissing},
 		"former copy at the final stamp":          {record: detached, reports: reports{4: reportWhole(6, 7)}, expectedEnd: 7, expectedHosts: []ids.HostID{4}},

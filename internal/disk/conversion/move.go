@@ -24,7 +24,8 @@ import (
 
 // No fill can read an unconverted replica, and converting one would decide its last batches. So a revoked host moves the replica as it
 // is. The duplicate replaces the original in the record, and gives the same report. The source keeps its files, as an unlisted copy.
-// Only that replacement needs the disk's group. Without a majority the duplicate stays unlisted, and a recovery finds it.
+// Only that replacement needs the disk's group. Without a majority the duplicate has State.IsUnconfirmed and stays unlisted. It
+// supplies blocks to a conversion or a recovery, but says nothing about the end of the history.
 
 // partTimeout bounds the transfer of one part, which may wait for the link behind other last copies.
 const partTimeout = time.Minute
@@ -51,6 +52,8 @@ type partRequest struct {
 type replicaMove struct {
 	// target is zero until a host has a duplicate.
 	target ids.HostID
+	// lacksRecord means that the last read of the record has failed. isUnconfirmed means that target got its duplicate after such a read.
+	lacksRecord, isUnconfirmed bool
 	// watches has the host that receives or has the duplicate.
 	watches diskpeers.Watches
 }
@@ -76,19 +79,25 @@ func (c *Converter) moveReplica(disk ids.VMID, move *replicaMove) error {
 	if err != nil {
 		return err
 	}
-	if move.target == 0 || node.Hosts.GetState(move.target).IsFailed() {
-		stored, _, _ := diskrecord.Type.GetLocal(node.Groups, disk)
-		if move.target, err = c.duplicateReplica(moveRequest{Disk: disk, SizeBytes: replica.GetSizeBytes(), State: report.State}, stored, &move.watches); err != nil {
-			return err
+	request := moveRequest{Disk: disk, SizeBytes: replica.GetSizeBytes(), State: report.State}
+	needsTarget := move.target == 0 || node.Hosts.GetState(move.target).IsFailed()
+	if move.lacksRecord {
+		if stored, _, _ := diskrecord.Type.GetLocal(node.Groups, disk); needsTarget {
+			request.State.IsUnconfirmed, move.isUnconfirmed = true, true
+			move.target, err = c.duplicateReplica(request, stored, &move.watches)
 		}
+		return err
 	}
 	record, err := node.ReadRecord(c.ctx, disk)
-	if err != nil {
-		node.Logger.Debug("the duplicate of an unconverted disk replica stays unlisted", "disk", disk, "target", move.target, "error", err)
-		return nil
+	if err == nil && (needsTarget || move.isUnconfirmed && record.HasReplica(host)) {
+		var target ids.HostID
+		if target, err = c.duplicateReplica(request, record, &move.watches); err == nil {
+			move.target, move.isUnconfirmed = target, false
+			record, err = node.ReadRecord(c.ctx, disk)
+		}
 	}
 	// The high-water mark does not move, so a duplicate of a replica that it exposes must stay unlisted.
-	if !record.Log.IsEnabled && record.HasReplica(host) && !report.isBehindHighWaterMark() {
+	if err == nil && !record.Log.IsEnabled && record.HasReplica(host) && !report.isBehindHighWaterMark() {
 		_, err = node.ProposeCommand(c.ctx, disk, diskrecord.MoveUnconverted(record.GetVersion(), host, move.target))
 	}
 	return err

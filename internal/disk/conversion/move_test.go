@@ -50,7 +50,7 @@ func TestUnconvertedReplicaLeavesItsRevokedHostWithoutAMajority(t *testing.T) {
 		c.startHosts(c.controlHosts...)
 		time.Sleep(time.Minute)
 		c.crashHosts(spares[0])
-		c.requireEqualReplicas(holder, spares[0])
+		c.requireEqualReplicas(holder, spares[0], true)
 		c.startHosts(spares[0])
 		c.requireSuccess(c.recoverDisk(spares[0]))
 		r.requireUniformValues(spares[0], 0, testBlockCount, 1)
@@ -104,7 +104,7 @@ func TestRandomStatesConvertAfterAMoveOfEveryReplica(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			r.crashHosts(holder, successor)
 			if !r.readRecord().Log.IsEnabled {
-				r.requireEqualReplicas(holder, successor)
+				r.requireEqualReplicas(holder, successor, false)
 				r.hosts = slices.DeleteFunc(slices.Clone(r.hosts), func(host *testHost) bool { return host == holder })
 			}
 		}
@@ -112,7 +112,7 @@ func TestRandomStatesConvertAfterAMoveOfEveryReplica(t *testing.T) {
 	})
 }
 
-func (c *testCluster) requireEqualReplicas(source, target *testHost) {
+func (c *testCluster) requireEqualReplicas(source, target *testHost, isUnconfirmed bool) {
 	var states [2]replicastore.State
 	var parts [2]replicastore.ReplicaPart
 	for index, host := range []*testHost{source, target} {
@@ -126,7 +126,10 @@ func (c *testCluster) requireEqualReplicas(source, target *testHost) {
 		parts[index], err = replica.ReadPart(0)
 		c.requireSuccess(err)
 	}
-	if states[0] != states[1] || !reflect.DeepEqual(parts[0], parts[1]) {
+	if states[1].IsUnconfirmed != isUnconfirmed {
+		c.Fatalf("the duplicate has the state %+v, expected IsUnconfirmed to be %t", states[1], isUnconfirmed)
+	}
+	if states[0].IsUnconfirmed = isUnconfirmed; states[0] != states[1] || !reflect.DeepEqual(parts[0], parts[1]) {
 		c.Fatalf("the replicas of %s and %s differ; their states are %+v", source.name, target.name, states)
 	}
 }
