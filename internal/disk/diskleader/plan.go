@@ -320,9 +320,9 @@ func (o observation) listDeletableHosts() []ids.HostID {
 	}))
 }
 
-// listSuccessors returns the replicas that stay and have answered.
+// listSuccessors returns the replicas that stay, have answered and can replace another.
 func (o observation) listSuccessors() []replicaObservation {
-	return o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && !r.IsLeaving && !r.status.IsReleased })
+	return o.selectReplicas(func(r replicaObservation) bool { return r.hasAnswered() && !r.IsLeaving && r.status.CanReplaceCopy() })
 }
 
 // listCopyReports returns the evidence of the successors.

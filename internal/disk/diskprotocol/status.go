@@ -76,6 +76,10 @@ type Status struct {
 	Backing Backing `cbor:"50,keyasint,omitzero"`
 }
 
+// CanReplaceCopy reports whether the replica may count for the deletion of another. A read-only one is about to be replaced itself, and
+// misses the later writes.
+func (s Status) CanReplaceCopy() bool { return !s.IsReadOnly && !s.IsReleased }
+
 // IsInFirstFill reports whether the replica lacks more than single blocks of the earliest writes.
 func (s Status) IsInFirstFill() bool {
 	return s.CompleteThrough.IsZero() && s.HoleCount > 0 && !s.HasOnlyBlockHoles

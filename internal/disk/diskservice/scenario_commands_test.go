@@ -359,7 +359,7 @@ func (r *scenarioRun) checkCondition(name string, arguments []string) error {
 	for _, host := range r.getHosts(arguments...) {
 		record := r.readRecord()
 		isTrue, isKnown := map[string]bool{
-			"listed": record.HasReplica(host.id), "member": record.Log.HasMember(host.id), "nonmember": !record.Log.HasMember(host.id),
+			"listed": record.HasReplica(host.id), "unlisted": !record.HasReplica(host.id), "member": record.Log.HasMember(host.id), "nonmember": !record.Log.HasMember(host.id),
 			"omitted":  !record.HasReplica(host.id) && !slices.Contains(record.FormerHosts, host.id),
 			"complete": slices.Contains(record.ListCompleteHosts(), host.id),
 		}[name]

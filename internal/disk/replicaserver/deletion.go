@@ -178,6 +178,7 @@ func (t *tracker) collectUnlistedCopy(ctx context.Context, local *replicastore.C
 		return t.deleteCopy(ctx, local, content, validateLocked)
 	}
 	if t.mayReturn(record) {
+		t.offerQuarantinedCopy(ctx, local, record) // The leader readmits neither a cordoned host nor a partial copy.
 		return nil
 	}
 	requiredCount := t.countRequiredCopies(local)
@@ -239,7 +240,7 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 ) (removal.Redundancy, diskpeers.Statuses) {
 	listComplete := func(statuses diskpeers.Statuses) (hosts []ids.HostID) {
 		for host, status := range statuses {
-			if !status.IsReleased && status.HasFullHistory(record) && status.HasLaterWrites(record, host, last) {
+			if status.CanReplaceCopy() && status.HasFullHistory(record) && status.HasLaterWrites(record, host, last) {
 				hosts = append(hosts, host)
 			}
 		}
@@ -248,7 +249,7 @@ func (r *replicaSet) confirmRedundancy(ctx context.Context, disk ids.VMID, recor
 	statuses, _ := r.config.Node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk}, func(statuses diskpeers.Statuses) bool {
 		return len(listComplete(statuses)) >= requiredCount
 	})
-	maps.DeleteFunc(statuses, func(_ ids.HostID, status diskprotocol.Status) bool { return status.IsReleased })
+	maps.DeleteFunc(statuses, func(_ ids.HostID, status diskprotocol.Status) bool { return !status.CanReplaceCopy() })
 	return removal.Redundancy{Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: listComplete(statuses)}, statuses
 }
 
