@@ -56,6 +56,13 @@ func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
 // Control calls use with the descriptor, unless the socket is closed.
 func (s *Socket) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }
 
+// HasInput reports whether the socket is open and has unread bytes.
+func (s *Socket) HasInput() bool {
+	var byteCount int
+	_ = s.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	return byteCount > 0
+}
+
 // Close does not end Serve, which keeps the descriptor open until it returns.
 func (s *Socket) Close() error { return s.file.Close() }
 

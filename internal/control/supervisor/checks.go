@@ -38,6 +38,11 @@ func (i *instance) isProbeSuspended() bool {
 	return mayShutDown || mayRefuseClients || i.areChecksSuspended()
 }
 
+func (i *instance) hasUnreadOutput(minDelay time.Duration) bool {
+	inspector, ok := i.guest.(driver.OutputInspector)
+	return ok && inspector.HasUnreadOutput(minDelay)
+}
+
 // classifyFailure returns the cause for an error of CheckHealth, and how long that error must last.
 func classifyFailure(failure error) (vmrecord.Cause, time.Duration) {
 	if expiry, ok := errors.AsType[*driver.WatchdogError](failure); ok {
@@ -51,7 +56,7 @@ func classifyFailure(failure error) (vmrecord.Cause, time.Duration) {
 // superviseProcess stops the instance when its driver finds the guest frozen, hung or panicked.
 func (i *instance) superviseProcess(checker driver.HealthChecker) {
 	failure := guestcheck.Check{
-		Run: checker.CheckHealth, PID: i.pid, Requests: &i.requests,
+		Run: checker.CheckHealth, PID: i.pid, Requests: &i.requests, HasUnreadOutput: i.hasUnreadOutput,
 		// A frozen guest never parks, so the migrations of an evacuation would hide it.
 		IsSuspended: func() bool { return i.areChecksSuspended() && i.getState().Outgoing.Step != lifecycle.OutgoingPausing },
 		GetTimeout: func(failure error) time.Duration {
@@ -105,7 +110,7 @@ func (i *instance) storeStartedProbe(probe vmrecord.Probe, hasPassed bool) {
 
 func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
 	return guestcheck.Check{
-		PID: i.pid, Requests: &i.requests, IsSuspended: i.isProbeSuspended,
+		PID: i.pid, Requests: &i.requests, HasUnreadOutput: i.hasUnreadOutput, IsSuspended: i.isProbeSuspended,
 		Run: func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeoutCause(ctx, probe.FailureTimeout, guestcheck.ErrNoAnswer)
 			defer cancel()

@@ -28,6 +28,12 @@ type HealthChecker interface {
 	CheckHealth(ctx context.Context) error
 }
 
+// OutputInspector is implemented by an Instance whose guest's output passes through a reader that other guests share.
+type OutputInspector interface {
+	// HasUnreadOutput reports whether the guest has unread output, and the agent has read none for minDelay.
+	HasUnreadOutput(minDelay time.Duration) bool
+}
+
 // The failures of BootChecker.CheckBoot.
 var (
 	ErrNoBootSector = errors.New("its disk has no boot sector and no partition table")

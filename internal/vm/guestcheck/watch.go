@@ -3,8 +3,9 @@
 // A wrong decision loses the guest's memory. A check must therefore fail for its whole timeout while the
 // guest could have passed it: any suspension, starvation or stall in between starts the timeout again.
 //
-// A disk request or a send of 250 ms is a stall, and so is an agent that runs 250 ms late. A guest is starved while one of
-// its threads waits for a CPU for half of the time, or waits for the host's kernel or a page. A probe is also suspended:
+// A disk request or a send of 250 ms is a stall, and so is an agent that runs 250 ms late or has not read the guest's
+// output. A guest is starved while one of its threads waits for a CPU for half of the time, or waits for the host's kernel
+// or a page. A probe is also suspended:
 //
 //   - from a warning of a restart until a minute after its withdrawal or the guest's move; and
 //   - after a start has canceled a stop, for the rest of the shutdown timeout and at least a minute. After a move or a
@@ -24,6 +25,7 @@ package guestcheck
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -51,6 +53,8 @@ type Check struct {
 	// PID and Requests show whether the guest waits for its host or its agent.
 	PID      int
 	Requests *RequestTracker
+	// HasUnreadOutput, unless it is nil, is driver.OutputInspector.HasUnreadOutput.
+	HasUnreadOutput func(minDelay time.Duration) bool
 }
 
 // WaitForFailure returns the last error of a check that has failed for its timeout, or nil when ctx ends.
@@ -85,15 +89,22 @@ func (c Check) retryUntilDecided(ctx context.Context) error {
 			continue
 		case <-ticker.C:
 		}
-		// A late sample shows that the agent was frozen or starved.
 		failedTime += sampleInterval
-		if c.Requests.hasStalledSince(sampleTime) || c.IsSuspended() || threads.sampleStarvation() || time.Since(sampleTime) > sampleInterval*3/2 {
+		if c.hasAgentDelayed(sampleTime) || c.IsSuspended() || threads.sampleStarvation() {
 			failedTime = 0
 		}
 		if sampleTime = time.Now(); failedTime >= c.GetTimeout(failure) && ctx.Err() == nil {
 			return failure
 		}
 	}
+}
+
+// hasAgentDelayed reports whether the agent may have kept the guest or its answer waiting since the sample at sampleTime.
+func (c Check) hasAgentDelayed(sampleTime time.Time) bool {
+	isWaiting := c.Requests.hasStalledSince(sampleTime) || c.HasUnreadOutput != nil && c.HasUnreadOutput(stallThreshold)
+	// A timer's goroutine overtakes the global run queue, in which the readers of sockets wait. Gosched passes through that queue.
+	runtime.Gosched()
+	return isWaiting || time.Since(sampleTime) > sampleInterval*3/2
 }
 
 func (c Check) retryUntilPassed(ctx context.Context, failures chan<- error) {

@@ -24,6 +24,8 @@ const maximumThrottle = 0.99
 
 var errClosed = errors.New("guest instance was closed")
 
+var processStartTime = time.Now()
+
 type runState uint8
 
 const (
@@ -33,7 +35,7 @@ const (
 	statePaused
 )
 
-// instance implements driver.Instance, driver.Adoptable and driver.HealthChecker.
+// instance implements driver.Instance, driver.Adoptable, driver.HealthChecker and driver.OutputInspector.
 type instance struct {
 	config         driver.Config
 	options        workload.Options
@@ -45,6 +47,8 @@ type instance struct {
 	sender *sender
 
 	pingAnswered workqueue.Signal
+	// readTime is the time.Duration from processStartTime to the latest read of the guest's frames.
+	readTime atomic.Int64
 
 	// ctx ends, with the first cause, when the instance starts to terminate.
 	ctx    context.Context
@@ -117,6 +121,10 @@ func (i *instance) CheckHealth(ctx context.Context) error {
 	i.sender.sendPing()
 	i.pingAnswered.Wait(ctx, 0)
 	return context.Cause(ctx)
+}
+
+func (i *instance) HasUnreadOutput(minDelay time.Duration) bool {
+	return time.Since(processStartTime)-time.Duration(i.readTime.Load()) >= minDelay && i.sender.socket.HasInput()
 }
 
 func (i *instance) Err() error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"evac/internal/base/poller"
 	"evac/internal/vm/driver"
@@ -34,6 +35,7 @@ func (r *receiver) readFrames(descriptor uintptr) (work func() error) {
 		}
 	}
 	r.decoder.CommitBytes(count)
+	r.readTime.Store(int64(time.Since(processStartTime)))
 	finish, err := r.handleFrames()
 	if finish == nil && err == nil {
 		return nil
