@@ -39,9 +39,11 @@ type highWaterMarks struct {
 	config Config
 	engine *replicastore.Engine
 
-	// mu guards table. A mark outlasts its copy unless this host has deleted that, because its volume may be absent.
+	// mu guards the next fields. A mark outlasts its copy unless this host has deleted that, because its volume may be absent.
 	mu    sync.Mutex
 	table markTable
+	// raisedDisk is the disk of the latest call of raiseMark, or zero if resetMark has outdated its status. Those calls do not overlap.
+	raisedDisk ids.VMID
 }
 
 func encodeMarks(table markTable) []byte {
@@ -101,22 +103,34 @@ func (m *highWaterMarks) getMark(disk ids.VMID) diskrecord.Stamp {
 func (m *highWaterMarks) resetMark(disk ids.VMID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.table, disk)
+	if delete(m.table, disk); m.raisedDisk == disk {
+		m.raisedDisk = 0
+	}
 }
 
 // raiseMarks returns a copy of the updated table.
 func (m *highWaterMarks) raiseMarks() markTable {
+	for _, local := range m.engine.ListCopies() {
+		m.raiseMark(local.GetDisk(), local.GetStatus)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, local := range m.engine.ListCopies() {
-		// The last records of a read-only copy may not be durable.
-		status, err := local.GetStatus()
-		mark := m.table[local.GetDisk()]
-		if applied := status.Coverage.Applied; err == nil && !status.IsReadOnly && (mark.Acknowledged.IsBefore(applied) || !mark.Progress.IsZero()) {
-			m.table[local.GetDisk()] = replicastore.Witness{Acknowledged: applied}
-		}
-	}
 	return maps.Clone(m.table)
+}
+
+// raiseMark does not hold mu during getStatus, which waits for the copy's I/O.
+func (m *highWaterMarks) raiseMark(disk ids.VMID, getStatus func() (replicastore.CopyStatus, error)) {
+	m.mu.Lock()
+	m.raisedDisk = disk
+	m.mu.Unlock()
+	status, err := getStatus()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// The last records of a read-only copy may not be durable.
+	isValid, mark := err == nil && !status.IsReadOnly && m.raisedDisk == disk, m.table[disk]
+	if applied := status.Coverage.Applied; isValid && (mark.Acknowledged.IsBefore(applied) || !mark.Progress.IsZero()) {
+		m.table[disk] = replicastore.Witness{Acknowledged: applied}
+	}
 }
 
 // saveMarks takes the content of the file, and runs until it has saved the state after the end of ctx.
