@@ -9,12 +9,6 @@ import (
 	"evac/internal/base/ids"
 )
 
-// Limits on the running handlers of one connection. Further calls fail with ErrOverloaded.
-const (
-	maxRunningCalls        = 1 << 14
-	maxRunningRequestBytes = 512 << 20
-)
-
 // serverConnection is the accepting end of a multiplexed connection.
 type serverConnection struct {
 	transport *Transport
@@ -67,8 +61,8 @@ func (s *serverConnection) startCall(ctx context.Context, request frame) error {
 	if s.calls[request.value] != nil {
 		return fmt.Errorf("call ID %d is in use", request.value)
 	}
-	if len(s.calls) >= maxRunningCalls || s.requestBytes >= maxRunningRequestBytes {
-		return fmt.Errorf("%w: host %s runs %d calls with %d request bytes", ErrOverloaded, s.transport.config.Host, len(s.calls), s.requestBytes)
+	if !s.transport.handlers.tryAddCall(callLoad{len(s.calls), s.requestBytes}, len(request.payload)) {
+		return fmt.Errorf("%w: host %s runs %d calls of this connection with %d request bytes", ErrOverloaded, s.transport.config.Host, len(s.calls), s.requestBytes)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	s.calls[request.value] = cancel
@@ -83,6 +77,7 @@ func (s *serverConnection) startCall(ctx context.Context, request frame) error {
 		defer s.mu.Unlock()
 		delete(s.calls, request.value)
 		s.requestBytes -= len(request.payload)
+		s.transport.handlers.removeCall(len(request.payload))
 	}()
 	return nil
 }

@@ -81,6 +81,7 @@ type Transport struct {
 	datagramHandler registry[func(ids.HostID, []byte)]
 	localMessages   *frameQueue
 	receiveBudget   receiveBudget
+	handlers        handlerLoad
 	admissions      admissionLog
 	isStarting      atomic.Bool
 	congestion      atomic.Pointer[Congestion]
