@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -80,7 +81,7 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 		return entry.Record, fmt.Errorf("snapshot %s has %d bytes, and the disk of VM %s has %d; grow it with evac vm update --disk: %w",
 			snapshot.Name, reader.Manifest.SizeBytes, entry.Record.Spec.Name, entry.Record.Spec.DiskBytes, vmrecord.ErrConflict)
 	} else if err == nil {
-		_, err = verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest)
+		_, err = liveness.CallUntilFailure(ctx, s.Liveness, verifyMethod, s.chooseCopyHost(entry), snapshot.Manifest)
 	}
 	if err != nil {
 		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
@@ -188,7 +189,7 @@ func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
 	members := s.Provisioner.Catalog.Members
 	for _, hosts := range [][]ids.HostID{entry.ListCompleteHosts(), {s.Transport.GetHost()}, membership.ListAgents(members)} {
 		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
-			return !hoststate.GetGossipedState(members, host).IsStayingAgent()
+			return !hoststate.View{Members: members, Liveness: s.Liveness}.GetState(host).IsStayingAgent()
 		})
 		if len(hosts) > 0 {
 			return hosts[rand.N(len(hosts))]
@@ -201,7 +202,7 @@ func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
 func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, importID vmrecord.ImportID, source Source, name string, precondition provision.Precondition) (vmrecord.Record, error) {
 	return s.importDisk(ctx, entry.Record.ID, importID, name, precondition, func(request copyRequest) error {
 		request.Source = source
-		_, err := copyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), request)
+		_, err := liveness.CallUntilFailure(ctx, s.Liveness, copyMethod, s.chooseCopyHost(entry), request)
 		return err
 	})
 }

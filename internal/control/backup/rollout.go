@@ -6,6 +6,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 )
@@ -18,7 +19,7 @@ func (s *Service) SaveDisk(ctx context.Context, record vmrecord.Record, snapshot
 	if err != nil {
 		return err
 	}
-	if _, err := verifyMethod.Call(ctx, s.Transport, s.chooseLocalCopyHost(record.ID), snapshot.Manifest); err != nil {
+	if _, err := liveness.CallUntilFailure(ctx, s.Liveness, verifyMethod, s.chooseLocalCopyHost(record.ID), snapshot.Manifest); err != nil {
 		return fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshotName, err)
 	}
 	return nil
@@ -27,7 +28,7 @@ func (s *Service) SaveDisk(ctx context.Context, record vmrecord.Record, snapshot
 // CompleteImport copies the source of the import that record has begun, and finishes it.
 func (s *Service) CompleteImport(ctx context.Context, record vmrecord.Record) error {
 	request := copyRequest{VM: record.ID, SizeBytes: record.Spec.DiskBytes, Epoch: record.Epoch, Manifest: record.ImportSource}
-	if _, err := copyMethod.Call(ctx, s.Transport, s.chooseLocalCopyHost(record.ID), request); err != nil {
+	if _, err := liveness.CallUntilFailure(ctx, s.Liveness, copyMethod, s.chooseLocalCopyHost(record.ID), request); err != nil {
 		return fmt.Errorf("write the disk of VM %s: %w", record.Spec.Name, err)
 	}
 	_, err := vmrecord.Type.Propose(ctx, s.Provisioner.Groups, record.ID, vmrecord.FinishImport(record.ImportID))

@@ -70,7 +70,7 @@ func (e *Evacuator) settleIncomingMove(ctx context.Context, saved vmrecord.Saved
 func (e *Evacuator) moveSavedState(ctx context.Context, record vmrecord.Record) (vmrecord.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, savedStateMoveTimeout)
 	defer cancel()
-	moved, err := e.Supervisor.Standby.CopySavedState(ctx, *record.SavedState)
+	moved, err := e.Supervisor.Standby.CopySavedState(ctx, *record.SavedState, e.Liveness)
 	if err != nil {
 		return record, fmt.Errorf("copy the saved state of VM %s: %w", record.Spec.Name, err)
 	}

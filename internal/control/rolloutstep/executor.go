@@ -67,7 +67,7 @@ func (e *Executor) advanceRollout(ctx context.Context, vm ids.VMID) error {
 		}
 		chosen := chooseStep(&record, e.fetchReadiness(ctx, record), time.Now())
 		if chosen.action != actionPoll {
-			return e.handleOutcome(ctx, record, e.runStep(ctx, record, chosen))
+			return e.handleOutcome(ctx, record, e.runStepWithinPhase(ctx, record, chosen))
 		} else if err := workqueue.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
@@ -102,6 +102,25 @@ func (e *Executor) handleOutcome(ctx context.Context, record vmrecord.Record, st
 		return e.runStep(ctx, record, chosen)
 	}
 	return stepErr
+}
+
+// runStepWithinPhase cancels the step when the rollout leaves the phase of record, as after an undo. That change enqueues the next step.
+func (e *Executor) runStepWithinPhase(ctx context.Context, record vmrecord.Record, chosen step) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hasPhaseEnded := func() bool {
+		current, _, exists := vmrecord.Type.GetLocal(e.provisioner.Groups, record.ID)
+		return exists && !current.Rollout.IsAtStepOf(record.Rollout)
+	}
+	go func() {
+		defer cancel()
+		for workqueue.SleepWhileActive(ctx, pollInterval) && !hasPhaseEnded() {
+		}
+	}()
+	if err := e.runStep(ctx, record, chosen); !hasPhaseEnded() {
+		return err
+	}
+	return nil
 }
 
 func (e *Executor) runStep(ctx context.Context, record vmrecord.Record, chosen step) error {

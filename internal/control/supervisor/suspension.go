@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/format/wire"
@@ -135,12 +136,33 @@ func (o *outgoingMigration) prepareSuspension() error {
 	return nil
 }
 
+// moveCheckInterval is how often the load of a saved state compares its source with the record.
+const moveCheckInterval = 250 * time.Millisecond
+
+var errSavedStateMoved = errors.New("the saved state has moved to another host during its load")
+
+// waitForMove returns errSavedStateMoved when the record names another copy than saved, or nil when ctx ends. The former holder
+// may have been turned off by then. The next epoch loads from the new one.
+func (i *instance) waitForMove(ctx context.Context, saved vmrecord.SavedState) error {
+	for workqueue.SleepWhileActive(ctx, moveCheckInterval) {
+		if current := i.getRecord().SavedState; current != nil && current.Copy != saved.Copy {
+			return errSavedStateMoved
+		}
+	}
+	return nil
+}
+
 // loadSavedGuest fills the new guest from saved, and returns the function that continues it after the commit of
 // vmrecord.Resume. If saved is lost, it proposes the restart of the VM.
 func (i *instance) loadSavedGuest(saved vmrecord.SavedState) (resumeGuest func(context.Context) error, _ *standby.Load, err error) {
 	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.region.HoldInstalls) })
-	encoded, load, err := i.Standby.LoadSavedState(i.ctx, i.key, saved, i.region, i.getRecord().Spec.GetFailoverTimeout())
-	if errors.Is(err, standby.ErrSavedStateLost) {
+	ctx, cancel := context.WithCancelCause(i.ctx)
+	defer cancel(nil)
+	i.watchers.Go(func() { cancel(i.waitForMove(ctx, saved)) })
+	encoded, load, err := i.Standby.LoadSavedState(ctx, i.key, saved, i.region, i.getRecord().Spec.GetFailoverTimeout())
+	if err != nil && errors.Is(context.Cause(ctx), errSavedStateMoved) {
+		return nil, nil, &stopReason{message: errSavedStateMoved.Error()}
+	} else if errors.Is(err, standby.ErrSavedStateLost) {
 		// After a rejection the state has moved to another holder, or the epoch has ended.
 		_, _ = i.proposeUntilDecided(i.ctx, i.key.VM, vmrecord.DiscardSavedState(saved, vmrecord.CauseSavedStateLost, err.Error()))
 		return nil, nil, &stopReason{message: err.Error()}

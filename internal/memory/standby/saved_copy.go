@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
@@ -228,7 +229,7 @@ func (m *Manager) ReleaseSavedCopy(pinned PinnedCopy) {
 }
 
 // CopySavedState gives a state that this host holds to another one, and returns the value for vmrecord.MoveSavedState.
-func (m *Manager) CopySavedState(ctx context.Context, state vmrecord.SavedState) (vmrecord.SavedState, error) {
+func (m *Manager) CopySavedState(ctx context.Context, state vmrecord.SavedState, monitor *liveness.Monitor) (vmrecord.SavedState, error) {
 	held, encoded, err := m.getSealedCopy(state.Copy)
 	if err != nil {
 		return state, err
@@ -241,6 +242,8 @@ func (m *Manager) CopySavedState(ctx context.Context, state vmrecord.SavedState)
 	if err != nil {
 		return state, err
 	}
+	ctx, cancel := monitor.CancelOnFailure(ctx, created.Holder)
+	defer cancel()
 	upload := m.newSavedUpload(created, held.PageCount)
 	upload.SetRank(moveRank)
 	if err := upload.pinCopy(ctx, state.Copy.Epoch, state.Copy.MoveCount+1); err != nil {
