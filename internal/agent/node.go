@@ -351,7 +351,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	poolReporter := poolcontrol.StartReporter(n.Controller, config.PoolInstance)
 	if len(config.PoolProviders) > 0 {
 		n.Metrics.Pools = poolcontrol.NewController(poolcontrol.Config{
-			Providers: config.PoolProviders, Transport: t, Members: config.Members, Catalog: catalogClient, Authority: config.Authority, Logger: logger,
+			Providers: config.PoolProviders, Transport: t, Liveness: monitor, Members: config.Members, Catalog: catalogClient, Authority: config.Authority, Logger: logger,
 		})
 		n.cleanup.pushCloser(startTask(context.Background(), n.Metrics.Pools.Run))
 	}

@@ -23,6 +23,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/poolcontrol/provider"
 	"evac/internal/network/linksched"
@@ -46,6 +47,7 @@ type Config struct {
 	Providers map[string]provider.Provider
 	Transport *transport.Transport
 	Members   membership.Directory
+	Liveness  *liveness.Monitor
 	Catalog   *catalog.Client
 	// Authority must have the signing key.
 	Authority *pki.Authority

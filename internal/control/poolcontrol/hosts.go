@@ -1,6 +1,7 @@
 package poolcontrol
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -18,13 +21,15 @@ import (
 )
 
 const (
-	// silenceTimeout is the age at which a report no longer counts.
+	// silenceTimeout is the age from which a report counts only while its host is not known to have failed.
 	silenceTimeout = 6 * time.Second
 	// firstReportTimeout bounds the wait of a new leader for its first reports.
 	firstReportTimeout = 3 * time.Second
-	reportRetryDelay   = 500 * time.Millisecond
-	hostCallTimeout    = 5 * time.Second
-	demandInterval     = 5 * time.Second
+	// maxFirstReportTimeout replaces it for the hosts that are not known to have failed.
+	maxFirstReportTimeout = 30 * time.Second
+	reportRetryDelay      = 500 * time.Millisecond
+	hostCallTimeout       = 5 * time.Second
+	demandInterval        = 5 * time.Second
 	// maxDemandAge is the age at which the reading of a shard permits no drain.
 	maxDemandAge = 30 * time.Second
 )
@@ -72,17 +77,28 @@ func (t *term) watchHosts(ctx context.Context, records hostpool.Records) {
 
 func (t *term) collectReports(ctx context.Context, host ids.HostID, watched *watchedHost) {
 	var known *summary
+	var releaseWatch func()
+	endWatch := func() {
+		if releaseWatch != nil {
+			releaseWatch()
+			releaseWatch = nil
+		}
+	}
+	defer endWatch()
 	for ctx.Err() == nil {
 		callCtx, cancel := context.WithTimeout(ctx, 2*reportInterval)
 		report, err := reportMethod.Call(callCtx, t.Transport, host, known)
 		if cancel(); err != nil {
-			known = nil
+			if known = nil; releaseWatch == nil {
+				releaseWatch = t.Liveness.Watch(host)
+			}
 			workqueue.SleepWhileActive(ctx, reportRetryDelay)
 			continue
 		}
 		t.mu.Lock()
 		watched.report, watched.reportTime = report, time.Now()
 		t.mu.Unlock()
+		endWatch()
 		if current := summarizeReport(report); known == nil || *known != current {
 			known = &current
 			workqueue.Notify(t.wakeSignal)
@@ -90,25 +106,64 @@ func (t *term) collectReports(ctx context.Context, host ids.HostID, watched *wat
 	}
 }
 
-// listReportsLocked returns the current reports in order of host ID. Of two hosts on one instance, as after the loss of
-// a data directory, it keeps the one that has joined last.
-func (t *term) listReportsLocked(records hostpool.Records) (reports []planner.Host, haveAllAnswered bool) {
-	haveAllAnswered = true
-	for _, host := range slices.Sorted(maps.Keys(t.hosts)) {
-		watched := t.hosts[host]
-		haveAllAnswered = haveAllAnswered && !watched.reportTime.IsZero()
-		recordedHost := records.Instances[watched.report.Instance].Host
-		isSuperseded := recordedHost != host && t.isAnsweringLocked(recordedHost)
-		if t.isAnsweringLocked(host) && !isSuperseded {
-			reports = append(reports, watched.report)
-		}
+// reportState says what the planner can use of one host. A higher value makes a plan less reliable.
+type reportState uint8
+
+const (
+	reportCurrent reportState = iota
+	// reportSilent hosts are no supply.
+	reportSilent
+	// reportLate hosts count with their latest report, because the delay may be the controller's own.
+	reportLate
+	// reportAwaited hosts have not reported to this term, and keep it from planning.
+	reportAwaited
+)
+
+// classifyReport takes the age of the latest report or, if there is none, of the term.
+func classifyReport(age time.Duration, hasReport bool, isGone func() bool) reportState {
+	switch {
+	case hasReport && age <= silenceTimeout:
+		return reportCurrent
+	case !hasReport && age < firstReportTimeout:
+		return reportAwaited
+	case !hasReport && age >= maxFirstReportTimeout, isGone():
+		return reportSilent
+	case hasReport:
+		return reportLate
 	}
-	return reports, haveAllAnswered
+	return reportAwaited
 }
 
-func (t *term) isAnsweringLocked(host ids.HostID) bool {
-	return t.hosts[host] != nil && time.Since(t.hosts[host].reportTime) <= silenceTimeout
+// isGone reports whether host is leaving or has failed, by evidence that neither a pause nor a cut of the controller produces.
+func (t *term) isGone(host ids.HostID) bool {
+	responsive, suspects := t.Liveness.ListWatchedHosts()
+	witnesses := slices.Concat(responsive, suspects, []ids.HostID{t.Transport.GetHost()})
+	return !hoststate.GetGossipedState(t.Members, host).IsStayingAgent() || t.Liveness.GetWitnessedSilence(host, witnesses) >= liveness.FailureTimeout
 }
+
+func (t *term) getReportStateLocked(host ids.HostID) reportState {
+	watched := t.hosts[host]
+	if watched == nil {
+		return reportSilent
+	}
+	return classifyReport(time.Since(cmp.Or(watched.reportTime, t.startTime)), !watched.reportTime.IsZero(), func() bool { return t.isGone(host) })
+}
+
+// listReportsLocked returns the reports that count in order of host ID, and the highest state. Of two hosts on one instance, as
+// after the loss of a data directory, it keeps the one that has joined last.
+func (t *term) listReportsLocked(records hostpool.Records) (reports []planner.Host, highest reportState) {
+	for _, host := range slices.Sorted(maps.Keys(t.hosts)) {
+		report, state := t.hosts[host].report, t.getReportStateLocked(host)
+		recordedHost := records.Instances[report.Instance].Host
+		isSuperseded := recordedHost != host && t.getReportStateLocked(recordedHost).isSupply()
+		if highest = max(highest, state); state.isSupply() && !isSuperseded {
+			reports = append(reports, report)
+		}
+	}
+	return reports, highest
+}
+
+func (s reportState) isSupply() bool { return s == reportCurrent || s == reportLate }
 
 // sumDemand counts the memory that a VM has or will have at its next start, whichever is more.
 func sumDemand(entries []catalog.Entry) (demand planner.Demand) {

@@ -189,7 +189,7 @@ func (t *term) listInstances(ctx context.Context, spec hostpool.Spec, records ho
 		t.getViewLocked(spec.Name).listTime = startTime
 		// Before its first reports, a term cannot tell which hosts answer.
 		mayBeRunning := func(host ids.HostID) bool {
-			return t.isAnsweringLocked(host) || time.Since(t.startTime) < silenceTimeout
+			return t.getReportStateLocked(host) != reportSilent || time.Since(t.startTime) < silenceTimeout
 		}
 		listing := compareListing(records, spec.Name, sightings, startTime, mayBeRunning)
 		if len(listing.Instances) == 0 && records.Ledgers[spec.Name].IsListed {

@@ -141,13 +141,14 @@ func (t *term) buildInput(state catalog.PoolState) (input planner.Input, isCompl
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	input = planner.Input{Now: time.Now(), Specs: state.Specs, Records: state.Records, SurplusSince: t.surplusSince, Offerings: map[string][]provider.Offering{}}
-	var haveAllAnswered bool
-	input.Hosts, haveAllAnswered = t.listReportsLocked(state.Records)
+	var reports reportState
+	input.Hosts, reports = t.listReportsLocked(state.Records)
 	input.Demand, input.IsDemandComplete = t.sumDemandLocked()
 	for name, view := range t.pools {
 		input.Offerings[name] = view.offerings
 	}
-	return input, haveAllAnswered && input.IsDemandComplete || time.Since(t.startTime) >= firstReportTimeout
+	input.HasLateReports = reports == reportLate
+	return input, reports != reportAwaited && (input.IsDemandComplete || time.Since(t.startTime) >= firstReportTimeout)
 }
 
 func (t *term) executePlan(ctx context.Context, state catalog.PoolState, plan planner.Plan) (_ catalog.PoolState, err error) {

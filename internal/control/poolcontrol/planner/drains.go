@@ -85,7 +85,7 @@ func (p *pool) listSpareInstances() []hostpool.Instance {
 }
 
 func (p *pool) startDrains() {
-	if !p.IsDemandComplete || p.shortage != (Resources{}) || !p.joined.covers(p.required) {
+	if !p.IsDemandComplete || p.HasLateReports || p.shortage != (Resources{}) || !p.joined.covers(p.required) {
 		p.explainBlockedDeletion()
 		return
 	}

@@ -147,6 +147,8 @@ type Input struct {
 	Demand Demand
 	// IsDemandComplete is false while a catalog shard has not been read recently. No drain starts then.
 	IsDemandComplete bool
+	// HasLateReports is true if an element of Hosts may be outdated. No drain starts then either.
+	HasLateReports bool
 	// SurplusSince is that of the previous Plan.
 	SurplusSince map[string]time.Time
 }
