@@ -6,7 +6,7 @@
 //   - A request that has failed is repeated after a Backoff, whose jitter spreads the requests that failed together.
 //   - A request that is only late causes further ones, such as a hedge, only within a Budget that all requests of
 //     the process share. Beyond the budget, the caller waits for the answer that is outstanding.
-//   - Work that is due for many VMs at once runs in a few StepSlots, so that each step ends before its timeout.
+//   - Work that is due for many VMs at once runs within the WorkLimit of its host, which shrinks while steps are late.
 package retry
 
 import (

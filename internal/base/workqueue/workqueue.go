@@ -55,6 +55,14 @@ func (q *Queue[Key]) Add(key Key) {
 	q.group.Go(func() { q.processKey(key, signal) })
 }
 
+// GetRequests returns the channel on which Add requests the next call for key. Only the running call for key may use it. If that
+// receives from it, it must read its input afterwards.
+func (q *Queue[Key]) GetRequests(key Key) <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.signals[key]
+}
+
 // Close cancels the running calls and waits for them.
 func (q *Queue[Key]) Close() {
 	q.mu.Lock()

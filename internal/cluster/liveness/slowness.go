@@ -196,3 +196,9 @@ func (m *Monitor) SetTimerDelay(delayTimer func(delay time.Duration) time.Durati
 	defer m.mu.Unlock()
 	m.delayTimer = delayTimer
 }
+
+// OmitSlowness returns the status that the host would have if it were not slow.
+func (s Status) OmitSlowness() Status {
+	s.Slow = false
+	return s
+}

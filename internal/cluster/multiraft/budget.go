@@ -36,8 +36,9 @@ func newRequestBudgets() requestBudgets {
 }
 
 // trySpendOptional admits no further call while the answers of most hosts are late, because its answer would be late too.
+// An overloaded host admits fewer.
 func (n *Node) trySpendOptional(budget retry.Budget) bool {
-	return !n.config.Transport.GetCongestion().IsDelayed() && budget.TrySpend()
+	return !n.config.Transport.GetCongestion().IsDelayed() && budget.TrySpendMany(n.workLimit.GetOverloadFactor())
 }
 
 // locateGroup waits for a slot, and calls Config.Locate. It returns nil if ctx ends first.

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/retry"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 )
 
-// A host is throttled while it is congested or stalled and has more than maxUnthrottledReplicaCount awake replicas, whose
-// heartbeats and campaigns may cause the congestion. See journal/hosts/recovery-from-delay.md.
+// A host is throttled while it is congested, stalled or overloaded and has more than maxUnthrottledReplicaCount awake replicas,
+// whose heartbeats and campaigns may cause the congestion. See journal/hosts/recovery-from-delay.md.
 const (
 	maxUnthrottledReplicaCount = 48
 	// minThrottledTickInterval stays well below the election timeout of the other hosts.
@@ -23,7 +25,7 @@ func (n *Node) scaleTimeout(timeout time.Duration) time.Duration {
 
 func (n *Node) isThrottled() bool {
 	congestion := n.config.Transport.GetCongestion()
-	return len(n.awake) > maxUnthrottledReplicaCount && (congestion.IsCongested() || congestion.IsStalled)
+	return len(n.awake) > maxUnthrottledReplicaCount && (congestion.IsCongested() || congestion.IsStalled || n.workLimit.IsOverloaded())
 }
 
 // getTickInterval keeps the election timeout, and the leader's check of its quorum, above the round trip.
@@ -67,4 +69,14 @@ func (r *replica) admitTick() bool {
 	}
 	r.tickCredit %= factor
 	return true
+}
+
+// GetWorkLimit returns the limit that all background work of the host shares.
+func (n *Node) GetWorkLimit() *retry.WorkLimit { return n.workLimit }
+
+// hasDelay reports whether steps can be late for another reason than an absent host. It may be called outside the event loop.
+func (n *Node) hasDelay() bool {
+	slowSyncTime := n.slowSyncTime.Load()
+	hasSlowSyncs := slowSyncTime != nil && time.Since(*slowSyncTime) < slowSyncValidity
+	return hasSlowSyncs || n.config.Liveness.GetCommonDelay() > 0 || hoststate.FromHeartbeats(n.config.Liveness.GetStatus(n.host)).IsSlow()
 }

@@ -61,6 +61,8 @@ type loopState struct {
 	auditTicker      *time.Ticker
 
 	wakeLimiter, changeLimiter *rate.Limiter
+	// hasCommonSlowness is the latest result of isSlownessCommon.
+	hasCommonSlowness bool
 }
 
 // postTask queues task for the event loop. It never blocks.
@@ -237,6 +239,9 @@ func (n *Node) runWriter() {
 					n.syncedSequence++
 					n.keptWords.setWord(keptSequenceIndex, n.syncedSequence)
 					n.lastSyncDuration = time.Since(n.writeStart)
+					if n.lastSyncDuration >= slowSyncDuration {
+						n.slowSyncTime.Store(new(time.Now()))
+					}
 					if n.lastSyncDuration >= n.peakSyncDuration || time.Since(n.peakSyncTime) > slowSyncValidity {
 						n.peakSyncDuration, n.peakSyncTime = n.lastSyncDuration, time.Now()
 					}

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/base/retry"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/network/transport"
@@ -65,6 +68,9 @@ type Node struct {
 	probeAnswerTimes sync.Map
 	// stallTimes maps an ids.HostID to the time.Time at which detectStalls last found it stalled.
 	stallTimes sync.Map
+	workLimit  *retry.WorkLimit
+	// slowSyncTime is when a sync last took slowSyncDuration, or nil.
+	slowSyncTime atomic.Pointer[time.Time]
 
 	// lifetime ends when the node fails or is closed.
 	lifetime    context.Context
@@ -111,7 +117,7 @@ func Open(config Config) (*Node, error) {
 			changeLimiter: rate.NewLimiter(changeRate, changeBurst),
 		},
 	}
-	n.fences = newFenceTable(n.boot)
+	n.fences, n.workLimit = newFenceTable(n.boot), retry.NewWorkLimit(n.hasDelay)
 	contents, err := n.loadStore()
 	if err != nil {
 		return nil, errors.Join(err, s.closeStore())

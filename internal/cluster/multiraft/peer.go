@@ -70,7 +70,7 @@ func (n *Node) setWatchedHosts(r *replica, hosts []ids.HostID) {
 		p := n.getPeer(host)
 		if p.replicas == nil {
 			p.replicas, p.releaseWatch = map[*replica]struct{}{}, n.config.Liveness.Watch(host)
-			p.status = n.config.Liveness.GetStatus(host)
+			p.status = n.readHostStatus(host)
 		}
 		p.replicas[r] = struct{}{}
 	}
@@ -91,8 +91,9 @@ func (n *Node) releasePeers() {
 	}
 }
 
-func (n *Node) handleLivenessChange(host ids.HostID) {
-	status := n.config.Liveness.GetStatus(host)
+// applyHostStatus wakes the replicas for which the liveness of host has changed.
+func (n *Node) applyHostStatus(host ids.HostID) {
+	status := n.readHostStatus(host)
 	state := hoststate.FromHeartbeats(status)
 	hasSameRole := func(other hoststate.State) bool {
 		return other.IsLeaving() == state.IsLeaving() && other.CanLead() == state.CanLead()

@@ -80,6 +80,8 @@ func (p *Placer) ChooseVoters(ctx context.Context, request VoterRequest) []ids.H
 		}
 		if len(request.Excluded) == excludedCount {
 			return voters
+		} else if ctx.Err() != nil {
+			return slices.DeleteFunc(voters, func(host ids.HostID) bool { return slices.Contains(request.Excluded[excludedCount:], host) })
 		}
 	}
 }

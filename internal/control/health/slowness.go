@@ -20,6 +20,10 @@ func (m *Monitor) advanceSlownessLocked() {
 	if detail := m.Liveness.DescribeSlowness(); detail != "" {
 		batchIndex := findSlowDrainBatch(m.Members.ListMembers(), m.Transport.GetHost())
 		m.symptoms[KindHostSlow] = &symptom{detail: detail, extraTickCount: (1 + batchIndex) * slowDrainTickCount}
+		// The hosts that leave a common overload last have no fault of their own.
+		if m.isWidespread(KindHostSlow) {
+			m.trackers[KindHostSlow].confirmedTickCount = 0
+		}
 	}
 }
 

@@ -41,6 +41,16 @@ func (r *Reconciler) buildSummary(ctx context.Context, record vmrecord.Record, i
 	return summary
 }
 
+// publishAndPause holds no slot during publishInterval.
+func (r *Reconciler) publishAndPause(ctx context.Context, vm ids.VMID) error {
+	if err := runLimitedStep(ctx, r, r.publishQueue, vm, r.classifySummary, r.publishSummary); err != nil {
+		return err
+	}
+	var pause time.Duration
+	r.withState(vm, func(state *vmState) { pause = publishInterval - time.Since(state.publishTime) })
+	return workqueue.Sleep(ctx, pause)
+}
+
 func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
 	if !info.IsLeader {
@@ -76,8 +86,9 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	}
 	r.withState(vm, func(state *vmState) {
 		state.published, state.publishedRevision, state.publishDeadline = encoded, record.Revision, time.Time{}
+		state.publishTime = time.Now()
 	})
-	return workqueue.Sleep(ctx, publishInterval)
+	return nil
 }
 
 // postponeSummary reports whether summary is only a step in the replacement of a leaving voter, and

@@ -16,7 +16,7 @@ import (
 func (r *Reconciler) moveLeaderOutOfLog(_ context.Context, vm ids.VMID) error {
 	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
 	isMoving := record.Migration != nil || record.PageSource.Host != 0
-	if !info.IsLeader || isMoving || len(info.OutgoingVoters)+len(info.Learners) > 0 {
+	if !info.IsLeader || isMoving || len(info.OutgoingVoters)+len(info.Learners) > 0 || r.Groups.GetWorkLimit().IsOverloaded() {
 		return nil
 	}
 	disk, _, _ := diskrecord.Type.GetLocal(r.Groups, vm)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -24,29 +25,36 @@ func (r *Reconciler) resolveOrphans(ctx context.Context) {
 	if r.Transport.GetCongestion().IsDelayed() {
 		return
 	}
-	orphans := map[ids.VMID]bool{}
+	candidates := slices.Concat(r.Provisioner.Disks.GetUsage().Replicas, r.ListUnconfirmedVMs())
 	for _, info := range r.Groups.ListLocalGroups() {
 		if info.Group.Kind != ids.KindCatalog {
-			vm := ids.VMID(info.Group.Key)
-			if _, hasVMGroup := r.Groups.GetLocalInfo(vm.GetGroup(ids.KindVM)); info.Leader == 0 || !hasVMGroup {
-				orphans[vm] = true
-			}
+			candidates = append(candidates, ids.VMID(info.Group.Key))
 		} else if info.Leader == 0 {
 			r.Groups.AddHints(info.Group, catalog.LocateGroup(ctx, r.Transport, r.Placer.Members, info.Group))
 		}
 	}
-	for _, disk := range r.Provisioner.Disks.GetUsage().Replicas {
-		if _, ok := r.Groups.GetLocalInfo(disk.GetGroup(ids.KindDisk)); !ok {
-			orphans[disk] = true
+	slices.Sort(candidates)
+	isOrphan := r.newOrphanTest()
+	for _, vm := range slices.Compact(candidates) {
+		if isOrphan(vm) {
+			r.separationQueue.Add(vm)
+			r.orphanQueue.Add(vm)
 		}
 	}
-	// The local tombstone of a deleted VM's group ends its guest.
-	for _, vm := range r.ListUnconfirmedVMs() {
-		orphans[vm] = true
-	}
-	for vm := range orphans {
-		r.separationQueue.Add(vm)
-		r.orphanQueue.Add(vm)
+}
+
+// newOrphanTest returns a function that reports whether resolveOrphan has work for a VM.
+func (r *Reconciler) newOrphanTest() func(ids.VMID) bool {
+	disks, unconfirmed := r.Provisioner.Disks.GetUsage().Replicas, r.ListUnconfirmedVMs()
+	return func(vm ids.VMID) bool {
+		_, hasVMGroup := r.Groups.GetLocalInfo(vm.GetGroup(ids.KindVM))
+		// The local tombstone of a deleted VM's group ends its guest.
+		return slices.Contains(unconfirmed, vm) || slices.ContainsFunc(vmGroupKinds, func(kind ids.GroupKind) bool {
+			if info, exists := r.Groups.GetLocalInfo(vm.GetGroup(kind)); exists {
+				return info.Leader == 0 || !hasVMGroup
+			}
+			return kind == ids.KindDisk && slices.Contains(disks, vm)
+		})
 	}
 }
 
@@ -57,6 +65,11 @@ func (r *Reconciler) resolveOrphan(ctx context.Context, vm ids.VMID) error {
 		return err
 	}
 	defer r.orphanSlots.Release(1)
+	defer r.Groups.GetWorkLimit().AcquireSlot(ctx, nil, func() retry.Priority { return retry.PriorityDeferrable }).Release()
+	// An overload leaves most groups without a leader, and ends before their turn.
+	if !r.newOrphanTest()(vm) {
+		return nil
+	}
 	location := catalog.LocateVM(ctx, r.Transport, r.Placer.Members, vm)
 	r.Groups.AddHints(vm.GetGroup(ids.KindVM), location.Voters)
 	var kinds []ids.GroupKind

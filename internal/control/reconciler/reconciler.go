@@ -7,7 +7,8 @@
 // resume its route. Every step is a compare-and-swap or is
 // idempotent, so two hosts that both believe that they lead do no harm.
 //
-// Work is triggered by changes to records, liveness and gossip, and every supervisor.SyncInterval.
+// Work is triggered by changes to records, liveness and gossip, and every supervisor.SyncInterval. The steps that no failover
+// waits for run within the host's retry.WorkLimit.
 //
 // # Voters
 //
@@ -36,7 +37,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
@@ -77,7 +77,8 @@ type vmState struct {
 	syncedRecord vmrecord.Record
 	syncedVoters []ids.HostID
 	// published is the encoding of the summary that was last sent to the catalog.
-	published string
+	published   string
+	publishTime time.Time
 	// publishedRevision is that of the record in published. A follower assumes that its leader is current.
 	publishedRevision uint64
 	// publishDeadline is when a postponed summary is due, or zero.
@@ -113,6 +114,8 @@ type Reconciler struct {
 	mu             sync.Mutex
 	vms            map[ids.VMID]*vmState
 	voterShortages map[ids.GroupID]voterShortage
+	// hostStatuses has the liveness of each host at its latest change.
+	hostStatuses map[ids.HostID]liveness.Status
 	// shardWatches has the watches on the members of each shard that this host leads.
 	shardWatches [catalog.ShardCount]map[ids.HostID]func()
 	// pendingSince holds when this host first saw each catalog entry that is being created.
@@ -124,15 +127,15 @@ func Start(config Config) *Reconciler {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reconciler{
 		Config: config, cancel: cancel, fleetChanged: make(chan struct{}, 1),
-		vms: map[ids.VMID]*vmState{}, voterShortages: map[ids.GroupID]voterShortage{},
+		vms: map[ids.VMID]*vmState{}, voterShortages: map[ids.GroupID]voterShortage{}, hostStatuses: map[ids.HostID]liveness.Status{},
 	}
 	r.watchQueue = newQueue(r, "watch", r.updateWatches)
 	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
 	r.suspensionQueue = newQueue(r, "suspension", r.reconcileSuspension)
-	r.memberQueue = newLimitedQueue(r, "members", r.reconcileMembers)
-	r.handoverQueue = newLimitedQueue(r, "handover", r.handOverIfShort)
+	r.memberQueue = newLimitedQueue(r, "members", r.classifyMemberStep, r.reconcileMembers)
+	r.handoverQueue = newLimitedQueue(r, "handover", r.classifyGroup, r.handOverIfShort)
 	r.leaderQueue = newQueue(r, "leader", r.moveLeaderOutOfLog)
-	r.publishQueue = newQueue(r, "publish", r.publishSummary)
+	r.publishQueue = workqueue.New(r.Logger.With("queue", "publish"), r.publishAndPause)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
 	r.addressQueue = newQueue(r, "address", r.reconcileAddress)
 	r.separationQueue = newQueue(r, "separation", r.reportSeparation)
@@ -156,15 +159,6 @@ func Start(config Config) *Reconciler {
 
 func newQueue[Key comparable](r *Reconciler, name string, handle func(context.Context, Key) error) *workqueue.Queue[Key] {
 	return workqueue.New(r.Logger.With("queue", name), func(ctx context.Context, key Key) error { return runStep(ctx, key, handle) })
-}
-
-// newLimitedQueue is newQueue for steps that no failover waits for, and that a fault can make due for every VM.
-func newLimitedQueue[Key comparable](r *Reconciler, name string, handle func(context.Context, Key) error) *workqueue.Queue[Key] {
-	slots := retry.NewStepSlots()
-	return workqueue.New(r.Logger.With("queue", name), func(ctx context.Context, key Key) error {
-		defer slots.AcquireSlot(ctx)()
-		return runStep(ctx, key, handle)
-	})
 }
 
 func runStep[Key any](ctx context.Context, key Key, handle func(context.Context, Key) error) error {
@@ -191,13 +185,14 @@ func (r *Reconciler) NoteFleetChange() { workqueue.Notify(r.fleetChanged) }
 func (r *Reconciler) runTimers(ctx context.Context) {
 	resync := time.NewTicker(supervisor.SyncInterval)
 	defer resync.Stop()
-	for {
+	for hasOnlyGossip := false; ; {
 		r.fenceQueue.Add(struct{}{})
 		for _, info := range r.Groups.ListLocalGroups() {
-			if info.Group.Kind != ids.KindDisk {
+			if isSwept(info, hasOnlyGossip) {
 				r.enqueueGroup(info.Group)
 			}
 		}
+		hasOnlyGossip = false
 		select {
 		case <-resync.C:
 			r.requestAudits()
@@ -207,11 +202,20 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 			_ = workqueue.Sleep(ctx, fleetChangeDelay)
 			r.requestAudits() // A recovered catalog may not know the VMs of a host that was cut off.
 		case <-r.fleetChanged:
-			_ = workqueue.Sleep(ctx, fleetChangeDelay)
+			hasOnlyGossip = true
+			_ = workqueue.Sleep(ctx, fleetChangeDelay*time.Duration(r.Groups.GetWorkLimit().GetOverloadFactor()))
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// isSwept reports whether a pass over the local groups enqueues the group of info. Of a VM's steps, only those of its leader depend on gossip.
+func isSwept(info multiraft.GroupInfo, hasOnlyGossip bool) bool {
+	if hasOnlyGossip {
+		return info.Group.Kind == ids.KindCatalog || info.Group.Kind == ids.KindVM && info.IsLeader
+	}
+	return info.Group.Kind != ids.KindDisk
 }
 
 // requestAudits makes the next step of each VM compare its record with the owner and the catalog.
@@ -239,6 +243,10 @@ func (r *Reconciler) enqueueGroup(group ids.GroupID) {
 func (r *Reconciler) enqueueHost(host ids.HostID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	status, previous := r.Liveness.GetStatus(host), r.hostStatuses[host]
+	if r.hostStatuses[host] = status; hasOnlySlownessChanged(previous, status) {
+		return
+	}
 	for vm, state := range r.vms {
 		if state.watches[host] != nil {
 			r.watchQueue.Add(vm)
@@ -249,6 +257,12 @@ func (r *Reconciler) enqueueHost(host ids.HostID) {
 			r.shardQueue.Add(catalog.Shard(shard))
 		}
 	}
+}
+
+// hasOnlySlownessChanged reports whether a host that answers has changed in nothing on which a step depends.
+func hasOnlySlownessChanged(previous, current liveness.Status) bool {
+	previous.Silence, previous.EffectiveSilence = current.Silence, current.EffectiveSilence
+	return previous != current && previous.OmitSlowness() == current.OmitSlowness() && !current.Suspect
 }
 
 // updateWatches keeps every voter watching the hosts that it may be asked about, and passes the VM

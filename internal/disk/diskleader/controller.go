@@ -69,6 +69,8 @@ type controller struct {
 	passDelay time.Duration
 	// unavailableTime and abandonTime are when the disk became unavailable and its log abandoned, or zero.
 	unavailableTime, abandonTime time.Time
+	// silences has the replicas' hosts that had failed at the latest pass.
+	silences map[ids.HostID]silenceSum
 	// exclusionTime is since when the open log has excluded a replica, or zero.
 	exclusionTime time.Time
 	// settledSignature is that of the last pass if it found the disk settled, and otherwise nil.
@@ -96,8 +98,8 @@ func newController(config Config, disk ids.VMID, shared budgets) *controller {
 	return &controller{node: config.Node, disk: disk, wake: workqueue.NewSignal(), placer: newReplicaPlacer(config, disk, shared)}
 }
 
-// maintainDisk performs one pass, and returns the delay until the next. Zero waits for an event.
-func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record, voters []ids.HostID, isLeader bool) time.Duration {
+// followRecord publishes record and watches the hosts that it concerns. It returns those of the replicas and the writer.
+func (c *controller) followRecord(record diskrecord.Record, voters []ids.HostID) []ids.HostID {
 	if record.GetVersion() != c.published.GetVersion() {
 		c.passDelay, c.settledSignature = 0, nil
 	}
@@ -105,13 +107,23 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 		c.publishRecord(record)
 	}
 	if record.Deleted {
-		return 0
+		return nil
 	}
 	hosts := record.ListHosts()
 	if record.Log.IsOpen() && record.Owner != 0 {
 		hosts = append(hosts, record.Owner)
 	}
 	c.watches.SetHosts(c.node.Hosts.Liveness, slices.Concat(hosts, voters, record.FormerHosts))
+	return hosts
+}
+
+// maintainDisk performs one pass, and returns the delay until the next. Zero waits for an event.
+func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record, voters []ids.HostID, isLeader bool) time.Duration {
+	hosts := c.followRecord(record, voters)
+	if record.Deleted {
+		return 0
+	}
+	c.sampleSilences(record.ListHosts(), voters)
 	signature := c.computeSignature(hosts)
 	if c.settledSignature != nil && slices.Equal(signature, c.settledSignature) {
 		return c.placer.improvePlacement(ctx, c.settled, voters)
@@ -127,11 +139,11 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	c.passDelay = min(max(2*c.passDelay, minPassDelay), maxPassDelay)
 	// A blocked writer must not wait for the poll of a silent host.
-	if o := c.observeReplicas(record, voters, nil, nil); o.countMissingReplicas() > 0 && c.placer.replaceReplicas(ctx, o, voters) {
+	if o := c.observeReplicas(record, nil, nil); o.countMissingReplicas() > 0 && c.placer.replaceReplicas(ctx, o, voters) {
 		return c.passDelay
 	}
 	statuses, errs := c.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: c.disk}, nil)
-	o, writer := c.observeReplicas(record, voters, statuses, errs), c.queryWriter(ctx, record)
+	o, writer := c.observeReplicas(record, statuses, errs), c.queryWriter(ctx, record)
 	c.markCutReplicas(o)
 	mustFollowLog := hasLasted(&c.exclusionTime, len(o.listExcludedReplicas()) > 0, exclusionTimeout) || writer != writerRunning && o.hasExpiringMember()
 	if mustFollowLog {
@@ -154,7 +166,7 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	case c.mustCloseLog(o, writer) && c.closeLog(ctx, record):
 	case mustFollowLog && o.mustPreserveLog() && c.preserveLog(ctx, record):
 	case o.isSettled() && (writer == writerRunning || writer == writerUnreachable || !record.Log.IsOpen()):
-		c.settledSignature, c.settled = signature, o
+		c.settledSignature, c.settled, c.placer.lateTime = signature, o, time.Time{}
 		return c.placer.improvePlacement(ctx, o, voters)
 	case c.placer.restoreMissingReplicas(ctx, o, voters), c.placer.replaceReplicas(ctx, o, voters):
 	case len(o.listReceivers()) > 0 && !record.Lost && !o.isAtFullStrength(): // A fill that only improves the placement can wait.
@@ -225,7 +237,7 @@ func (c *controller) updateNoticeTimes(record diskrecord.Record) {
 // while migrations run. The two other replicas then satisfy every write. A large disk never waits, because link time that it leaves
 // unused is missing if a second wave follows.
 func (c *controller) computeReplacementDelay(ctx context.Context, record diskrecord.Record) (delay time.Duration) {
-	o := c.observeReplicas(record, nil, nil, nil)
+	o := c.observeReplicas(record, nil, nil)
 	if !o.mayDelayReplacement() {
 		return 0
 	}
@@ -271,7 +283,7 @@ func (c *controller) publishRecord(record diskrecord.Record) {
 	c.published = record
 }
 
-func (c *controller) observeReplicas(record diskrecord.Record, voters []ids.HostID, statuses diskpeers.Statuses, errs map[ids.HostID]error) observation {
+func (c *controller) observeReplicas(record diskrecord.Record, statuses diskpeers.Statuses, errs map[ids.HostID]error) observation {
 	o := observation{record: record}
 	for _, replica := range record.Replicas {
 		host := observeHost(c.node, replica.Host)
@@ -282,7 +294,7 @@ func (c *controller) observeReplicas(record diskrecord.Record, voters []ids.Host
 		o.replicas = append(o.replicas, replicaObservation{
 			Replica: replica, hostObservation: host, removal: removal,
 			status: statuses[replica.Host], isMissing: errors.Is(errs[replica.Host], replicastore.ErrNotFound),
-			isAbandoned: errs[replica.Host] != nil && c.node.Hosts.Liveness.GetWitnessedSilence(replica.Host, voters) >= lossTimeout,
+			isAbandoned: errs[replica.Host] != nil && c.silences[replica.Host].getTotal() >= lossTimeout,
 		})
 	}
 	return o

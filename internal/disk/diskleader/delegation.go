@@ -94,7 +94,7 @@ func selectDelegate(record diskrecord.Record, localCount int, reached map[ids.Ho
 
 // delegateIfCut reports whether another voter maintains the disk.
 func (c *controller) delegateIfCut(ctx context.Context, record diskrecord.Record, voters []ids.HostID) bool {
-	d, isShort := &c.delegation, len(c.observeReplicas(record, nil, nil, nil).listKeptHosts()) < diskrecord.MinCopyCount
+	d, isShort := &c.delegation, len(c.observeReplicas(record, nil, nil).listKeptHosts()) < diskrecord.MinCopyCount
 	isLeased := time.Now().Before(d.leaseEnd)
 	if !hasLasted(&d.shortageTime, isShort, shortageTimeout) || time.Since(d.comparisonTime) < comparisonInterval || !isLeased && !c.placer.searches.TrySpend() {
 		return isLeased

@@ -50,9 +50,7 @@ type Leader struct {
 	cancel        context.CancelFunc
 	subscriptions []func()
 	goroutines    sync.WaitGroup
-	// passSlots and budgets bound the work that one fault makes due for many disks at once.
-	passSlots retry.StepSlots
-	budgets   budgets
+	budgets       budgets
 
 	// mu guards controllers, and orders the start of goroutines before the wait in Close.
 	mu          sync.Mutex
@@ -61,7 +59,7 @@ type Leader struct {
 
 // Start follows the local disk groups until Close.
 func Start(config Config) *Leader {
-	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller), passSlots: retry.NewStepSlots()}
+	l := &Leader{config: config, controllers: make(map[ids.VMID]*controller)}
 	l.budgets = budgets{searches: retry.NewBudget(searchesPerSecond, searchBurstCount), replacements: retry.NewBudget(replacementsPerSecond, replacementBurstCount)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	reachMethod.Handle(config.Node.Transport, l.handleReach)
@@ -158,16 +156,33 @@ func (l *Leader) runController(c *controller) {
 }
 
 func (l *Leader) runPass(c *controller) (delay time.Duration, isActive bool) {
-	defer l.passSlots.AcquireSlot(l.ctx)()
-	record, info, _ := diskrecord.Type.GetLocal(l.config.Node.Groups, c.disk)
-	borrowedUntil := c.borrowedUntil.Load()
-	if isBorrowed := borrowedUntil != nil && time.Now().Before(*borrowedUntil); !info.IsLeader && !isBorrowed || !record.Log.IsEnabled {
-		return 0, false
+	defer c.node.Groups.GetWorkLimit().AcquireSlot(l.ctx, c.wake, c.classifyPass).Release()
+	record, info, isActive := c.getLocalRecord()
+	if !isActive {
+		return maxPassDelay, c.continueWitnessing(record, info.Voters)
 	}
 	if delay = c.maintainDisk(l.ctx, record, info.Voters, info.IsLeader); !info.IsLeader {
 		delay = min(cmp.Or(delay, delegationLease), delegationLease)
 	}
 	return delay, true
+}
+
+// getLocalRecord also reports whether the local host is to maintain the disk.
+func (c *controller) getLocalRecord() (record diskrecord.Record, info multiraft.GroupInfo, isActive bool) {
+	record, info, _ = diskrecord.Type.GetLocal(c.node.Groups, c.disk)
+	borrowedUntil := c.borrowedUntil.Load()
+	isBorrowed := borrowedUntil != nil && time.Now().Before(*borrowedUntil)
+	return record, info, (info.IsLeader || isBorrowed) && record.Log.IsEnabled
+}
+
+// classifyPass also does the part of a pass that must not wait for a slot.
+func (c *controller) classifyPass() retry.Priority {
+	record, info, isActive := c.getLocalRecord()
+	if !isActive || record.Deleted {
+		return retry.PriorityImmediate
+	}
+	c.followRecord(record, info.Voters)
+	return c.observeReplicas(record, nil, nil).choosePriority(c.node.Hosts.GetState(record.Owner))
 }
 
 // removeIdleController returns false if the group has changed again.

@@ -3,6 +3,7 @@ package diskleader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ import (
 const (
 	// minAdditionBackoff is the time for which a host that was just tried is skipped.
 	minAdditionBackoff = 2 * time.Second
+	// maxRepetitionBackoff permits three attempts with one host.
+	maxRepetitionBackoff = 2 * minAdditionBackoff
 	// prepareTimeout bounds the wait for a new replica's host, which may have crashed unnoticed.
 	prepareTimeout = time.Second
 )
@@ -30,6 +33,10 @@ type replicaPlacer struct {
 	disk ids.VMID
 	// backoffs delays the next addition of a host, and formerBackoffs the next question whether it has kept its copy.
 	backoffs, formerBackoffs map[ids.HostID]diskpeers.Backoff
+	// unfinished has the additions of the latest attempt that were neither committed nor refused.
+	unfinished additions
+	// lateTime is since when observation.lacksOnlyLateReplicas has held, or zero.
+	lateTime time.Time
 	// search delays the next search for a better placement.
 	search diskpeers.Backoff
 	// moveTarget is the host that the last search has added, until the disk has settled again. failedMoves delays the next search
@@ -54,20 +61,42 @@ func (p *replicaPlacer) replaceReplicas(ctx context.Context, o observation, vote
 
 // addReplicas reports whether it has changed the record.
 func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
-	if o.lacksOnlyFastReplica() && !p.replacements.TrySpend() {
+	if p.mustAwaitLateReplicas(o, voters) || o.lacksOnlyFastReplica() && (p.Node.IsCongested() || !p.replacements.TrySpend()) {
 		return false
 	}
 	kept, added := o.listKeptHosts(), additions{}
 	var addedLifetimes []time.Duration
 	for range o.countMissingReplicas() {
 		request := o.buildDiskRequest(kept, addedLifetimes...)
-		host, isFound := p.selectHostOutsideZones(ctx, request, o.listCutZones())
+		host, isFound := p.findUnfinishedHost(request)
+		if !isFound {
+			host, isFound = p.selectHostOutsideZones(ctx, request, o.listCutZones())
+		}
 		if !isFound {
 			break
 		}
 		added[host], kept, addedLifetimes = request, append(slices.Clip(kept), host), append(addedLifetimes, observeHost(p.Node, host).lifetime)
 	}
-	return p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, added))
+	p.unfinished = added
+	if !p.commitAdditions(ctx, o, p.prepareHosts(ctx, o.record, voters, added)) {
+		return false
+	}
+	p.unfinished = nil
+	return true
+}
+
+// findUnfinishedHost returns the host that the previous attempt chose for request. While the local host is overloaded, that
+// attempt was probably only late, and another host would create a second replica.
+func (p *replicaPlacer) findUnfinishedHost(request placement.DiskRequest) (ids.HostID, bool) {
+	for host, previous := range p.unfinished {
+		state := p.Node.Hosts.GetState(host)
+		isSameRequest := slices.Equal(previous.Keep, request.Keep) && !slices.Contains(request.Excluded, host)
+		isUsable := state.CanHoldReplica() && !state.IsSuspect() && p.backoffs[host].Delay <= maxRepetitionBackoff
+		if isSameRequest && isUsable && request.MinLifetime == 0 && p.Node.Groups.GetWorkLimit().IsOverloaded() {
+			return host, true
+		}
+	}
+	return 0, false
 }
 
 // restoreMissingReplicas creates the listed replicas that have lost their files, and reports whether it has created any.
@@ -165,7 +194,10 @@ func (p *replicaPlacer) prepareHosts(ctx context.Context, record diskrecord.Reco
 		request.Disk = p.disk
 		return struct{}{}, prepareHost(ctx, p.Node, host, record, voters, request)
 	}, func(map[ids.HostID]struct{}) bool { return false })
-	for _, err := range errs {
+	for host, err := range errs {
+		if !errors.Is(err, context.DeadlineExceeded) {
+			delete(p.unfinished, host)
+		}
 		p.Node.Logger.Debug("host refused a disk replica", "disk", p.disk, "error", err)
 	}
 	return slices.DeleteFunc(hosts, func(host ids.HostID) bool { return errs[host] != nil })

@@ -234,8 +234,10 @@ func (t *tracker) reconcileCopy(ctx context.Context) (time.Duration, error) {
 	if readDelay := t.computeReadDelay(hasGroup); readDelay > 0 && !errors.Is(applyErr, replicastore.ErrOtherBranch) {
 		return min(readDelay, workqueue.AlignDelay(auditInterval)), applyErr
 	}
-	record, err := t.readRecord(ctx)
-	if err != nil {
+	record, err := t.readRecordInSlot(ctx, errors.Is(applyErr, replicastore.ErrOtherBranch))
+	if errors.Is(err, errReadSuperseded) {
+		return retryInterval, applyErr
+	} else if err != nil {
 		return retryInterval, t.collectWithoutRecord(ctx, local, err)
 	}
 	t.readTime = time.Now()

@@ -18,6 +18,10 @@ const (
 	freezeThreshold = 2 * HeartbeatInterval
 	// routeRetention is how long the epoch of a route without vouches or packets is remembered.
 	routeRetention = time.Minute
+	// minFullRenewalInterval leaves room for the jitter of periodic heartbeats.
+	minFullRenewalInterval = HeartbeatInterval / 2
+	// ownerlessRenewalAge lets one reply per round renew the lease of a stopped VM, instead of that of every voter.
+	ownerlessRenewalAge = HeartbeatInterval * 3 / 2
 )
 
 // Route says where the packets of one VM go.
@@ -65,6 +69,8 @@ type agentState struct {
 	known cursor
 	// sendTime is the send time of the heartbeat whose reply was applied last.
 	sendTime time.Time
+	// fullRenewalTime is the sendTime of the latest reply that renewed all routes.
+	fullRenewalTime time.Time
 	// useTime is the latest Table.lastTick at which the agent was the owner or a voter of a route in use.
 	useTime time.Time
 	// routes has the routes that hold a vouch of this agent.
@@ -277,12 +283,32 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 		}
 	}
 	agent.known, agent.sendTime = reply.Current, sendTime
-	for _, route := range agent.routes {
-		if t.renewLeaseLocked(route, route.vouches[host]); t.isInUseLocked(route) {
+	renewRoute := func(route *routeState, isDue bool) {
+		if isDue {
+			t.renewLeaseLocked(route, route.vouches[host])
+		}
+		if t.isInUseLocked(route) {
 			agent.useTime = t.lastTick
 			t.recordUseLocked(route.Owner)
 		}
 	}
+	for _, updated := range reply.Updated {
+		renewRoute(agent.routes[updated.VM], true)
+	}
+	if !needsFullRenewal(sendTime, agent.fullRenewalTime, t.minLeaseStart) {
+		return
+	}
+	agent.fullRenewalTime = sendTime
+	dueStart := sendTime.Add(-ownerlessRenewalAge)
+	for _, route := range agent.routes {
+		renewRoute(route, route.Owner != 0 || route.leaseStart.Before(dueStart) || route.leaseStart.Before(t.minLeaseStart))
+	}
+}
+
+// needsFullRenewal reports whether a reply renews all routes of its agent, and not only the updated ones. Nudges would otherwise
+// make the gateway's work the product of the changes and the routes.
+func needsFullRenewal(sendTime, fullRenewalTime, minLeaseStart time.Time) bool {
+	return getElapsed(fullRenewalTime, sendTime) >= minFullRenewalInterval || fullRenewalTime.Before(minLeaseStart)
 }
 
 func (t *Table) removeAgent(host ids.HostID) {

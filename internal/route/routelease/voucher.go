@@ -148,6 +148,6 @@ func (v *Voucher) runNudges() {
 		for _, gateway := range gateways {
 			v.transport.Send(gateway, nudgeMessage, nil)
 		}
-		workqueue.SleepWhileActive(v.ctx, minNudgeInterval)
+		workqueue.SleepWhileActive(v.ctx, minNudgeInterval*time.Duration(v.groups.GetWorkLimit().GetOverloadFactor()))
 	}
 }
