@@ -34,6 +34,7 @@ type pipeline struct {
 	limit   commitLimit
 	rounds  []*round
 	window  window
+	pause   writePause
 	writer  diskrecord.Writer
 	// issued is the stamp of the last entry, which is the commit point while none is in flight.
 	committed, issued diskrecord.Stamp
@@ -116,7 +117,7 @@ func (p *pipeline) serveRequests() error {
 // getTimerInterval returns zero if nothing needs a timer.
 func (p *pipeline) getTimerInterval() time.Duration {
 	switch {
-	case len(p.rounds) > 0:
+	case len(p.rounds) > 0 || len(p.pause.endTimes) > 0:
 		return tickInterval
 	case p.unannouncedBlockCount > 0 || !p.members.isSettled():
 		return refreshInterval
@@ -200,7 +201,7 @@ func (p *pipeline) startRound() bool {
 	if d.ctx.Err() != nil {
 		return false // The callers no longer keep their data.
 	}
-	writes, readers := d.queue.takeRequests(&p.window)
+	writes, readers := d.queue.takeRequests(&p.window, p.pause.isActive(time.Now(), p.members.record.Log.HasMember))
 	needsProbe := len(p.rounds) == 0 && (p.needsProbe || p.unannouncedBlockCount >= maxUnannouncedBlockCount)
 	if len(writes)+len(readers) == 0 && !needsProbe {
 		return false
@@ -241,10 +242,14 @@ func (p *pipeline) sendRequests(r *round) {
 		state.isInFlight = true
 		method, request := r.selectRequest(p.device.client.node.IsInOtherZone(member.Host))
 		method.StartCall(r.ctx, p.device.client.node.Transport, member.Host, request, func(response []byte, err error) {
+			var writeDelay time.Duration
 			if err == nil {
-				err = diskprotocol.ValidateAppendResponse(response, member.Incarnation)
+				writeDelay, err = diskprotocol.ParseAppendResponse(response, member.Incarnation)
 			}
-			p.events.postEvent(func() error { return p.recordResult(r, state, err) })
+			p.events.postEvent(func() error {
+				p.pause.recordDelay(member.Host, writeDelay, time.Now())
+				return p.recordResult(r, state, err)
+			})
 		})
 	}
 }
@@ -269,7 +274,7 @@ func (p *pipeline) recordResult(r *round, state *delivery, err error) error {
 }
 
 func (p *pipeline) handleTick() {
-	p.needsProbe = p.needsProbe || len(p.rounds) == 0 && p.unannouncedBlockCount > 0
+	p.needsProbe = p.needsProbe || len(p.rounds) == 0 && (p.unannouncedBlockCount > 0 || p.pause.claimRefresh(time.Now()))
 	for _, r := range p.rounds {
 		r.tick++
 		count, _ := p.members.countAcknowledgements(r)

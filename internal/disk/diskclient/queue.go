@@ -97,14 +97,14 @@ func (q *requestQueue) getWeight(limit int) int {
 	return sumWeights(q.writes, limit)
 }
 
-// takeRequests dequeues the readers, and the writes that w selects for the next entry. The caller holds q.encodeMu.
-func (q *requestQueue) takeRequests(w *window) (writes []queuedWrite, readers []chan struct{}) {
+// takeRequests dequeues the readers, and the writes that w selects for the next entry unless isPaused. The caller holds q.encodeMu.
+func (q *requestQueue) takeRequests(w *window, isPaused bool) (writes []queuedWrite, readers []chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.readers) == 0 && w.expectsMoreWrites(q.writes, time.Now()) {
 		return nil, nil
 	}
-	for len(writes) == 0 {
+	for len(writes) == 0 && !isPaused {
 		count, isFull := w.countEntryWrites(q.writes)
 		if w.isFull = w.isFull || isFull; count == 0 {
 			break

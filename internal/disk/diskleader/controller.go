@@ -109,6 +109,7 @@ func (c *controller) followRecord(record diskrecord.Record, voters []ids.HostID)
 	if record.Deleted {
 		return nil
 	}
+	defer c.publishLocalRecord()
 	hosts := record.ListHosts()
 	if record.Log.IsOpen() && record.Owner != 0 {
 		hosts = append(hosts, record.Owner)
@@ -269,6 +270,14 @@ func (c *controller) computeSignature(hosts []ids.HostID) (signature []hostSigna
 		signature = append(signature, hostSignature{c.node.Hosts.Liveness.GetStatus(host).Incarnation, state.IsStable(), state.IsSuspect()})
 	}
 	return signature
+}
+
+// publishLocalRecord follows a pass, because no further one does if the leadership has moved meanwhile, as it does at a notice.
+func (c *controller) publishLocalRecord() {
+	if record, _, exists := diskrecord.Type.GetLocal(c.node.Groups, c.disk); exists && record.GetVersion() != c.published.GetVersion() && record.IsLaterThan(c.published) {
+		c.passDelay, c.settledSignature = 0, nil
+		c.publishRecord(record)
+	}
 }
 
 // publishRecord sends record to the hosts that it concerns, which need not be members of the group.

@@ -3,6 +3,7 @@ package diskprotocol
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"evac/internal/base/bufferpool"
 	"evac/internal/base/ids"
@@ -75,6 +76,8 @@ type AppendResult struct {
 	// Incarnation is the one in which the replica has checked its fence and stored the entry.
 	Incarnation ids.Incarnation `cbor:"1,keyasint,omitempty"`
 	Error       *wire.Error     `cbor:"2,keyasint,omitempty"`
+	// WriteDelay is for how long the writer should send no new entry, because the guest has exceeded its share of the replica's link.
+	WriteDelay time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // EncodeAppend returns a request of AppendMethod with one part. It copies the data of the blocks.
@@ -101,16 +104,22 @@ func DecodeAppends(request []byte) (parts []Append, err error) {
 
 // ValidateAppendResponse returns nil if the response to a request with one part acknowledges it in the expected incarnation.
 func ValidateAppendResponse(encodedResponse []byte, expected ids.Incarnation) error {
+	_, err := ParseAppendResponse(encodedResponse, expected)
+	return err
+}
+
+// ParseAppendResponse is ValidateAppendResponse, and also returns AppendResult.WriteDelay.
+func ParseAppendResponse(encodedResponse []byte, expected ids.Incarnation) (writeDelay time.Duration, err error) {
 	response, err := wire.Decode[AppendResponse](encodedResponse)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if len(response.Results) != 1 {
-		return fmt.Errorf("response has %d results, expected 1: %w", len(response.Results), replicastore.ErrInvalidArgument)
+		return 0, fmt.Errorf("response has %d results, expected 1: %w", len(response.Results), replicastore.ErrInvalidArgument)
 	}
 	result := response.Results[0]
 	if result.Error == nil && result.Incarnation != expected {
-		return fmt.Errorf("replica has incarnation %s, expected %s", result.Incarnation, expected)
+		return 0, fmt.Errorf("replica has incarnation %s, expected %s", result.Incarnation, expected)
 	}
-	return result.Error.ToError()
+	return result.WriteDelay, result.Error.ToError()
 }

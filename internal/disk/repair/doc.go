@@ -11,14 +11,15 @@
 //  3. The part with the lowest rank goes first, and among equal ranks the latest, which is the smallest. Lost blocks go last.
 //  4. All sources of that part supply it at once, each as fast as it can, and first the blocks that no longer-lived one has.
 //     A new replica takes from the store alone what that has, unless the store fails. Package copyrank turns the rank into
-//     a slot on both hosts and a priority on their links. A change of the rank or of the sources ends the pass.
+//     a slot on both hosts and a priority on their links, and for a first or second copy into a rate that the guests of both
+//     hosts leave. A change of the rank or of the sources ends the pass.
 //
 // Each answer is durable together with the holes that it closes, so an interrupted pass loses only the answers in flight.
 //
 // # Streams
 //
 // A stream carries frames of a 4-byte little-endian length and a result of replicastore.EncodeMessage. The receiver sends a
-// streamHeader, and then any number of replicastore.FillRequest. The source answers each of them in order with an offerResponse.
+// streamHeader, and then any number of streamRequest. The source answers each of them in order with an offerResponse.
 //
 // journal/disks/one-fill-loop.md has the reasons for the design.
 package repair

@@ -85,12 +85,14 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 		f.Close()
 		return Complete, nil
 	}
+	record, dialer := f.getRecord(), &streamDialer{node: f.receiver.node}
 	if f.startTime.IsZero() {
 		f.startTime = time.Now()
+		dialer.startDials(ctx, listUrgentSources(record, func(host ids.HostID) bool { return f.receiver.node.Hosts.GetState(host).IsStable() }))
+		defer dialer.closeUnused()
 	}
-	record := f.getRecord()
 	p := &pass{
-		Filler: f, target: target, hosts: record.ListHosts(), fullHosts: record.ListFullHosts(), checkpointBytes: record.Checkpoints.Latest.StoredBytes,
+		Filler: f, target: target, dialer: dialer, hosts: record.ListHosts(), fullHosts: record.ListFullHosts(), checkpointBytes: record.Checkpoints.Latest.StoredBytes,
 		situation: situation{holes: held.Holes, lost: lost, blockCount: target.GetSizeBytes() / replicastore.BlockSize},
 	}
 	if f.checkpoints.HasObjectStore() {

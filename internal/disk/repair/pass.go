@@ -43,11 +43,14 @@ var errPlanChanged = errors.New("the rank or the sources of the fill have change
 type pass struct {
 	*Filler
 	target *replicastore.Copy
+	dialer *streamDialer
 	// hosts are those of the record's replicas, in its order. Those of fullHosts are reported to have every write.
 	hosts, fullHosts []ids.HostID
 	// checkpointBytes is the stored size of the latest checkpoint.
 	checkpointBytes int64
-	situation       situation
+	// polledBytes is the highest description.ByteCount of the poll, which counts from the earliest hole.
+	polledBytes int64
+	situation   situation
 }
 
 func (p *pass) describePeers(ctx context.Context, request describeRequest, isSufficient func(description) bool) map[ids.HostID]description {
@@ -70,13 +73,14 @@ func (p *pass) describePeers(ctx context.Context, request describeRequest, isSuf
 // pollPeers waits long for a silent replica only if no other has anything to offer.
 func (p *pass) pollPeers(ctx context.Context, commitPoint diskrecord.Stamp) {
 	needed := p.situation.holes.Union(p.situation.lost)
-	descriptions := p.describePeers(ctx, describeRequest{Disk: p.disk, CommitPoint: commitPoint, After: coverage.MaxStamp}, func(described description) bool {
+	descriptions := p.describePeers(ctx, describeRequest{Disk: p.disk, CommitPoint: commitPoint, After: p.situation.holes.GetBounds().After}, func(described description) bool {
 		return len(needed.Intersect(described.Coverage.GetCovered())) > 0
 	})
 	localIndex := slices.Index(p.hosts, p.receiver.node.Transport.GetHost())
 	for index, host := range p.hosts {
 		if described, hasAnswered := descriptions[host]; index != localIndex {
 			p.situation.peers = append(p.situation.peers, peer{host: host, covered: described.Coverage.GetCovered(), hasAnswered: hasAnswered, isEarlier: index < localIndex})
+			p.polledBytes = max(p.polledBytes, described.ByteCount)
 		}
 	}
 }
@@ -112,8 +116,12 @@ func (p *pass) estimateBytes(ctx context.Context, needed coverage.Set) (byteCoun
 	if request.After.IsZero() {
 		byteCount = p.checkpointBytes
 	}
-	for _, described := range p.describePeers(ctx, request, func(described description) bool { return described.ByteCount > 0 }) {
-		byteCount = max(byteCount, described.ByteCount)
+	if p.polledBytes > 0 && request.After == p.situation.holes.GetBounds().After {
+		byteCount = max(byteCount, p.polledBytes)
+	} else {
+		for _, described := range p.describePeers(ctx, request, func(described description) bool { return described.ByteCount > 0 }) {
+			byteCount = max(byteCount, described.ByteCount)
+		}
 	}
 	return int64(float64(byteCount) * float64(neededCount) / float64(blockCount))
 }
@@ -253,6 +261,22 @@ func (r *runningJob) getPriority(state hoststate.State) copyrank.Priority {
 	return priority
 }
 
+// getStreamDemand returns what one of the streamCount streams from a source needs of its uplink.
+func (r *runningJob) getStreamDemand(streamCount int) linksched.Demand {
+	if !r.rank.IsUrgent() {
+		return linksched.Demand{}
+	}
+	sourceCount := 0
+	for _, other := range r.situation.peers {
+		if len(r.needed.Subtract(other.covered)) == 0 {
+			sourceCount++
+		}
+	}
+	demand := copyrank.DivideLinkDemand(r.receiver.getDemand(), sourceCount)
+	demand.Rate /= int64(streamCount)
+	return demand
+}
+
 // selectStreamCount returns the number of streams per source for a job of jobBytes. A linkRate of zero is unlimited.
 func selectStreamCount(jobBytes, linkRate int64) int {
 	count := min(1+jobBytes/minStreamBytes, maxStreamCount)
@@ -266,7 +290,7 @@ func selectStreamCount(jobBytes, linkRate int64) int {
 func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID, streamCount int) (_ fetchFunc, err error) {
 	streams := make([]fetchFunc, streamCount)
 	for index := range streams {
-		if streams[index], err = r.openStream(ctx, host, index == 0); err != nil {
+		if streams[index], err = r.openStream(ctx, host, index == 0, streamCount); err != nil {
 			return nil, err
 		}
 	}
@@ -277,7 +301,7 @@ func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID, streamCou
 }
 
 // openStream opens a stream that ends with ctx, or when host becomes suspect.
-func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bool) (_ fetchFunc, err error) {
+func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bool, streamCount int) (_ fetchFunc, err error) {
 	node, fill := r.receiver.node, *r.fill.Load()
 	describeFailure := func(err error) error {
 		if err == nil {
@@ -285,10 +309,8 @@ func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bo
 		}
 		return fmt.Errorf("fill from host %s: %w", host, err)
 	}
-	openContext, cancel := node.LimitCall(ctx, host, diskpeers.CallTimeout)
-	defer cancel()
 	priority := r.getPriority(node.Hosts.GetState(host))
-	stream, err := node.Transport.OpenStream(openContext, host, streamName, priority.Class)
+	stream, err := r.dialer.openStream(ctx, host, priority.Class)
 	if err != nil {
 		return nil, describeFailure(err)
 	}
@@ -303,9 +325,11 @@ func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bo
 		}
 	}()
 	offers := newOfferStream(stream)
-	_, err = offers.exchangeRequest(streamHeader{Disk: r.disk, NeedsSlot: isFirst && needsSlot(fill), Rank: fill.Rank, TimeToDeadline: fill.TimeToDeadline})
+	_, err = offers.exchangeRequest(streamHeader{
+		Disk: r.disk, NeedsSlot: isFirst && needsSlot(fill), Rank: fill.Rank, TimeToDeadline: fill.TimeToDeadline, Demand: r.getStreamDemand(streamCount),
+	})
 	return func(_ context.Context, request replicastore.FillRequest) (replicastore.Offer, error) {
-		offer, err := offers.exchangeRequest(request)
+		offer, err := offers.exchangeRequest(streamRequest{Fill: request, Demand: r.getStreamDemand(streamCount)})
 		return offer, describeFailure(err)
 	}, describeFailure(err)
 }

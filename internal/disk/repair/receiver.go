@@ -21,17 +21,22 @@ import (
 type Receiver struct {
 	node  diskpeers.Node
 	slots *copyrank.Limiter
+	// downlink has the demand of fills.
+	downlink *linksched.Reservation
 
 	receivedBytes, repairedBlockCount atomic.Int64
 
 	mu sync.Mutex
 	// fills has the current job of each disk, whether it runs or waits for a slot.
 	fills map[ids.VMID]copyrank.Copy
+	// demand is what fills need of the link.
+	demand linksched.Demand
 }
 
 // NewReceiver returns a receiver without fills, which it describes to the link scheduler of node from then on.
 func NewReceiver(node diskpeers.Node) *Receiver {
 	r := &Receiver{node: node, slots: copyrank.NewIncomingLimiter(), fills: make(map[ids.VMID]copyrank.Copy)}
+	r.downlink = node.Transport.GetScheduler().NewReservation(linksched.Ingress)
 	node.Transport.GetScheduler().SetLocalLeases(r.listLeases)
 	return r
 }
@@ -80,13 +85,20 @@ func (r *Receiver) DescribeFill(disk ids.VMID) *diskprotocol.QueuedFill {
 	return queued
 }
 
-// updateFill records the state of the job of disk, and returns it with NeededTime and IsLate.
+// updateFill records the state of the job of disk, and returns it with NeededTime, QueueTime and IsLate.
 func (r *Receiver) updateFill(disk ids.VMID, fill copyrank.Copy) copyrank.Copy {
 	if rate := r.node.Transport.GetScheduler().GetAvailableRate(linksched.Ingress, linksched.ClassUrgentRepair); rate > 0 {
 		fill.NeededTime = time.Duration(float64(linksched.EstimateWireBytes(int(fill.RemainingBytes))) / float64(rate) * float64(time.Second))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.fills[disk] = fill
+	r.reserveLinkLocked()
+	for _, other := range r.fills {
+		if other.Rank.IsUrgent() && other.TimeToDeadline < hoststate.DrainLifetime {
+			fill.QueueTime += other.NeededTime
+		}
+	}
 	r.fills[disk] = fill
 	if fill.Rank == copyrank.First && fill.TimeToDeadline < hoststate.DrainLifetime {
 		var firstCopies []copyrank.Copy
@@ -106,6 +118,23 @@ func (r *Receiver) removeFill(disk ids.VMID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.fills, disk)
+	r.reserveLinkLocked()
+}
+
+func (r *Receiver) reserveLinkLocked() {
+	var fills []copyrank.Copy
+	for _, disk := range slices.Sorted(maps.Keys(r.fills)) {
+		fills = append(fills, r.fills[disk])
+	}
+	r.demand = copyrank.ComputeLinkDemand(fills, r.node.Transport.GetScheduler().GetConfiguredRate())
+	r.downlink.SetDemand(r.demand)
+}
+
+// getDemand returns what the fills need of the link. A running one must keep that rate for those that wait for its slot.
+func (r *Receiver) getDemand() linksched.Demand {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.demand
 }
 
 func (r *Receiver) listLeases() (leases []linksched.Lease) {

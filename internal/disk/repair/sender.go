@@ -101,15 +101,18 @@ func (s *sender) serveStream(frames frameStream) error {
 	if err != nil {
 		return err
 	}
-	ctx := s.ctx
+	ctx, uplink := s.ctx, s.node.Transport.GetScheduler().NewReservation(linksched.Egress)
+	uplink.SetDemand(header.Demand)
 	if header.NeedsSlot {
 		slotContext, release, isAcquired := s.slots.TryAcquire(ctx, header.Rank, header.TimeToDeadline)
 		if !isAcquired {
+			time.AfterFunc(sourceRetryInterval, uplink.Release) // The copies that have the slots must end in time for this one.
 			return errors.Join(errSourceBusy, frames.writeFrame(encodeOfferFrame(replicastore.Offer{}, errSourceBusy)))
 		}
 		defer release()
 		ctx = slotContext
 	}
+	defer uplink.Release()
 	defer context.AfterFunc(ctx, func() { frames.stream.Close() })()
 	// A request may take as long as the responses before it, so sendResponses measures the idle time.
 	if err := errors.Join(frames.writeFrame(encodeOfferFrame(replicastore.Offer{}, nil)), frames.stream.SetReadDeadline(time.Time{})); err != nil {
@@ -121,10 +124,11 @@ func (s *sender) serveStream(frames frameStream) error {
 	work.Go(func() error { return sendResponses(ctx, frames, responses) })
 	work.Go(func() error {
 		for {
-			request, err := readRequest[replicastore.FillRequest](frames.stream)
+			request, err := readRequest[streamRequest](frames.stream)
 			if err != nil {
 				return err
 			}
+			uplink.SetDemand(request.Demand)
 			response := make(chan *bufferpool.Buffer, 1)
 			select {
 			case responses <- response:
@@ -132,7 +136,7 @@ func (s *sender) serveStream(frames frameStream) error {
 				return context.Cause(ctx)
 			}
 			work.Go(func() error {
-				response <- encodeOfferFrame(s.readOffer(header.Disk, request))
+				response <- encodeOfferFrame(s.readOffer(header.Disk, request.Fill))
 				return nil
 			})
 		}

@@ -11,6 +11,7 @@ import (
 	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
 
@@ -33,6 +34,14 @@ type streamHeader struct {
 	NeedsSlot      bool          `cbor:"2,keyasint,omitempty"`
 	Rank           copyrank.Rank `cbor:"3,keyasint,omitempty"`
 	TimeToDeadline time.Duration `cbor:"4,keyasint,omitempty"`
+	// Demand applies to the source's uplink until the first streamRequest.
+	Demand linksched.Demand `cbor:"5,keyasint,omitzero"`
+}
+
+type streamRequest struct {
+	Fill replicastore.FillRequest `cbor:"1,keyasint"`
+	// Demand applies to the source's uplink until the next request, or the end of the stream.
+	Demand linksched.Demand `cbor:"2,keyasint,omitzero"`
 }
 
 // offerResponse precedes the blocks of Offer.

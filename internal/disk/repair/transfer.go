@@ -74,6 +74,8 @@ type transfer struct {
 	// hasAnswered is set for each source from its first offer on.
 	hasAnswered []bool
 	claims      []*claim
+	// answerTime is when the last offer was merged.
+	answerTime time.Time
 	// changed is closed and replaced when a claim ends.
 	changed chan struct{}
 }
@@ -187,7 +189,7 @@ func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount
 		}
 		if claimed == nil {
 			claimed, needed = t.tryClaimLocked(index, t.untried[index], windowExtentCount, func(other *claim) bool {
-				return other.owner == index || time.Since(other.startTime) < t.getHedgeDelayLocked()
+				return other.owner == index || !t.isOverdueLocked(other)
 			})
 		}
 		t.mu.Unlock()
@@ -203,9 +205,12 @@ func (t *transfer) claimBlocks(ctx context.Context, index int, windowExtentCount
 	return nil, nil, context.Cause(ctx)
 }
 
-// getHedgeDelayLocked returns the age at which a request is repeated to a source that has nothing else to do.
-func (t *transfer) getHedgeDelayLocked() time.Duration {
-	return minHedgeDelay + time.Duration(len(t.claims))*t.requestLinkTime
+// isOverdueLocked reports whether the request of claimed is repeated to a source that has nothing else to do. While its source
+// works and answers arrive at the rate of the local link, a repetition would only delay them.
+func (t *transfer) isOverdueLocked(claimed *claim) bool {
+	linkTime := time.Duration(len(t.claims)) * t.requestLinkTime
+	isLinkBusy := t.hasAnswered[claimed.owner] && time.Since(t.answerTime) < linkTime+t.requestLinkTime
+	return time.Since(claimed.startTime) >= minHedgeDelay+linkTime && !isLinkBusy
 }
 
 func (t *transfer) hasClaimLocked(owner int) bool {
@@ -270,7 +275,9 @@ func (t *transfer) releaseClaim(claimed *claim, merged replicastore.Offer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	answered := coverage.NewSet(claimed.first, min(claimed.end, merged.End), coverage.Interval{Through: coverage.MaxStamp})
-	t.hasAnswered[claimed.owner] = t.hasAnswered[claimed.owner] || merged.End > 0
+	if merged.End > 0 {
+		t.hasAnswered[claimed.owner], t.answerTime = true, time.Now()
+	}
 	t.untried[claimed.owner] = t.untried[claimed.owner].Subtract(answered)
 	for index := range t.untried {
 		t.untried[index] = t.untried[index].Subtract(merged.Covered)

@@ -67,8 +67,12 @@ func (h *requestHandler) handleAppend(ctx context.Context, from ids.HostID, payl
 	var appends sync.WaitGroup
 	for index, part := range parts {
 		storePart := func() {
-			incarnation, err := h.appendPart(ctx, from, part)
+			incarnation, err := h.appendPart(ctx, part)
 			results[index] = diskprotocol.AppendResult{Incarnation: incarnation, Error: wire.ConvertError(err)}
+			if from != h.replicas.host {
+				link := h.replicas.config.Node.Transport.GetScheduler()
+				results[index].WriteDelay = link.ChargeDiskShare(linksched.Ingress, part.Disk, replicastore.ComputeBodyLength(part.Entry.Blocks))
+			}
 		}
 		if index < len(parts)-1 {
 			appends.Go(storePart) // The parts share one sync.
@@ -80,7 +84,7 @@ func (h *requestHandler) handleAppend(ctx context.Context, from ids.HostID, payl
 	return wire.Encode(diskprotocol.AppendResponse{Results: results}), nil
 }
 
-func (h *requestHandler) appendPart(ctx context.Context, from ids.HostID, part diskprotocol.Append) (ids.Incarnation, error) {
+func (h *requestHandler) appendPart(ctx context.Context, part diskprotocol.Append) (ids.Incarnation, error) {
 	t, local, err := h.replicas.findCopyInBranch(ctx, part.Disk, part.Version, part.BranchID)
 	if err != nil {
 		return 0, err
@@ -96,17 +100,13 @@ func (h *requestHandler) appendPart(ctx context.Context, from ids.HostID, part d
 	if h.replicas.storageBackoff.observeError(err); errors.Is(err, diskrecord.ErrStaleEpoch) {
 		h.staleWriteCount.Add(int64(len(part.Entry.Blocks) + len(part.Entry.Discards)))
 	}
-	// A remote writer has a window, so a late answer slows it while bulk transfers need the downlink. At other times its own host paces it.
-	if err == nil && h.replicas.config.Node.Transport.GetScheduler().AreGuestsYielding(linksched.Ingress) {
-		err = h.waitForLink(ctx, linksched.Ingress, from, part.Disk, part.Entry.Blocks)
-	}
 	return local.GetIncarnation(), err
 }
 
-// waitForLink charges the guest of disk with blocks that go to or come from peer.
-func (h *requestHandler) waitForLink(ctx context.Context, direction linksched.Direction, peer ids.HostID, disk ids.VMID, blocks []replicastore.Block) (err error) {
+// waitForLink charges the guest of disk with blocks that go to peer.
+func (h *requestHandler) waitForLink(ctx context.Context, peer ids.HostID, disk ids.VMID, blocks []replicastore.Block) (err error) {
 	if peer != h.replicas.host {
-		_, err = h.replicas.config.Node.Transport.GetScheduler().WaitForDiskShare(ctx, direction, disk, replicastore.ComputeBodyLength(blocks))
+		_, err = h.replicas.config.Node.Transport.GetScheduler().WaitForDiskShare(ctx, linksched.Egress, disk, replicastore.ComputeBodyLength(blocks))
 	}
 	return err
 }
@@ -203,7 +203,7 @@ func (h *requestHandler) handleRead(ctx context.Context, from ids.HostID, payloa
 		}
 	}
 	if err == nil {
-		err = h.waitForLink(ctx, linksched.Egress, from, request.Disk, blocks)
+		err = h.waitForLink(ctx, from, request.Disk, blocks)
 	}
 	return replicastore.EncodeMessage(diskprotocol.ReadResponse{}, blocks), err
 }

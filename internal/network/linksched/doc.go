@@ -17,6 +17,7 @@
 // Both also apply to the flows that PreemptForPeer suspends.
 //
 // Guests share their class fairly, and leave a part of the link while migrations or urgent repairs need it.
+// A copy of a disk with a deadline takes more with a Reservation, which can also suspend the effect of the estimate below.
 // Bulk transfers announce themselves to their receiver with a Lease.
 //
 // The configured rate is an upper bound. The estimator lowers the rate when round-trip probes to all

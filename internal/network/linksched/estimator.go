@@ -177,6 +177,12 @@ func (e *estimator) drainQueue(now time.Time, observed observation) time.Duratio
 	return drainDuration
 }
 
+// raiseRate takes a rate that the link has carried.
+func (e *estimator) raiseRate(now time.Time, deliveredRate float64) {
+	e.updateAverage(now)
+	e.rate = max(e.rate, min(deliveredRate, e.configuredRate))
+}
+
 // expireRate reports whether it restored the configured rate.
 func (e *estimator) expireRate(now time.Time) bool {
 	if e.rate == e.configuredRate || now.Sub(e.confirmedTime) < estimateLifetime {

@@ -48,6 +48,8 @@ type Limits struct {
 	WindowBytes int
 	// IsPaced is false if every request is granted at once and deducts nothing.
 	IsPaced bool
+	// IsCritical is true if the flow has no time to grow its window gradually.
+	IsCritical bool
 }
 
 // NewFlow returns a flow of rank zero. A flow without a pending request needs no cleanup.
@@ -69,10 +71,15 @@ func (f *Flow) GetLimits() Limits {
 	if !f.isPacedLocked() {
 		return Limits{QuantumBytes: maxQuantumBytes, WindowBytes: defaultWindowBytes}
 	}
-	getBytes := func(duration time.Duration) int { return int(s.estimator.rate * duration.Seconds()) }
+	rate, roundTrip := s.estimator.rate, s.paths.getBaseline(f.peer)
+	isCritical := f.priority.class.isRepair() && s.isCriticalLocked(time.Now())
+	if isCritical {
+		rate, roundTrip = s.estimator.configuredRate, roundTrip+s.assumedLatency
+	}
+	getBytes := func(duration time.Duration) int { return int(rate * duration.Seconds()) }
 	quantum := min(max(getBytes(quantumDuration)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
-	window := min(getBytes(windowDuration+s.estimator.getStallAllowance()), defaultWindowBytes) + getBytes(2*s.paths.getBaseline(f.peer))
-	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, minWindowQuantumCount*quantum), maxWindowBytes), IsPaced: true}
+	window := min(getBytes(windowDuration+s.estimator.getStallAllowance()), defaultWindowBytes) + getBytes(2*roundTrip)
+	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, minWindowQuantumCount*quantum), maxWindowBytes), IsPaced: true, IsCritical: isCritical}
 }
 
 // RequestBytes asks for wireBytes of the link. The returned channel receives one value when they

@@ -44,6 +44,9 @@ type guestQueue struct {
 	// limit is the rate of the last LimitGuests.
 	limit                   float64
 	limitExpiry, bulkExpiry time.Time
+	reserved                reservedDemand
+	// peakCapacity is Budget.PeakCapacity at the last change of reserved.
+	peakCapacity float64
 }
 
 func (q *guestQueue) getFlowRate(totalRate float64) float64 {
@@ -74,9 +77,14 @@ func (s *Scheduler) getGuestRateLocked(now time.Time, direction Direction) (rate
 	if rate = capacity; now.Before(q.bulkExpiry) {
 		rate *= 1 - MinBulkFraction
 	}
+	limit := capacity
 	if now.Before(q.limitExpiry) {
-		rate = min(rate, q.limit)
+		limit = q.limit
 	}
+	if q.reserved.rate > 0 {
+		limit = max(min(limit, q.peakCapacity)-float64(q.reserved.rate), q.peakCapacity*minGuestFraction)
+	}
+	rate = min(rate, limit)
 	if rate < capacity {
 		return rate, true
 	}
@@ -170,6 +178,19 @@ func (s *Scheduler) WaitForDiskShare(ctx context.Context, direction Direction, v
 		return DiskShare{}, err
 	}
 	return DiskShare{s, direction, vm, startBytes + float64(wireBytes)}, err
+}
+
+// ChargeDiskShare charges the disk of vm with payloadBytes that have crossed the link. It returns how long the disk should move no more,
+// which is zero unless the guests are yielding to a migration or a repair.
+func (s *Scheduler) ChargeDiskShare(direction Direction, vm ids.VMID, payloadBytes int) time.Duration {
+	if !s.AreGuestsYielding(direction) {
+		return 0
+	}
+	wireBytes := EstimateWireBytes(payloadBytes)
+	startBytes, _ := s.enqueueGuestBytes(direction, guestFlow{vm: vm, isDisk: true}, wireBytes, math.MaxInt64)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.computeGuestDelayLocked(direction, vm, startBytes+float64(wireBytes))
 }
 
 // WaitUntilEnded lets a large request pay for its own link time. The guest's next request would otherwise.

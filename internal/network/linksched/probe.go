@@ -51,11 +51,11 @@ func (s *Scheduler) hasMeasurableTrafficLocked() bool {
 	return float64(s.estimator.pacedByteCount) >= s.estimator.rate*minProbedFraction*(roundsPerInterval*probeInterval).Seconds()
 }
 
-// startProbingLocked starts the probe timer once an interval has measurable paced traffic, or a guest waits.
+// startProbingLocked starts the probe timer once an interval has measurable paced traffic, a guest waits, or the link is critical.
 func (s *Scheduler) startProbingLocked(now time.Time) {
 	switch {
 	case s.probeTimer != nil:
-	case s.hasMeasurableTrafficLocked(), s.burst.waitTime.Equal(now):
+	case s.hasMeasurableTrafficLocked(), s.burst.waitTime.Equal(now), s.isCriticalLocked(now):
 		s.estimator.startInterval(now)
 		s.probeRound, s.probeDueTime, s.probeTimer = 0, now, time.AfterFunc(0, s.runProbeRound)
 	case now.Sub(s.estimator.intervalStart) > roundsPerInterval*probeInterval:
@@ -94,6 +94,11 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 	}
 	// Paced traffic that a too low estimate starves must still be able to raise it.
 	isMeasurable = isMeasurable || observed.wasExhausted
+	s.recordStandingDelayLocked(now, observed)
+	if s.isCriticalLocked(now) {
+		s.latencyDetector.intervalCount = 0 // Its pause would stop the copy.
+		s.estimator.raiseRate(now, s.estimator.getThroughput(now)/targetUtilization)
+	}
 	observed.wasSuspended = observed.wasSuspended || s.latencyDetector.isPausing()
 	if s.latencyDetector.recordThroughput(s.estimator.getThroughput(now)) {
 		s.paths.restoreBaselines()
@@ -108,7 +113,7 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 	s.paths.expirePaths(now)
 	s.estimator.startInterval(now)
 	s.probeRound = 0
-	return isMeasurable || hasGuestWaited || s.latencyDetector.intervalCount > 0 || now.Before(s.estimator.drainedTime)
+	return isMeasurable || hasGuestWaited || s.isCriticalLocked(now) || s.latencyDetector.intervalCount > 0 || now.Before(s.estimator.drainedTime)
 }
 
 func (s *Scheduler) expireEstimateLocked(now time.Time) {
@@ -118,8 +123,12 @@ func (s *Scheduler) expireEstimateLocked(now time.Time) {
 }
 
 func (s *Scheduler) applyRateLocked(now time.Time, drainDuration time.Duration) {
+	rate := s.estimator.rate
+	if s.isCriticalLocked(now) {
+		rate, drainDuration = s.estimator.configuredRate, 0
+	}
 	for direction := range s.buckets {
-		s.buckets[direction].setRate(now, s.estimator.rate*targetUtilization, drainDuration)
+		s.buckets[direction].setRate(now, rate*targetUtilization, drainDuration)
 		s.buckets[direction].stallAllowance = s.estimator.getStallAllowance()
 	}
 }

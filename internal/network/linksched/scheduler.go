@@ -50,6 +50,9 @@ type Scheduler struct {
 	// preemptionCounts counts the calls of PreemptForPeer that are in effect.
 	preemptionCounts map[ids.HostID]int
 	isCongested      bool
+	// assumedLatency is the latest standing delay, which the windows of a critical link cover. No link is critical before provenQueueExpiry.
+	assumedLatency    time.Duration
+	provenQueueExpiry time.Time
 }
 
 // New returns a scheduler for a link of at most the given rate. Zero disables pacing.

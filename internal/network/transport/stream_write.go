@@ -195,7 +195,9 @@ func (s *Stream) getDueCreditLocked() int {
 	window, step := limits.WindowBytes, limits.WindowBytes/4
 	if limits.IsPaced {
 		// The window grows with use, so that an unused direction takes no ingress tokens.
-		window = min(window, initialCreditBytes+s.receivedBytes)
+		if !limits.IsCritical || s.requestFlow == s.receiveFlow {
+			window = min(window, initialCreditBytes+s.receivedBytes)
+		}
 		step = min(limits.QuantumBytes-frameOverheadBytes, window/2)
 	}
 	share := s.budget.getShare(limits.WindowBytes)

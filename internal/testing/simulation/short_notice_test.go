@@ -10,7 +10,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/testing/knownbug"
 )
 
 func TestAdmittedDisksLeaveWithinAShortNotice(t *testing.T) {
@@ -23,11 +22,9 @@ func TestAdmittedDisksLeaveWithinAShortNotice(t *testing.T) {
 func TestAdmittedDisksLeaveWithinAShortNoticeWhenTheLatencyRises(t *testing.T) {
 	t.Parallel()
 	names := listDisksThatMissAShortNotice(t, func(c *Cluster) { c.network.SetLatency(20*time.Millisecond, 30*time.Millisecond) })
-	knownbug.ExpectFailure(t, "last-copy-under-rising-latency", func(t testing.TB) {
-		if len(names) > 0 {
-			t.Errorf("the disks of %q have no complete replica on a host that stays", names)
-		}
-	})
+	if len(names) > 0 {
+		t.Errorf("the disks of %q have no complete replica on a host that stays", names)
+	}
 }
 
 // Two disks share three hosts, and each needs two thirds of the notice on one link. The notices arrive one by one, after injectFault.

@@ -45,7 +45,9 @@ type Copy struct {
 	// RemainingBytes needs NeededTime on the receiver's link.
 	RemainingBytes int64
 	NeededTime     time.Duration
-	StartTime      time.Time
+	// QueueTime, if it is not zero, is the NeededTime of all first and second copies with a deadline on that link.
+	QueueTime time.Duration
+	StartTime time.Time
 	// IsIncrement is true if the transfer has only the latest writes, and completes older data on another host.
 	IsIncrement bool
 	// IsLate is true if the copy gives up its deadline so that others meet theirs; see FindLateCopies.
@@ -105,10 +107,12 @@ func (c Copy) computeUrgency() int {
 }
 
 // selectClass decides whether a copy outranks guest memory. A first copy always does. A second one does while that is
-// what gets it done by the deadline: not while it has slack, and not once it cannot finish anyway.
+// what gets it, or all that share its link, done by the deadline: not while it has slack, and not once it cannot finish anyway.
 func (c Copy) selectClass() linksched.Class {
-	isTight := c.TimeToDeadline > 0 && c.NeededTime <= c.TimeToDeadline && c.TimeToDeadline <= AddSafetyMargin(c.NeededTime)
-	if c.Rank == First || c.Rank == Second && isTight {
+	isTight := func(neededTime time.Duration) bool {
+		return c.TimeToDeadline > 0 && neededTime <= c.TimeToDeadline && c.TimeToDeadline <= AddSafetyMargin(neededTime)
+	}
+	if c.Rank == First || c.Rank == Second && (isTight(c.NeededTime) || isTight(max(c.QueueTime, c.NeededTime))) {
 		return linksched.ClassUrgentRepair
 	}
 	return linksched.ClassRepair
