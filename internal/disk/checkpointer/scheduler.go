@@ -51,10 +51,14 @@ type Scheduler struct {
 	config Config
 	wake   workqueue.Signal
 	tasks  sync.WaitGroup
+	// reservations has one element for each direction of the link.
+	reservations []*linksched.Reservation
 
 	uploadCount, scrubCount atomic.Int32
 	// isMigrating reports that guest memory has lately left or reached the host.
-	isMigrating    atomic.Bool
+	isMigrating atomic.Bool
+	// isBehind reports that the uploads have reserved the link.
+	isBehind       atomic.Bool
 	committedCount atomic.Int64
 	// deltaShareBytes is the size of the writes after a checkpoint at which the next one is due.
 	deltaShareBytes atomic.Int64
@@ -63,6 +67,8 @@ type Scheduler struct {
 // NewScheduler returns a scheduler, which answers the requests of clients from then on.
 func NewScheduler(client *Client, config Config) *Scheduler {
 	s := &Scheduler{client: client, config: config, wake: workqueue.NewSignal()}
+	link := client.node.Transport.GetScheduler()
+	s.reservations = []*linksched.Reservation{link.NewReservation(linksched.Egress), link.NewReservation(linksched.Ingress)}
 	checkpointMethod.Handle(client.node.Transport, s.handleCheckpoint)
 	return s
 }
@@ -102,11 +108,13 @@ func (s *Scheduler) StartDueTasks(ctx context.Context, replicas []ReplicaState) 
 	replicaCount := int64(max(len(replicas), 1))
 	s.deltaShareBytes.Store(max(s.computeLinkBytes(deltaLinkTime, replicaCount*maxDeltaShareBytes)/replicaCount, minDeltaShareBytes))
 	if !s.client.HasObjectStore() {
+		s.reserveLink(nil)
 		return
 	}
 	replicas = slices.DeleteFunc(slices.Clone(replicas), func(state ReplicaState) bool {
 		return !state.IsCurrent || !s.client.MayUseObjectStore(state.Record)
 	})
+	s.reserveLink(replicas)
 	s.startUploads(ctx, replicas)
 	if !s.client.isLeaving() {
 		s.startScrubs(ctx, replicas)
@@ -156,6 +164,9 @@ func (s *Scheduler) isUploadDue(state ReplicaState) bool {
 	}
 	if u.dueTime.IsZero() || u.dueVersion != checkpoints.GetNextVersion() {
 		u.dueTime, u.dueVersion = time.Now(), checkpoints.GetNextVersion()
+		if len(preceding) > 0 { // A substitute makes no further attempt while another replica commits checkpoints.
+			u.task.failure.Store(nil)
+		}
 	}
 	// An incomplete replica often cannot upload, so it is asked at once.
 	isAwaitingAnother := slices.ContainsFunc(state.Record.ListCompleteHosts(), func(host ids.HostID) bool { return slices.Contains(preceding, host) })

@@ -64,9 +64,9 @@ type upload struct {
 	// isRewritten reports that parent is the zero manifest.
 	isRewritten bool
 	parent      checkpoint.Manifest
-	// deltaBytes is zero if a caller waits for the upload.
-	deltaBytes int64
-	writer     *checkpoint.Writer
+	// isAwaited means that a caller waits for the upload.
+	isAwaited bool
+	writer    *checkpoint.Writer
 	// manifest grows with each pass.
 	manifest checkpoint.Manifest
 }
@@ -106,8 +106,7 @@ func (d *Disk) uploadCheckpoint(ctx context.Context, isAwaited bool) (_ diskreco
 		return diskrecord.Checkpoint{}, false, err
 	}
 	latest, compaction := a.record.Checkpoints.Latest, checkpoint.Compaction{Backing: a.content.Backing}
-	if !isAwaited {
-		a.deltaBytes = max(d.replica.EstimateBytesAfter(latest.Stamp), 1)
+	if a.isAwaited = isAwaited; !isAwaited && !d.scheduler.isBehind.Load() {
 		compaction.BudgetBytes, compaction.LiveBytes = compactionFactor*d.scheduler.deltaShareBytes.Load(), a.content.LiveBytes
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -202,7 +201,7 @@ func (a *upload) getPriority() (linksched.Class, int) {
 	if s.config.Failpoints.IsArmed(failpoint.Seeding, "", "") {
 		return linksched.ClassGuestIO, 0
 	}
-	rank, isUrgent := copyrank.Third, d.uploader.waiterCount.Load() > 0 || a.deltaBytes >= urgentDeltaFactor*s.deltaShareBytes.Load()
+	rank, isUrgent := copyrank.Third, d.uploader.waiterCount.Load() > 0 || a.isOverBudget()
 	// It follows every first copy on a host, and a first checkpoint needs as long as a whole copy.
 	if record := d.replica.GetRecord(); record.Checkpoints.Latest.Version > 0 && d.client.getRank(record).IsUrgent() {
 		rank, isUrgent = copyrank.Second, true
@@ -211,6 +210,12 @@ func (a *upload) getPriority() (linksched.Class, int) {
 		return linksched.ClassUrgentRepair, rank.GetOrder()
 	}
 	return linksched.ClassRepair, rank.GetOrder()
+}
+
+// isOverBudget follows the delta, which grows during an upload.
+func (a *upload) isOverBudget() bool {
+	d := a.disk
+	return d.scheduler.isBehind.Load() || d.replica.EstimateBytesAfter(a.record.Checkpoints.Latest.Stamp) >= urgentDeltaFactor*d.scheduler.deltaShareBytes.Load()
 }
 
 // runPasses extends a.manifest until it is exact.
@@ -254,7 +259,7 @@ func (a *upload) readExtent(ctx context.Context, pin *replicastore.Pin, extent i
 	if err != nil {
 		return nil, err
 	}
-	if client := a.disk.client; a.deltaBytes > 0 && !client.MayUseObjectStore(a.disk.replica.GetRecord()) {
+	if client := a.disk.client; !a.isAwaited && !client.MayUseObjectStore(a.disk.replica.GetRecord()) {
 		return nil, fmt.Errorf("host %s is leaving", client.node.Transport.GetHost())
 	}
 	if lost := slices.DeleteFunc(slices.Clone(blocks), replicastore.Block.IsIntact); len(lost) > 0 && !a.source.ConfirmLoss(ctx, lost) {

@@ -177,7 +177,10 @@ func (r *scenarioRun) startHost(host *scenarioHost) {
 	peers, err := r.network.NewPacedTransport(host.id, scheduler)
 	r.requireSuccess(err)
 	number, err := strconv.Atoi(host.name)
-	directory := r.members.Join(membership.Member{ID: host.id, Name: fmt.Sprintf("%3s", host.name), Zone: fmt.Sprint(number % 3), Role: membership.RoleAgent, Cordoned: err != nil})
+	directory := r.members.Join(membership.Member{
+		ID: host.id, Name: fmt.Sprintf("%3s", host.name), Zone: fmt.Sprint(number % 3), Role: membership.RoleAgent, Cordoned: err != nil,
+		ExpectedNotice: r.parseDuration(cmp.Or(r.settings["expected-notice"], "0s")),
+	})
 	monitor := liveness.New(peers, ids.New[ids.Incarnation]())
 	quorumcheck.Serve(peers, monitor)
 	placement.RetentionMethod.Handle(peers, func(context.Context, ids.HostID, placement.RetentionRequest) (time.Duration, error) {
