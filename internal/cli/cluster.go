@@ -13,7 +13,7 @@ import (
 	"evac/internal/base/units"
 )
 
-const acceptDiskRiskUsage = "admit disks that have no on-demand copy and cannot leave within the expected notice"
+const acceptDiskRiskUsage = "admit disks that cannot be copied within the expected notice"
 
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Show and change the settings of the whole cluster, and restore a lost one"}

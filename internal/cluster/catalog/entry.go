@@ -143,3 +143,10 @@ func (s *Summary) ListCompleteHosts() []ids.HostID {
 	}
 	return hosts
 }
+
+// IsDiskUsed reports whether the disk exists, and has had a guest, an import or an image.
+func (s *Summary) IsDiskUsed() bool {
+	record := &s.Record
+	isEmpty := record.BootID == 0 && record.Intent == vmrecord.IntentStopped && record.ImportState == vmrecord.ImportNone && record.ImageID == 0
+	return !isEmpty && record.Intent != vmrecord.IntentDeleted
+}

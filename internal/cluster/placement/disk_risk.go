@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -15,7 +16,7 @@ import (
 )
 
 // This file supplies the inputs of package diskrisk. Each replica host knows every disk that shares all its hosts with one of its own,
-// so no decision needs the catalog.
+// so only the second invariant needs the catalog.
 
 // SharedDisk is a disk at its full size.
 type SharedDisk struct {
@@ -29,6 +30,8 @@ type SharedDisksRequest struct {
 	Subject SharedDisk `cbor:"1,keyasint"`
 	// IsAnnouncement makes the called host report Subject to other callers until its record can have arrived. A Subject of zero bytes ends that.
 	IsAnnouncement bool `cbor:"2,keyasint,omitempty"`
+	// IsFleetWide selects the disks that such requests have announced instead, whatever their hosts.
+	IsFleetWide bool `cbor:"3,keyasint,omitempty"`
 }
 
 // SharedDisksMethod is served by each host's block store. The result does not include the subject.
@@ -63,10 +66,23 @@ func SelectDisks(shared []SharedDisk, includesEmpty bool) (disks []diskrisk.Disk
 
 // announceDisk calls the lowest host of disk that answers, which thus orders the concurrent choices of the same hosts.
 func (p *Placer) announceDisk(ctx context.Context, disk SharedDisk) ([]SharedDisk, error) {
+	return p.callLowestHost(ctx, disk.Hosts, SharedDisksRequest{Subject: disk, IsAnnouncement: true})
+}
+
+// announceDiskToFleet calls the lowest agent that answers, which thus orders all concurrent admissions.
+func (p *Placer) announceDiskToFleet(ctx context.Context, disk SharedDisk) ([]SharedDisk, error) {
+	var hosts []ids.HostID
+	for _, member := range hoststate.ListGossipedMembers(p.Members, hoststate.State.IsRunningAgent) {
+		hosts = append(hosts, member.ID)
+	}
+	return p.callLowestHost(ctx, hosts, SharedDisksRequest{Subject: disk, IsAnnouncement: true, IsFleetWide: true})
+}
+
+func (p *Placer) callLowestHost(ctx context.Context, hosts []ids.HostID, request SharedDisksRequest) ([]SharedDisk, error) {
 	var errs []error
-	for _, host := range slices.Sorted(slices.Values(disk.Hosts)) {
+	for _, host := range slices.Sorted(slices.Values(hosts)) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		shared, err := SharedDisksMethod.Call(ctx, p.Transport, host, SharedDisksRequest{Subject: disk, IsAnnouncement: true})
+		shared, err := SharedDisksMethod.Call(ctx, p.Transport, host, request)
 		if cancel(); err == nil {
 			return shared, nil
 		}
@@ -89,7 +105,29 @@ func (p *Placer) AdmitDisk(ctx context.Context, disk diskrisk.Disk) (diskrisk.As
 	return fleet.AssessDisk(disk, SelectDisks(shared, false)), nil
 }
 
-// WithdrawDisk undoes AdmitDisk.
+// AdmitSecondCopy is AdmitDisk for the second invariant. listRecorded returns all used disks that have been created.
+func (p *Placer) AdmitSecondCopy(ctx context.Context, disk diskrisk.Disk, listRecorded func() []diskrisk.Disk) (diskrisk.Assessment, error) {
+	fleet := BuildFleet(p.Members)
+	if !fleet.ExpectsNotices() {
+		return diskrisk.Assessment{}, nil
+	}
+	// In this order, a concurrent creation is in at least one of the two lists.
+	announced, err := p.announceDiskToFleet(ctx, SharedDisk{Disk: disk})
+	if err != nil {
+		return diskrisk.Assessment{}, fmt.Errorf("list the disks that are being admitted: %w", err)
+	}
+	others := map[ids.VMID]diskrisk.Disk{}
+	for _, other := range slices.Concat(SelectDisks(announced, false), listRecorded()) {
+		other.Bytes = max(other.Bytes, others[other.ID].Bytes)
+		others[other.ID] = other
+	}
+	return fleet.AssessSecondCopy(disk, slices.Collect(maps.Values(others))), nil
+}
+
+// WithdrawDisk undoes AdmitDisk and AdmitSecondCopy. An announcement that it misses expires.
 func (p *Placer) WithdrawDisk(ctx context.Context, disk ids.VMID, hosts []ids.HostID) {
-	_, _ = p.announceDisk(ctx, SharedDisk{Disk: diskrisk.Disk{ID: disk, Hosts: hosts}}) // The announcement also expires.
+	withdrawn := SharedDisk{Disk: diskrisk.Disk{ID: disk, Hosts: hosts}}
+	if _, _ = p.announceDisk(ctx, withdrawn); BuildFleet(p.Members).ExpectsNotices() {
+		_, _ = p.announceDiskToFleet(ctx, withdrawn)
+	}
 }

@@ -13,6 +13,9 @@ import (
 	"evac/internal/cluster/placement/diskrisk"
 )
 
+// diskListTimeout is within the lifetime of an announcement.
+const diskListTimeout = 3 * time.Second
+
 // diskRiskSetting overrides Provisioner.InitiallyAcceptsDiskRisk once an operator has set it.
 var diskRiskSetting = catalog.Setting[*bool]{Name: "accept-disk-risk"}
 
@@ -36,48 +39,72 @@ func (p *Provisioner) IsDiskRiskAccepted() bool {
 	return !isKnown || *cmp.Or(cached, &p.InitiallyAcceptsDiskRisk)
 }
 
-// admitDisk refuses a disk with which a simultaneous revocation of its hosts would destroy data, once the disks on those hosts are
+// isExemptFromDiskRisk needs no majority of the settings' shard. A refusal is confirmed by a read.
+func (p *Provisioner) isExemptFromDiskRisk() bool {
+	_, isKnown := diskRiskSetting.GetCached(p.Catalog)
+	return isKnown && p.IsDiskRiskAccepted() || p.Disks.HasObjectStore()
+}
+
+// admitDisk refuses a disk with which a wave of revocations and one crash would destroy data, once the disks are
 // full. After a success, concurrent admissions count the disk for some seconds, unless the caller withdraws it.
 func (p *Provisioner) admitDisk(ctx context.Context, disk diskrisk.Disk) error {
-	// An acceptance needs no majority of the settings' shard. A refusal is confirmed by a read.
-	if _, isKnown := diskRiskSetting.GetCached(p.Catalog); isKnown && p.IsDiskRiskAccepted() || p.Disks.HasObjectStore() {
+	if p.isExemptFromDiskRisk() {
 		return nil
 	}
-	assessment, err := p.Placer.AdmitDisk(ctx, disk)
-	if err != nil {
+	risk, err := p.findDiskRisk(ctx, disk)
+	if risk == "" {
 		return err
-	}
-	var refusal error
-	if assessment.IsAtRisk() {
-		refusal = describeDiskRisk(disk, assessment)
-	} else if space := p.Placer.AssessDiskSpace(ctx, disk); space.IsShort {
-		refusal = describeSpaceShortage(disk, space)
-	} else {
-		return nil
 	}
 	isAccepted, err := p.ReadDiskRiskAcceptance(ctx)
 	if isAccepted && err == nil {
 		return nil
 	}
 	p.Placer.WithdrawDisk(ctx, disk.ID, disk.Hosts)
-	return cmp.Or(err, refusal)
+	return cmp.Or(err, fmt.Errorf("%w: disk: %s, add an object store with evac cluster set --object-store, use hosts with --lifecycle on-demand, "+
+		"correct the agents' --link or --expected-notice, or accept the risk with evac cluster set --accept-disk-risk", placement.ErrNoCapacity, risk))
 }
 
-func describeSpaceShortage(disk diskrisk.Disk, assessment diskrisk.SpaceAssessment) error {
-	return fmt.Errorf("%w: disk: if the spot hosts of a disk of %s were revoked, the other hosts would lack the space to keep every disk at a copy count of %d; "+
-		"add hosts, choose a smaller disk, add an object store with evac cluster set --object-store, or accept the risk with evac cluster set --accept-disk-risk",
-		placement.ErrNoCapacity, units.FormatBytes(disk.Bytes), assessment.RequiredCopyCount)
+// findDiskRisk describes the invariant of package diskrisk that disk would violate, with its first remedies. It returns "" for none.
+func (p *Provisioner) findDiskRisk(ctx context.Context, disk diskrisk.Disk) (risk string, err error) {
+	assessment, err := p.Placer.AdmitDisk(ctx, disk)
+	if err != nil {
+		return "", err
+	} else if assessment.IsAtRisk() {
+		return describeFirstCopyRisk(disk, assessment), nil
+	}
+	if space := p.Placer.AssessDiskSpace(ctx, disk); space.IsShort {
+		return fmt.Sprintf("if the spot hosts of a disk of %s were revoked, the other hosts would lack the space to keep every disk at a copy count of %d; "+
+			"add hosts, choose a smaller disk", units.FormatBytes(disk.Bytes), space.RequiredCopyCount), nil
+	}
+	assessment, err = p.Placer.AdmitSecondCopy(ctx, disk, func() []diskrisk.Disk { return p.listUsedDisks(ctx) })
+	if err != nil || !assessment.IsAtRisk() {
+		return "", err
+	}
+	return fmt.Sprintf("with another %s, notices in two zones would leave %s of disks with one copy; second copies need %v, but the expected notice is %v; "+
+		"add hosts in each zone, choose a smaller disk",
+		units.FormatBytes(disk.Bytes), units.FormatBytes(assessment.Bytes), assessment.NeededTime.Round(time.Millisecond), assessment.Notice), nil
 }
 
-func describeDiskRisk(disk diskrisk.Disk, assessment diskrisk.Assessment) error {
+// listUsedDisks omits the shards that do not answer, so that their outage stops no other creation. evac status reports both.
+func (p *Provisioner) listUsedDisks(ctx context.Context) (disks []diskrisk.Disk) {
+	ctx, cancel := context.WithTimeout(ctx, diskListTimeout)
+	defer cancel()
+	entries, _ := p.Catalog.ListEntries(ctx)
+	for _, entry := range entries {
+		if entry.IsDiskUsed() {
+			disks = append(disks, diskrisk.Disk{ID: entry.Record.ID, Hosts: entry.ListCompleteHosts(), Bytes: entry.Record.Spec.DiskBytes})
+		}
+	}
+	return disks
+}
+
+func describeFirstCopyRisk(disk diskrisk.Disk, assessment diskrisk.Assessment) string {
 	subject, remedy := "whose link needs", "choose a smaller disk"
 	if otherBytes := assessment.Bytes - disk.Bytes; otherBytes > 0 {
 		subject, remedy = fmt.Sprintf("which alone hold %s of other disks and need", units.FormatBytes(otherBytes)), "add hosts, "+remedy
 	}
-	return fmt.Errorf("%w: disk: all copies of %s would be on spot hosts, %s %v for one more copy, but the expected notice is %v; "+
-		"%s, add an object store with evac cluster set --object-store, add a host with --lifecycle on-demand, correct the agents' --link or --expected-notice, "+
-		"or accept the risk with evac cluster set --accept-disk-risk",
-		placement.ErrNoCapacity, units.FormatBytes(disk.Bytes), subject, assessment.NeededTime.Round(time.Millisecond), assessment.Notice, remedy)
+	return fmt.Sprintf("all copies of %s would be on spot hosts, %s %v for one more copy, but the expected notice is %v; %s",
+		units.FormatBytes(disk.Bytes), subject, assessment.NeededTime.Round(time.Millisecond), assessment.Notice, remedy)
 }
 
 // ValidateFirstUse applies the check of a creation to a VM that was created stopped and empty, before

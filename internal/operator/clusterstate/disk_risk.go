@@ -3,7 +3,6 @@ package clusterstate
 import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/cluster/placement/diskrisk"
 )
@@ -34,8 +33,7 @@ func (s *Snapshot) ListExposedDisks() (disks []diskrisk.Disk) {
 	}
 	for vm := range s.ListVMs() {
 		record := &vm.Record
-		isEmpty := record.BootID == 0 && record.Intent == vmrecord.IntentStopped && record.ImportState == vmrecord.ImportNone && record.ImageID == 0
-		if !isEmpty && record.Intent != vmrecord.IntentDeleted && (!s.HasObjectStore || lacksCheckpoint[record.ID]) {
+		if vm.IsDiskUsed() && (!s.HasObjectStore || lacksCheckpoint[record.ID]) {
 			disks = append(disks, diskrisk.Disk{ID: record.ID, Hosts: vm.ListCompleteHosts(), Bytes: record.Spec.DiskBytes})
 		}
 	}

@@ -1,19 +1,31 @@
 package problems
 
 import (
+	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/units"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/operator/clusterstate"
 )
 
-// checkDiskRisk finds the disks that admission would now refuse.
+// checkDiskRisk finds the disks that admission would now refuse. With an object store, those are the ones whose checkpoints lag.
 func (f *finder) checkDiskRisk() {
-	if f.HasObjectStore || f.IsDiskRiskAccepted {
+	if f.IsDiskRiskAccepted {
 		return
 	}
 	fleet, disks := clusterstate.BuildFleet(f.Hosts), f.ListExposedDisks()
-	atRisk, shortOfSpace := fleet.FindDisksAtRisk(disks), f.FindDisksShortOfSpace(fleet, disks)
+	if f.HasObjectStore { // Checkpoints that only fail are a problem of their own, once that has lasted.
+		isLagging := map[ids.VMID]bool{}
+		for _, host := range f.Hosts {
+			for _, disk := range host.Status.Checkpoints.LaggingDisks {
+				isLagging[disk] = true
+			}
+		}
+		disks = slices.DeleteFunc(disks, func(disk diskrisk.Disk) bool { return !isLagging[disk.ID] })
+	}
+	atRisk, shortOfSecondCopy, shortOfSpace := fleet.FindDisksAtRisk(disks), fleet.FindDisksShortOfSecondCopy(disks), f.FindDisksShortOfSpace(fleet, disks)
 	for vm := range f.ListVMs() {
 		if assessment, isAtRisk := atRisk[vm.Record.ID]; isAtRisk {
 			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "hosts %s alone hold %s, which need %v to leave, but expect a notice of %v",
@@ -21,6 +33,9 @@ func (f *finder) checkDiskRisk() {
 		} else if space, isShort := shortOfSpace[vm.Record.ID]; isShort {
 			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "if hosts %s were revoked, the other hosts would lack the space to keep every disk at a copy count of %d",
 				clusterstate.FormatHostNames(f.Members, vm.ListCompleteHosts()), space.RequiredCopyCount)
+		} else if assessment, isAtRisk := shortOfSecondCopy[vm.Record.ID]; isAtRisk {
+			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "notices in two zones would leave %s of disks with one copy; its second needs %v, but the expected notice is %v",
+				units.FormatBytes(assessment.Bytes), assessment.NeededTime.Round(time.Millisecond), assessment.Notice)
 		}
 	}
 }

@@ -69,13 +69,13 @@ func TestDiskThatCannotLeaveIsRefusedUntilRiskIsAccepted(t *testing.T) {
 	})
 }
 
-func TestDiskWithOnDemandCopyIsNotAtRisk(t *testing.T) {
+func TestDiskWithOnDemandCopyNeedsNoLastCopy(t *testing.T) {
 	configureMember := func(member *membership.Member) {
 		setNoticeForDisks(0.5)(member)
 		member.OnDemand = strings.HasSuffix(member.Name, "0")
 	}
 	runParallelCluster(t, Options{GroupSize: 5, ConfigureMember: configureMember}, func(t *testing.T, c *Cluster) {
-		_, err := CallAPI(getAPIHost(c), (*apiserver.Server).UpdateSettings, &evacv1.UpdateSettingsRequest{AcceptDiskRisk: new(bool)})
+		_, err := CallAPI(getAPIHost(c), (*apiserver.Server).UpdateSettings, &evacv1.UpdateSettingsRequest{AcceptDiskRisk: new(true)})
 		c.RequireNoError(err)
 		createVMs(c, 1)
 		if status, err := CallAPI(getAPIHost(c), (*apiserver.Server).GetStatus, &evacv1.GetStatusRequest{}); err != nil || len(status.AtRiskDisks) > 0 {

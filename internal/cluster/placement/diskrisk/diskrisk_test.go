@@ -124,8 +124,9 @@ func TestNoAdmittedDiskIsReportedAtRisk(t *testing.T) {
 	})
 }
 
+// Each disk has two possible receivers, and the other two disks can occupy both.
 func TestWavesInTwoZonesCanOutrunSecondCopies(t *testing.T) {
-	for diskCount, expectedCount := range map[int]int{3: 0, 4: 4} {
+	for diskCount, expectedCount := range map[int]int{2: 0, 3: 3, 4: 4} {
 		var disks []Disk
 		for index := range diskCount {
 			offset := ids.HostID(3 * (index % 3))

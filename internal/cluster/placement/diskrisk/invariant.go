@@ -8,7 +8,7 @@ import (
 	"evac/internal/base/ids"
 )
 
-// The invariant: if the replica hosts of any one disk get their expected notice together, and one of them crashes, then every disk that
+// The first invariant: if the replica hosts of any one disk get their expected notice together, and one of them crashes, then every disk that
 // has no copy elsewhere gets one in time.
 
 // Assessment is the projection for one set of replica hosts. The zero value is that of hosts that are never revoked together.
@@ -127,50 +127,4 @@ func (f Fleet) FindDisksAtRisk(disks []Disk) map[ids.VMID]Assessment {
 // the order of their IDs, so every caller selects the same ones.
 func (f Fleet) MustMove(disk Disk, others []Disk) bool {
 	return !f.AssessDisk(disk, slices.DeleteFunc(slices.Clone(others), func(other Disk) bool { return other.ID > disk.ID })).HasSlack()
-}
-
-// FindDisksShortOfSecondCopy returns the disks that would have a single copy at the deadline, if the spot hosts of some two zones
-// were revoked together. One crash then loses such a disk. That is beyond the invariant, because only more links or fewer bytes prevent it.
-func (f Fleet) FindDisksShortOfSecondCopy(disks []Disk) map[ids.VMID]bool {
-	spotHosts := map[string][]ids.HostID{}
-	for id, host := range f.hosts {
-		if !host.IsOnDemand {
-			spotHosts[host.Zone] = append(spotHosts[host.Zone], id)
-		}
-	}
-	// Only a pair of zones that some disk has can take two copies from it. That bounds the cost in a fleet of many zones.
-	disksByZone, zonePairs := map[string][]Disk{}, map[[2]string]bool{}
-	for _, disk := range disks {
-		zones := f.listZones(disk.Hosts)
-		for index, zone := range zones {
-			disksByZone[zone] = append(disksByZone[zone], disk)
-			for _, otherZone := range zones[:index] {
-				zonePairs[[2]string{zone, otherZone}] = true
-			}
-		}
-	}
-	short := map[ids.VMID]bool{}
-	for pair := range zonePairs {
-		revoked, wave := slices.Concat(spotHosts[pair[0]], spotHosts[pair[1]]), Wave{Revoked: map[ids.HostID]bool{}, CopyCount: 2}
-		for _, host := range revoked {
-			wave.Revoked[host] = true
-		}
-		affected := slices.DeleteFunc(slices.Clone(disksByZone[pair[0]]), func(disk Disk) bool { return slices.Contains(f.listZones(disk.Hosts), pair[1]) })
-		notice := f.GetNotice(revoked)
-		for disk, completionTime := range f.ProjectWave(wave, append(affected, disksByZone[pair[1]]...)).CompletionTimes {
-			if notice > 0 && completionTime > notice {
-				short[disk] = true
-			}
-		}
-	}
-	return short
-}
-
-// listZones returns the distinct zones of the running hosts, in ascending order.
-func (f Fleet) listZones(hosts []ids.HostID) (zones []string) {
-	for _, host := range f.selectRunningHosts(hosts) {
-		zones = append(zones, f.hosts[host].Zone)
-	}
-	slices.Sort(zones)
-	return slices.Compact(zones)
 }

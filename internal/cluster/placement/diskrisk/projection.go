@@ -1,7 +1,8 @@
 // Package diskrisk computes whether the copies of disks can leave revoked hosts in time.
 //
 // Fleet.ProjectWave is the one computation. evac host plan applies it to the hosts that the operator names. The functions of
-// invariant.go apply it to the replica hosts of each disk, for admission, placement, rebalancing and evac status.
+// invariant.go apply it to the replica hosts of each disk, for admission, placement, rebalancing and evac status. Those of zone_waves.go
+// apply it to whole zones, for admission and evac status.
 //
 // The package does no I/O and knows no replication protocol. Its callers say which hosts have a sufficient copy of a disk, and how many
 // bytes a new copy needs.
@@ -42,28 +43,46 @@ type Disk struct {
 
 // Fleet is an immutable set of hosts. A host that it lacks has ended.
 type Fleet struct {
-	hosts map[ids.HostID]Host
-	// stayingRate is the sum of the links of the hosts that are not leaving. unlimitedCount of those have no known limit.
-	stayingRate    int64
-	unlimitedCount int
+	hosts   map[ids.HostID]Host
+	staying receiverSet
+}
+
+// receiverSet sums the links of hosts that are not leaving.
+type receiverSet struct {
+	// unlimitedCount of the hostCount hosts have no known limit.
+	hostCount, unlimitedCount int
+	totalRate                 int64
 }
 
 // NewFleet takes ownership of hosts.
 func NewFleet(hosts map[ids.HostID]Host) Fleet {
 	fleet := Fleet{hosts: hosts}
 	for _, host := range hosts {
-		fleet.countReceiver(host, 1)
+		fleet.staying.countHost(host, 1)
 	}
 	return fleet
 }
 
-func (f *Fleet) countReceiver(host Host, sign int) {
+func (r *receiverSet) countHost(host Host, sign int) {
 	if host.IsLeaving {
 		return
 	}
-	if f.stayingRate += int64(sign) * host.LinkBytesPerSecond; host.LinkBytesPerSecond == 0 {
-		f.unlimitedCount += sign
+	if r.hostCount, r.totalRate = r.hostCount+sign, r.totalRate+int64(sign)*host.LinkBytesPerSecond; host.LinkBytesPerSecond == 0 {
+		r.unlimitedCount += sign
 	}
+}
+
+// computeEndTime bounds the end of a copy of diskBytes that is one of copyCount with totalBytes. A copy cannot be split among receivers,
+// so in the worst order it begins when all are equally far with the others. It returns zero for a set without hosts or without a limit.
+func (r receiverSet) computeEndTime(diskBytes int64, copyCount int, totalBytes int64) time.Duration {
+	if r.hostCount == 0 || r.unlimitedCount > 0 {
+		return 0
+	}
+	endTime := computeLinkTime(diskBytes, r.totalRate/int64(r.hostCount))
+	if copyCount > r.hostCount {
+		endTime += computeLinkTime(totalBytes-diskBytes, r.totalRate)
+	}
+	return endTime
 }
 
 // Wave is a set of simultaneous notices.
@@ -88,12 +107,19 @@ type Projection struct {
 //   - Its own stream. A copy has one receiver, so it gets one link however many hosts send it. The receiver is not known yet, and is
 //     assumed to be as slow as the slowest sender.
 //   - The uplinks. The hosts of a disk send parts in proportion to their links, and each host sends the parts of all its disks.
-//   - The links of all hosts that stay. If none stays, the replacements of the revoked hosts are assumed to have enough.
+//   - The links of the hosts that stay and have no copy of the disk. If there is none, the replacements of the revoked hosts are
+//     assumed to have enough.
 //
 // The order of the copies is not known, so each is assumed to be the last.
 func (f Fleet) ProjectWave(wave Wave, disks []Disk) Projection {
 	projection := Projection{UplinkTimes: map[ids.HostID]time.Duration{}, CompletionTimes: map[ids.VMID]time.Duration{}}
 	var totalBytes int64
+	copyCount, staying := 0, f.staying
+	for id := range wave.Revoked {
+		if host, isRunning := f.hosts[id]; isRunning {
+			staying.countHost(host, -1)
+		}
+	}
 	for _, disk := range disks {
 		missingCount := f.countMissingCopies(wave, disk)
 		if missingCount <= 0 {
@@ -105,15 +131,15 @@ func (f Fleet) ProjectWave(wave Wave, disks []Disk) Projection {
 			projection.UplinkTimes[sender] += computeLinkTime(copyBytes, totalRate)
 		}
 		projection.CompletionTimes[disk.ID] = computeLinkTime(disk.Bytes, lowestRate)
-		totalBytes += copyBytes
+		receivedCount := min(missingCount, f.excludeHolders(staying, wave, disk).hostCount)
+		copyCount, totalBytes = copyCount+receivedCount, totalBytes+int64(receivedCount)*disk.Bytes
 	}
-	receiveTime := computeLinkTime(totalBytes, f.getReceiveRate(wave))
 	for _, disk := range disks {
 		if completionTime, isCopied := projection.CompletionTimes[disk.ID]; isCopied {
 			for _, host := range disk.Hosts {
 				completionTime = max(completionTime, projection.UplinkTimes[host])
 			}
-			projection.CompletionTimes[disk.ID] = max(completionTime, receiveTime)
+			projection.CompletionTimes[disk.ID] = max(completionTime, f.excludeHolders(staying, wave, disk).computeEndTime(disk.Bytes, copyCount, totalBytes))
 		}
 	}
 	return projection
@@ -162,17 +188,14 @@ func selectLowerLimit[Limit ~int64](a, b Limit) Limit {
 	return min(a, b)
 }
 
-// getReceiveRate returns zero if the receivers are no limit.
-func (f Fleet) getReceiveRate(wave Wave) int64 {
-	for id := range wave.Revoked {
-		if host, isRunning := f.hosts[id]; isRunning {
-			f.countReceiver(host, -1)
+// excludeHolders takes the hosts that stay after wave, and returns those that can receive disk.
+func (f Fleet) excludeHolders(staying receiverSet, wave Wave, disk Disk) receiverSet {
+	for _, id := range disk.Hosts {
+		if host, isRunning := f.hosts[id]; isRunning && !wave.Revoked[id] {
+			staying.countHost(host, -1)
 		}
 	}
-	if f.unlimitedCount > 0 {
-		return 0
-	}
-	return f.stayingRate
+	return staying
 }
 
 // computeLinkTime returns zero for a rate of zero.
