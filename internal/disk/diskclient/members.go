@@ -14,6 +14,7 @@ import (
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicalag"
+	"evac/internal/disk/replicastore"
 )
 
 // minReturnDelay is how long a removed member stays out of the log. It doubles with each removal, so a replica that answers
@@ -50,7 +51,9 @@ type replicaState struct {
 	// offer is the answer to a poll that no plan has used yet, or zero.
 	offer     diskprotocol.Status
 	isPolling bool
-	pollTime  time.Time
+	// isUnwritable means that the last answer was that of a read-only or a missing replica.
+	isUnwritable bool
+	pollTime     time.Time
 	// returnDelay begins with the replica's last removal.
 	returnDelay diskpeers.Backoff
 	joinTime    time.Time
@@ -246,6 +249,7 @@ func (m *memberManager) startPoll(host ids.HostID, state *replicaState, isShort 
 	go func() {
 		status, err := diskpeers.CallHost(m.ctx, m.node, diskprotocol.StatusMethod, host, request)
 		m.events.postEvent(func() error {
+			state.isUnwritable = status.IsReadOnly || errors.Is(err, replicastore.ErrNotFound)
 			// The record must name the present incarnation also of a read-only member, for reads and for a takeover.
 			if state.isPolling, state.offer = false, status; err != nil || status.IsReadOnly && (!isShort || !m.record.Log.HasMember(host)) {
 				state.offer = diskprotocol.Status{}

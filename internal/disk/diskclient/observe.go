@@ -49,7 +49,7 @@ func (m *memberManager) observeNotices() noticeObservation {
 	if o.stableMemberCount < diskrecord.MinCopyCount {
 		// Gossip still lists the hosts that only the writer cannot reach.
 		o.hasStableNonmember = slices.ContainsFunc(hoststate.ListGossipedMembers(m.node.Hosts.Members, hoststate.State.IsStayingAgent), func(host membership.Member) bool {
-			return m.record.HasReplica(host.ID) && !m.record.Log.HasMember(host.ID)
+			return m.record.HasReplica(host.ID) && !m.record.Log.HasMember(host.ID) && !m.replicas[host.ID].isUnwritable
 		})
 		o.stableHostCount = 0
 		for _, member := range m.node.Hosts.ListMembers(hoststate.State.IsStayingAgent) {

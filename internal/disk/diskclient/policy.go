@@ -127,7 +127,7 @@ type noticeObservation struct {
 	hasMemberWithoutDeadline           bool
 	// lastingMemberCount members have no deadline within diskprotocol.ClosingLifetime.
 	lastingMemberCount int
-	// hasStableNonmember reports a listed replica on a staying host, which copies the committed writes with a delay.
+	// hasStableNonmember reports a listed, writable replica on a staying host, which copies the committed writes with a delay.
 	hasStableNonmember bool
 	// shortageReadCount is the time for which stableMemberCount has been less than two.
 	shortageReadCount int
