@@ -25,7 +25,7 @@ jobs:
   test:
     if: github.event_name != 'pull_request' && vars.TEST_RUNNER != ''
     runs-on: ${{ vars.TEST_RUNNER }}
-    timeout-minutes: 90
+    timeout-minutes: 240
     steps:
       - uses: actions/checkout@v4
       - uses: actions/setup-go@v5

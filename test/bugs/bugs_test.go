@@ -1,8 +1,8 @@
 // Package bugs runs the scripts that show open bugs on real clusters, and compares docs/known-issues.md with all
 // tests that are expected to fail.
 //
-// A script exits with 0 if evac is right, with 1 if the bug shows, and with 2 if its setup fails. CONTROL=1 omits the trigger.
-// The scripts in the directory "fixed" must pass.
+// A script exits with 0 if evac is right, with 1 if the bug shows, with 2 if its setup fails, and with 77 if a prerequisite
+// is missing. CONTROL=1 omits the trigger. The scripts in the directory "fixed" must pass. harness/harness.sh is their library.
 package bugs
 
 import (
@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	bugStatus = 1
+	bugStatus  = 1
+	skipStatus = 77
 	// requiredPassCount applies because a bug that depends on timing can miss one run.
 	requiredPassCount = 3
 )
@@ -76,10 +77,19 @@ func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 	}
 }
 
-func newScriptCommand(t *testing.T, path string) *exec.Cmd {
-	script := exec.CommandContext(t.Context(), "bash", path)
+// runScript reports whether the bug has shown. It ends the test if the script lacks a prerequisite or its setup fails.
+func runScript(t *testing.T, name string) (hasBug bool, output []byte) {
+	script := exec.CommandContext(t.Context(), "bash", name+".sh")
 	script.Env = append(os.Environ(), "PATH="+*binaryDirectory+":"+os.Getenv("PATH"))
-	return script
+	output, err := script.CombinedOutput()
+	status := script.ProcessState.ExitCode()
+	if status == skipStatus {
+		t.Skipf("%s", output)
+	}
+	if err != nil && status != bugStatus {
+		t.Fatalf("the setup failed: %v\n%s", err, output)
+	}
+	return status == bugStatus, output
 }
 
 func TestScripts(t *testing.T) {
@@ -89,8 +99,8 @@ func TestScripts(t *testing.T) {
 	for _, name := range listScriptNames(t, "fixed/*.sh") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if output, err := newScriptCommand(t, name+".sh").CombinedOutput(); err != nil {
-				t.Errorf("%v\n%s", err, output)
+			if hasBug, output := runScript(t, name); hasBug {
+				t.Errorf("%s", output)
 			}
 		})
 	}
@@ -98,17 +108,12 @@ func TestScripts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var output []byte
-			var status int
-			for passCount := 0; status == 0 && passCount < requiredPassCount; passCount++ {
-				script := newScriptCommand(t, name+".sh")
-				var err error
-				output, err = script.CombinedOutput()
-				if status = script.ProcessState.ExitCode(); err != nil && status != bugStatus {
-					t.Fatalf("the setup failed: %v\n%s", err, output)
-				}
+			var hasBug bool
+			for passCount := 0; !hasBug && passCount < requiredPassCount; passCount++ {
+				hasBug, output = runScript(t, name)
 			}
 			knownbug.ExpectFailure(t, name, func(t testing.TB) {
-				if status == bugStatus {
+				if hasBug {
 					t.Errorf("%s", output)
 				}
 			})
