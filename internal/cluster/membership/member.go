@@ -79,6 +79,8 @@ type Member struct {
 	IsDrainAdvisory bool `cbor:"71,keyasint,omitempty"`
 	// IsUnfitVoter is set while Conditions keep the host from storing Raft entries or from vouching for routes.
 	IsUnfitVoter bool `cbor:"72,keyasint,omitempty"`
+	// RenouncesVotes is set on a Leaving host that nothing but its groups needs, and that may then be turned off at any moment.
+	RenouncesVotes bool `cbor:"74,keyasint,omitempty"`
 }
 
 // ConditionSet has one bit for each health.Kind.

@@ -176,7 +176,7 @@ func (p *Placer) listVoterCandidates(request VoterRequest, required, chosen []id
 	for index := range members {
 		member := &members[index]
 		state := hoststate.FromGossip(*member)
-		if isAvailable := state.IsStayingAgent() || state.IsRunningAgent() && request.IsNew; !isAvailable || !isEligible(member.ID) || slices.Contains(known, member.ID) {
+		if isAvailable := state.IsStayingAgent() || state.IsRunningAgent() && request.IsNew && !state.RenouncesVotes(); !isAvailable || !isEligible(member.ID) || slices.Contains(known, member.ID) {
 			continue
 		}
 		best, candidate := bestByZone[member.Zone], describeMember(member, state, false)

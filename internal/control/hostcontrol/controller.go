@@ -20,7 +20,7 @@
 // # Release
 //
 // A host is released when it has no guest, no replica file and no vote, and no disk record names it. A drained host in a
-// cluster of three is released with its votes, until one of the other two fails. copyrank.Removal says when the files may go.
+// cluster of three renounces its votes once nothing else needs it. copyrank.Removal says when the files may go.
 //
 // A released host that still runs can get copies and Raft replicas without votes, if no other host outlasts the notices. It then does not
 // report Status.Released, but nothing relies on it, because an operator may already be turning it off. A retired host gets neither.
@@ -286,6 +286,7 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Members.UpdateLocal(func(member *membership.Member) {
 		report.ApplyTo(member)
 		member.Conditions = inputs.conditions
+		member.RenouncesVotes = member.RenouncesVotes && state.IsLeaving()
 	})
 	c.Evacuator.SetNotice(isLeaving || inputs.severity >= health.SeverityEvacuated, deadline)
 	c.Standby.SetLeaving(isLeaving)

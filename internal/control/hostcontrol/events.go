@@ -117,7 +117,12 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 		return false
 	}
 	checkTime, isReleased, deadline := time.Now(), inputs.Reported.IsReleased, inputs.getState().Deadline
-	if !isReleased && c.buildStatus(StatusRequest{}).Released {
+	var status Status
+	if !isReleased {
+		status = c.buildStatus(StatusRequest{})
+		c.announceVotes(status, inputs.Reported.LeavingSince)
+	}
+	if status.Released {
 		c.runWhileLeaving(inputs.Reported.LeavingSince, func() {
 			isReleased = c.retention.tryRelease(checkTime)
 			c.Disks.SetReleased(isReleased)

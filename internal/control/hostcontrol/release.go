@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -106,19 +107,21 @@ func (d *recordedDisks) countWithoutFiles(replicas []ids.VMID) (diskCount int) {
 	return diskCount
 }
 
-// isNeeded reports whether a disk or a group needs the leaving host, which has the files of replicas.
-func (c *Controller) isNeeded(state State, replicas []ids.VMID) bool {
-	if c.recordedDisks.countWithoutFiles(replicas)+len(replicas) > 0 {
-		return true
-	}
-	groups := c.Groups.ListLocalGroups()
-	if len(groups) == 0 {
-		return false
-	}
-	// One of three hosts keeps its votes for as long as it runs. A drain may still remove it.
+// isNeeded reports whether a disk needs the leaving host, which has the files of replicas.
+func (c *Controller) isNeeded(replicas []ids.VMID) bool {
+	return c.recordedDisks.countWithoutFiles(replicas)+len(replicas) > 0
+}
+
+// shouldRenounceVotes reports whether a leaving host asks its groups to go on with fewer than three voters. Only a drained host of
+// three does, as the last step of its release. A revoked one keeps its votes until just before its deadline.
+func shouldRenounceVotes(status Status, stayingAgentCount int) bool {
+	return status.isFreeOfData && !status.Revoked && stayingAgentCount == minStayingHostCount
+}
+
+// announceVotes tells the leaders of the local groups whether the host, which has been leaving from since on, renounces its votes.
+func (c *Controller) announceVotes(status Status, since time.Time) {
 	staying := slices.DeleteFunc(c.listOtherAgents(), func(member membership.Member) bool { return !c.isStayingPeer(member.ID) })
-	return !state.Deadline.IsZero() || len(staying) != minStayingHostCount || slices.ContainsFunc(groups, func(info multiraft.GroupInfo) bool {
-		return info.Leader == 0 || info.IsLeader || len(info.OutgoingVoters) > 0 || len(info.Voters) != len(staying)+1 ||
-			slices.ContainsFunc(staying, func(member membership.Member) bool { return !slices.Contains(info.Voters, member.ID) })
+	c.runWhileLeaving(since, func() {
+		c.Members.UpdateLocal(func(member *membership.Member) { member.RenouncesVotes = shouldRenounceVotes(status, len(staying)) })
 	})
 }

@@ -50,6 +50,8 @@ type Status struct {
 	ProjectedTime, Slack time.Duration
 	// LastCopies has the local disks without a copy on a host that stays. It is set if the request has RevokedHosts.
 	LastCopies []diskrisk.Disk `cbor:"98,keyasint,omitempty"`
+	// isFreeOfData is Released apart from the votes. It is not encoded.
+	isFreeOfData bool
 	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk, group or gateway needs it.
 	VMsEvacuated, Released bool               `cbor:",omitempty"`
 	Migrations             []Migration        `cbor:",omitempty"`
@@ -166,7 +168,8 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	for _, pinned := range c.Standby.ListPinnedCopies() {
 		status.SavedStates = append(status.SavedStates, pinned.Name)
 	}
-	status.Released = status.VMsEvacuated && len(status.SavedStates) == 0 && !hasQuarantinedReplica && !c.IsForwarding() && !c.isNeeded(state, usage.Replicas)
+	status.isFreeOfData = status.VMsEvacuated && len(status.SavedStates) == 0 && !hasQuarantinedReplica && !c.IsForwarding() && !c.isNeeded(usage.Replicas)
+	status.Released = status.isFreeOfData && len(c.Groups.ListLocalGroups()) == 0
 	notice := c.ExpectedNotice
 	if status.Revoked {
 		status.TimeToDeadline = time.Until(state.Deadline)

@@ -13,7 +13,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
-	"evac/internal/cluster/membership"
+	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -213,7 +213,8 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 func (p *Provisioner) chooseVotersOfNewVM(ctx context.Context, vm ids.VMID, diskHosts []ids.HostID) ([]ids.HostID, error) {
 	groupSize, _ := p.GetGroupSize()
 	voters := p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(vm), Count: groupSize, Required: diskHosts, IsNew: true})
-	if minCount := min(placement.MinVoterCount, len(membership.ListAgents(p.Placer.Members))); len(voters) < minCount {
+	eligible := hoststate.ListGossipedMembers(p.Placer.Members, func(state hoststate.State) bool { return state.IsRunningAgent() && !state.RenouncesVotes() })
+	if minCount := min(placement.MinVoterCount, len(eligible)); len(voters) < minCount {
 		return nil, fmt.Errorf("%w: %d voters needed, but only %d hosts answer", errRetry, minCount, len(voters))
 	}
 	// The first voter leads, and the reconciler would move a leadership away from the hosts of the disk.

@@ -24,12 +24,16 @@ type leavingVoter struct {
 	host             ids.HostID
 	lifetime         time.Duration
 	isSuspect, isNew bool
+	// renouncesVote is hoststate.State.RenouncesVotes.
+	renouncesVote bool
 }
 
 // selectLeavingVoters returns the candidates that vote beside stayingCount hosts, so that the group survives a crash. The longest-lived
 // come first, but a suspect host displaces none that answers. A group that has no other hosts keeps all its voters.
 func selectLeavingVoters(candidates []leavingVoter, stayingCount int) (selected []ids.HostID) {
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate leavingVoter) bool { return candidate.lifetime <= voteReleaseMargin })
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate leavingVoter) bool {
+		return candidate.lifetime <= voteReleaseMargin || candidate.renouncesVote && stayingCount >= placement.MinVoterCount-1
+	})
 	getValue := func(candidate leavingVoter) time.Duration {
 		if candidate.isSuspect {
 			return 0
@@ -52,7 +56,7 @@ func (r *Reconciler) chooseLeavingVoters(ctx context.Context, info multiraft.Gro
 	lifetimes, hasDeadline, now := slices.Repeat([]time.Duration{hoststate.UnlimitedLifetime}, len(staying)), false, time.Now()
 	for _, host := range info.Voters {
 		if state := r.getHostState(host); !slices.Contains(staying, host) && !state.IsFailed() {
-			voter := leavingVoter{host: host, lifetime: min(state.GetRemainingLifetime(now), hoststate.DrainLifetime), isSuspect: state.IsSuspect()}
+			voter := leavingVoter{host: host, lifetime: min(state.GetRemainingLifetime(now), hoststate.DrainLifetime), isSuspect: state.IsSuspect(), renouncesVote: state.RenouncesVotes()}
 			candidates, lifetimes, hasDeadline = append(candidates, voter), append(lifetimes, voter.lifetime), hasDeadline || state.HasDeadline()
 		}
 	}

@@ -17,12 +17,14 @@ func TestLongestLivedLeavingHostsVote(t *testing.T) {
 		stayingCount int
 		expected     []ids.HostID
 	}{
-		"three stay":         {revoked, 3, nil},
-		"one stays":          {revoked, 1, []ids.HostID{2, 3}},
-		"none stays":         {revoked, 0, []ids.HostID{2, 3, 1, 4}},
-		"a new host":         {append(slices.Clip(revoked), draining), 0, []ids.HostID{9, 2, 3}},
-		"a suspect host":     {append(slices.Clip(revoked), leavingVoter{host: 5, lifetime: time.Hour, isSuspect: true}), 2, []ids.HostID{2}},
-		"a deadline is near": {[]leavingVoter{{host: 1, lifetime: voteReleaseMargin}, draining}, 0, []ids.HostID{9}},
+		"three stay":                  {revoked, 3, nil},
+		"one stays":                   {revoked, 1, []ids.HostID{2, 3}},
+		"none stays":                  {revoked, 0, []ids.HostID{2, 3, 1, 4}},
+		"a new host":                  {append(slices.Clip(revoked), draining), 0, []ids.HostID{9, 2, 3}},
+		"a suspect host":              {append(slices.Clip(revoked), leavingVoter{host: 5, lifetime: time.Hour, isSuspect: true}), 2, []ids.HostID{2}},
+		"a renounced vote":            {[]leavingVoter{{host: 1, lifetime: hoststate.DrainLifetime, renouncesVote: true}}, 2, nil},
+		"a renounced vote beside one": {[]leavingVoter{{host: 1, lifetime: hoststate.DrainLifetime, renouncesVote: true}}, 1, []ids.HostID{1}},
+		"a deadline is near":          {[]leavingVoter{{host: 1, lifetime: voteReleaseMargin}, draining}, 0, []ids.HostID{9}},
 	} {
 		if actual := selectLeavingVoters(test.candidates, test.stayingCount); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: hosts %v vote, expected %v", name, actual, test.expected)

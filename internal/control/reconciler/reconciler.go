@@ -20,7 +20,7 @@
 //   - Without spare hosts, a group that has lost two of five voters shrinks to three.
 //   - While fewer than three voters stay, a group keeps enough leaving ones to have three, latest deadline first, until
 //     voteReleaseMargin before their deadlines. It also keeps one revoked voter beside exactly four that stay. Other leaving
-//     voters are removed without a successor.
+//     voters are removed without a successor, and so is a drained host of three once nothing else needs it.
 //   - While fewer than three voters stay, a draining host, or one whose deadline is at least 10 s later, takes the vote of a
 //     revoked host. It first promises to delay its release, so a released host gets no vote.
 //   - A voter that the leader has lost but another voter hears keeps its vote. The leader then only fills vacancies.
