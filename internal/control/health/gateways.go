@@ -27,6 +27,8 @@ type Overlay interface {
 	SendEcho(gateway ids.HostID, payload []byte)
 	// HandleEchoes sets the receiver of returned payloads, which must not block or retain them.
 	HandleEchoes(func(gateway ids.HostID, payload []byte))
+	// IsHeartbeatOverdue reports whether the calls by which gateway renews its routes have stopped.
+	IsHeartbeatOverdue(gateway ids.HostID) bool
 }
 
 type gatewayPath struct {
@@ -38,6 +40,13 @@ type gatewayPath struct {
 	fullSizeReplyCount int
 	lossRoundCount     int
 	isUnreachable      bool
+	// overdueRoundCount counts the rounds in which the gateway has returned every probe, since its heartbeats are overdue.
+	overdueRoundCount int
+}
+
+// isUnusable reports whether the gateway loses the packets of the local guests, or cannot renew routes through the local voters.
+func (p *gatewayPath) isUnusable() bool {
+	return p.isUnreachable || p.overdueRoundCount >= gatewayLossRoundCount
 }
 
 type gatewayCheck struct {
@@ -80,11 +89,18 @@ func (m *Monitor) advanceGatewaysLocked() (needsWitnesses bool) {
 			path.lossRoundCount = countStreak(path.lossRoundCount, path.isUncongested() || path.replyCount == 0 && m.haveWitnessesAnsweredLocked())
 			path.isUnreachable = path.lossRoundCount >= gatewayLossRoundCount
 		}
-		if path.isUnreachable {
+		// A gateway that is stopped or overloaded loses probes too, and is judged by those.
+		isOverdue := m.tickCount >= path.firstJudgedTick && m.Overlay.IsHeartbeatOverdue(gateway)
+		if !isOverdue {
+			path.overdueRoundCount = 0
+		} else if path.isUncongested() {
+			path.overdueRoundCount++
+		}
+		if path.isUnusable() {
 			unreachable = append(unreachable, gateway)
 		}
 		send := func(payload []byte) { m.Overlay.SendEcho(gateway, payload) }
-		if path.startRound(); path.isPending {
+		if path.startRound(); path.isPending || isOverdue && !path.isUnusable() {
 			path.sendAllProbes(driver.MTU, send)
 		} else if m.tickCount%(routineTickCount*len(gateways)) == routineTickCount*index || m.isGatewayFailingLocked() {
 			path.isPending = true
@@ -121,8 +137,11 @@ func (m *Monitor) describeUnreachable(targets []ids.HostID) *symptom {
 	return &symptom{detail: strings.Join(slices.Sorted(slices.Values(membership.ListNames(m.Members, targets))), ", "), targets: targets}
 }
 
-// canReachGateway reports whether gateway returns a full-size probe before ctx ends.
+// canReachGateway reports whether gateway renews its routes, and returns a full-size probe before ctx ends.
 func (m *Monitor) canReachGateway(ctx context.Context, gateway ids.HostID) bool {
+	if m.Overlay.IsHeartbeatOverdue(gateway) {
+		return false
+	}
 	countReplies := func() int {
 		m.mu.Lock()
 		defer m.mu.Unlock()

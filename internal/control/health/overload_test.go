@@ -25,6 +25,7 @@ var (
 type emptyOverlay struct{}
 
 func (emptyOverlay) SendEcho(ids.HostID, []byte)           {}
+func (emptyOverlay) IsHeartbeatOverdue(ids.HostID) bool    { return false }
 func (emptyOverlay) HandleEchoes(func(ids.HostID, []byte)) {}
 
 // fleet has the transports, heartbeats and health checks of agents in three zones, with jumbo frames.

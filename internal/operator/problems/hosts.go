@@ -112,6 +112,9 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	if count := host.Gateway.SupersededRouteCount; count > 0 {
 		f.addProblem(KindVMUnavailable, SubjectHost, name, "the gateway refuses %d VMs whose hosts have missed a recovery; start a host that took part in it; evac recover names the VMs", count)
 	}
+	if count := host.Gateway.BlockedRouteCount; count > 0 {
+		f.addProblem(KindVMUnavailable, SubjectHost, name, "the gateway drops the packets of %d VMs, because it cannot reach most of their voters by TCP", count)
+	}
 	for _, stall := range status.StalledDisks {
 		if stall.IsBooted {
 			f.addProblem(KindDiskStalled, SubjectVM, stall.VM, "its disk writes do not complete (copies: %s)", clusterstate.FormatHostNames(f.Members, stall.Hosts))

@@ -21,7 +21,7 @@ func (f *forwarder) newPoolClaimer(config Config, peers *transport.Transport, me
 		IsForwarding: func() bool { return f.path.getFailure() == "" },
 		// The leases do not depend on the catalog, and the catalog covers a cluster without VMs.
 		HasReachedMajority: func(maxAge time.Duration) bool {
-			return names.HaveMostShardsLeaders(maxAge) || f.table.AreMostLeasesRenewed(maxAge)
+			return f.table.AreMostLeasesRenewed(maxAge) || names.HaveMostShardsLeaders(maxAge) && !f.leases.AreMostRoutesBlocked()
 		},
 	}
 	if config.PoolHook != "" {

@@ -133,6 +133,8 @@ type Stats struct {
 	Pools               poolclaim.Status `cbor:",omitzero"`
 	// SupersededRouteCount is the current number of VMs without a route because a recovery has superseded all their running voters.
 	SupersededRouteCount int `cbor:",omitempty"`
+	// BlockedRouteCount is the current number of VMs without a route because the gateway cannot call most of their running voters.
+	BlockedRouteCount int `cbor:"1,keyasint,omitempty"`
 }
 
 // StatsMethod returns the Stats of a gateway.
@@ -219,6 +221,7 @@ func Run(ctx context.Context, config Config) error {
 		stats := f.getStats()
 		stats.ExpiryFilterFailure, stats.Pools = filterFailure, claimer.GetStatus()
 		stats.SupersededRouteCount = f.table.CountSupersededRoutes()
+		_, stats.BlockedRouteCount = leases.CountBlockedRoutes()
 		for _, member := range members.ListMembers() {
 			if member.Role == membership.RoleAgent {
 				stats.AgentCount++

@@ -217,6 +217,11 @@ func (e *Endpoint) GetStats() Stats {
 	}
 }
 
+// IsHeartbeatOverdue is that of the host's routelease.Voucher.
+func (e *Endpoint) IsHeartbeatOverdue(gateway ids.HostID) bool {
+	return e.voucher.IsHeartbeatOverdue(gateway)
+}
+
 // SendEcho asks gateway to return payload, on the path that guest packets take.
 func (e *Endpoint) SendEcho(gateway ids.HostID, payload []byte) {
 	e.writer.AppendControl(gateway, tunnel.Record{Kind: tunnel.KindEcho, Payload: payload})

@@ -35,6 +35,8 @@ type Client struct {
 	workers   sync.WaitGroup
 	// agentCount is the length of triggers at the latest tick.
 	agentCount atomic.Int64
+	// failingAgents has a key for each agent whose latest heartbeat has failed.
+	failingAgents sync.Map
 
 	// mu may be acquired while the table's mutex is held.
 	mu    sync.Mutex
@@ -170,10 +172,15 @@ func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
 		}
 		if hasFailed = err != nil; !hasFailed {
 			lastReply = time.Now()
-		} else if member, _ := c.members.GetMember(agent); !member.Alive && time.Since(lastReply) > agentRetention {
+			c.failingAgents.Delete(agent)
+			continue
+		}
+		c.failingAgents.Store(agent, nil)
+		if member, _ := c.members.GetMember(agent); !member.Alive && time.Since(lastReply) > agentRetention {
 			break
 		}
 	}
+	c.failingAgents.Delete(agent)
 	c.table.removeAgent(agent)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -12,7 +12,9 @@ import (
 // gatewayContact is an agent's view of a gateway.
 type gatewayContact struct {
 	heartbeatTime time.Time
-	pools         addresspool.Ranges
+	// idleTime is heartbeatRequest.IdleTime.
+	idleTime time.Duration
+	pools    addresspool.Ranges
 	// needsNudge is set if the gateway should not wait for its next heartbeat to learn of a vouch.
 	needsNudge bool
 }

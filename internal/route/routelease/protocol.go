@@ -81,6 +81,8 @@ type heartbeatRequest struct {
 	Known cursor             `cbor:"1,keyasint"`
 	State GatewayState       `cbor:"2,keyasint,omitempty"`
 	Pools addresspool.Ranges `cbor:"3,keyasint,omitempty"`
+	// IdleTime is the longest time for which the gateway may send no heartbeat to this agent because it uses none of its routes.
+	IdleTime time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // heartbeatReply renews every vouch that remains after the delta is applied.

@@ -239,13 +239,16 @@ func (t *Table) recordTick() (wasFrozen bool) {
 	return wasFrozen
 }
 
-func (t *Table) buildRequest(host ids.HostID) heartbeatRequest {
+func (t *Table) buildRequest(host ids.HostID) (request heartbeatRequest) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if agent := t.agents[host]; agent != nil {
-		return heartbeatRequest{Known: agent.known}
+		request.Known = agent.known
 	}
-	return heartbeatRequest{}
+	if len(t.agents) > maxSmallFleetSize {
+		request.IdleTime = time.Duration(t.getIdleTickCountLocked()) * HeartbeatInterval
+	}
+	return request
 }
 
 // applyReply applies the reply to the latest buildRequest for host. The heartbeats of one host must

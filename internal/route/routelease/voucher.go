@@ -33,6 +33,7 @@ type Voucher struct {
 	cancel      context.CancelFunc
 	worker      sync.WaitGroup
 	changed     chan struct{}
+	startTime   time.Time
 	// dirty has the VMIDs whose replicas changed since they were read into log. A key is added
 	// before the replica acknowledges an append, and buildReply runs only after a refresh, so no
 	// heartbeat sent after that acknowledgement renews the old vouch.
@@ -55,6 +56,7 @@ func StartVoucher(t *transport.Transport, groups *multiraft.Node, onHeartbeat He
 		groups:      groups,
 		onHeartbeat: onHeartbeat,
 		changed:     make(chan struct{}, 1),
+		startTime:   time.Now(),
 		log:         newVouchLog(),
 		contacts:    gatewayContacts{},
 
@@ -92,6 +94,7 @@ func (v *Voucher) handleHeartbeat(_ context.Context, gateway ids.HostID, request
 	v.refreshLocked()
 	reply := v.log.buildReply(request.Known)
 	v.contacts.recordHeartbeat(gateway, request.Pools)
+	v.contacts[gateway].idleTime = request.IdleTime
 	v.mu.Unlock()
 	if v.onHeartbeat != nil {
 		v.onHeartbeat(gateway, request.State, request.Pools)

@@ -12,7 +12,7 @@ const (
 	overlayHeaderBytes = 65
 )
 
-// echoPath implements health.Overlay.
+// echoPath implements the probes of health.Overlay.
 type echoPath struct {
 	process *process
 	handler func(gateway ids.HostID, payload []byte)

@@ -17,6 +17,7 @@ func (c *Cluster) serveGatewayStats(g *gateway, peers *transport.Transport) {
 func (c *Cluster) buildGatewayStats(g *gateway) productgateway.Stats {
 	stats := productgateway.Stats{RouteCount: g.client.GetTable().CountValidRoutes(), StalePacketsRejected: g.stalePacketCount.Load()}
 	stats.SupersededRouteCount = g.client.GetTable().CountSupersededRoutes()
+	_, stats.BlockedRouteCount = g.client.CountBlockedRoutes()
 	for _, host := range c.ListHosts() {
 		if p := host.process.Load(); p != nil && c.canDeliver(p.id, g.id) {
 			stats.AgentCount++

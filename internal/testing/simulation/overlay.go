@@ -69,6 +69,10 @@ func (e endpoint) Close() error {
 	return nil
 }
 
+func (e endpoint) IsHeartbeatOverdue(gateway ids.HostID) bool {
+	return e.voucher.IsHeartbeatOverdue(gateway)
+}
+
 func (e endpoint) IsForwarding() bool { return e.process.host.isForwarding.Load() }
 
 func (e endpoint) OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) supervisor.Port {
