@@ -178,13 +178,20 @@ func (s *Service) waitUntilNodesHaveKey(ctx context.Context, key pki.KeyID, time
 	return nil
 }
 
-// waitUntilNodesConfirm repeats isConfirmed for each alive node until it returns true, for at most timeout.
+// waitUntilNodesConfirm repeats isConfirmed for each running node until it returns true, for at most timeout.
 func (s *Service) waitUntilNodesConfirm(ctx context.Context, timeout time.Duration, isConfirmed func(context.Context, ids.HostID) bool) error {
-	return workqueue.RunForEach(s.Members.ListMembers(), func(member membership.Member) error {
+	return workqueue.RunForEach(slices.Concat(s.Members.ListMembers(), s.Members.ListDeadMembers(membership.RecentDeathAge)), func(member membership.Member) error {
+		hasEnded := func() bool {
+			current, _ := s.Members.GetMember(member.ID)
+			return !current.Alive && !membership.IsAnswering(ctx, s.Transport, member.ID) && ctx.Err() == nil
+		}
+		if hasEnded() {
+			return nil
+		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		for !isConfirmed(ctx, member.ID) {
-			if current, _ := s.Members.GetMember(member.ID); !current.Alive {
+			if hasEnded() {
 				return nil
 			}
 			if workqueue.Sleep(ctx, readinessPollInterval) != nil {

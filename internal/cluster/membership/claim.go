@@ -139,7 +139,7 @@ func (g *Gossip) describeDuplicates(duplicates []Member) error {
 
 func (g *Gossip) listClaimTargets() []string {
 	var cached []string
-	for _, address := range g.table.listDeadAddresses(recentDeathAge) {
+	for _, address := range g.table.listDeadAddresses(RecentDeathAge) {
 		cached = append(cached, address.String())
 	}
 	// Copies of one directory select the same members.

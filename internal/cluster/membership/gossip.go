@@ -34,8 +34,8 @@ const (
 	// exchangeRoundCount is the number of full state exchanges after the last change of the
 	// number of members. Broadcasts alone need tens of seconds when hundreds join together.
 	exchangeRoundCount = 3
-	// recentDeathAge separates members that are probably partitioned from those probably gone.
-	recentDeathAge = 5 * time.Minute
+	// RecentDeathAge separates members that are probably partitioned from those probably gone.
+	RecentDeathAge = 5 * time.Minute
 	// slowRetryRoundCount is the number of rounds between attempts on addresses probably gone.
 	slowRetryRoundCount = 10
 	exchangeTimeout     = 3 * time.Second
@@ -334,9 +334,9 @@ func (g *Gossip) rejoin(seeds []seed, isAlone, isSlowRound bool) {
 			g.startExchange(seed.gossipAddress)
 		}
 	}
-	maxAge, attemptCount := recentDeathAge, 1
+	maxAge, attemptCount := RecentDeathAge, 1
 	if isSlowRound {
-		maxAge = deadMemberRetention
+		maxAge = DeadMemberRetention
 	}
 	if isAlone {
 		attemptCount = 4

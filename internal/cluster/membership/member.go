@@ -93,6 +93,8 @@ type Directory interface {
 	// ListMembers returns the alive members, including the local one, in order of ID. The caller
 	// must not modify the slice.
 	ListMembers() []Member
+	// ListDeadMembers returns the members that died within maxAge, in order of ID. Some may still run, because gossip uses no relays.
+	ListDeadMembers(maxAge time.Duration) []Member
 	// ListRefusedMembers returns the running nodes that are not alive because they do not support the
 	// cluster version.
 	ListRefusedMembers() []Member

@@ -13,8 +13,8 @@ import (
 
 const (
 	formatVersion = 1
-	// deadMemberRetention is how long GetMember returns a dead member.
-	deadMemberRetention = 24 * time.Hour
+	// DeadMemberRetention is how long GetMember returns a dead member.
+	DeadMemberRetention = 24 * time.Hour
 )
 
 // metadata is what one process gossips about itself: formatVersion, then CBOR. Nodes of every
@@ -270,7 +270,7 @@ func (t *table) removeExpiredMembers() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for id, e := range t.entries {
-		if !e.reachable && time.Since(e.deathTime) > deadMemberRetention {
+		if !e.reachable && time.Since(e.deathTime) > DeadMemberRetention {
 			delete(t.entries, id)
 			if t.hostsByAddress[e.Member.Address] == id {
 				delete(t.hostsByAddress, e.Member.Address)

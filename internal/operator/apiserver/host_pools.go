@@ -11,6 +11,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/cluster/membership"
 	"evac/internal/control/poolcontrol"
 	"evac/internal/format/wire"
 	"evac/internal/operator/cost"
@@ -92,7 +93,7 @@ func (s *Server) TerminatePoolInstance(ctx context.Context, request *evacv1.Term
 	if instance.State == hostpool.StateTerminated {
 		return &evacv1.TerminatePoolInstanceResponse{}, nil
 	}
-	if member, _ := s.Members.GetMember(instance.Host); member.Alive && !instance.State.MayTerminate() {
+	if member, isKnown := s.Members.GetMember(instance.Host); isKnown && !instance.State.MayTerminate() && (member.Alive || membership.IsAnswering(ctx, s.Transport, member.ID)) {
 		return nil, fmt.Errorf("%w: instance %s runs host %s; evac host drain empties it, and the controller then terminates it", hostpool.ErrConflict, instance.ID, member.Name)
 	}
 	change := hostpool.Change{Transition: &hostpool.Transition{Instance: request.Id, State: hostpool.StateCondemned}}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,16 +29,50 @@ func findMemberIndex(members []membership.Member, name string) int {
 	return found
 }
 
-func (s *Server) findHost(name string) (membership.Member, error) {
+// findHost also returns a host that gossip has given up, if it may still run.
+func (s *Server) findHost(ctx context.Context, name string) (membership.Member, error) {
 	members := s.Members.ListMembers()
+	aliveIndex := findMemberIndex(members, name)
+	if aliveIndex >= 0 && members[aliveIndex].Role == membership.RoleAgent {
+		return members[aliveIndex], nil
+	}
+	dead := slices.DeleteFunc(s.Members.ListDeadMembers(membership.DeadMemberRetention), func(member membership.Member) bool {
+		return member.Name != name || aliveIndex >= 0 && member.Role != membership.RoleAgent
+	})
+	running, err := s.selectRunningHosts(ctx, dead)
+	members = slices.Concat(members, running)
 	if index := findMemberIndex(members, name); index >= 0 {
 		return members[index], nil
+	}
+	if err != nil {
+		return membership.Member{}, err
 	}
 	return membership.Member{}, fmt.Errorf("host %.80q: %w; see evac host list", name, errHostNotFound)
 }
 
-func (s *Server) findAgent(name string) (membership.Member, error) {
-	member, err := s.findHost(name)
+// selectRunningHosts returns those of the dead members that the catalog has in service, or else those that answer. It fails if
+// there is none and the catalog does not confirm that.
+func (s *Server) selectRunningHosts(ctx context.Context, dead []membership.Member) (running []membership.Member, err error) {
+	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for _, member := range dead {
+		if isInService, readErr := s.Catalog.IsHostInService(readCtx, member.ID, member.Name); isInService {
+			running = append(running, member)
+		} else if readErr != nil {
+			err = newError(connect.CodeUnavailable, "host %s does not answer, and the catalog does not confirm that it is down: %v", member.Name, readErr)
+		}
+	}
+	if len(running) == 0 {
+		running = membership.SelectAnsweringMembers(ctx, s.Transport, dead)
+	}
+	if len(running) > 0 {
+		return running, nil
+	}
+	return nil, err
+}
+
+func (s *Server) findAgent(ctx context.Context, name string) (membership.Member, error) {
+	member, err := s.findHost(ctx, name)
 	if err == nil && member.Role != membership.RoleAgent {
 		err = newError(connect.CodeFailedPrecondition, "host %s is a gateway, not an agent", name)
 	}
@@ -59,7 +94,7 @@ func (s *Server) GetHost(ctx context.Context, request *evacv1.GetHostRequest) (*
 	member, _ := s.Members.GetMember(s.Transport.GetHost())
 	var err error
 	if request.Name != "" {
-		if member, err = s.findHost(request.Name); err != nil {
+		if member, err = s.findHost(ctx, request.Name); err != nil {
 			return nil, err
 		}
 	}
@@ -84,7 +119,7 @@ type hostChangeRequest interface {
 
 func (s *Server) changeHost(ctx context.Context, request hostChangeRequest, change hostcontrol.Change) (*evacv1.Host, error) {
 	name, expectedID := request.GetName(), request.GetHostId()
-	member, err := s.findAgent(name)
+	member, err := s.findAgent(ctx, name)
 	if err == nil && expectedID != "" {
 		err = validateID("host_id", name, member.ID, expectedID)
 	}

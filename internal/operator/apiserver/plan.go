@@ -32,7 +32,7 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	if err := validateNotice(request.Notice.AsDuration()); err != nil {
 		return nil, err
 	}
-	selected, err := s.selectAgents(request.Hosts, request.Zones)
+	selected, err := s.selectAgents(ctx, request.Hosts, request.Zones)
 	if err != nil {
 		return nil, err
 	}
@@ -131,16 +131,21 @@ func addVMWithoutCapacity(response *evacv1.PlanEvacuationResponse, record vmreco
 	}
 }
 
-func (s *Server) selectAgents(names, zones []string) ([]membership.Member, error) {
+func (s *Server) selectAgents(ctx context.Context, names, zones []string) ([]membership.Member, error) {
 	if len(names)+len(zones) == 0 {
 		return nil, newError(connect.CodeInvalidArgument, "name at least one host or zone")
 	}
+	members := slices.Clone(s.Members.ListMembers())
 	for _, name := range names {
-		if _, err := s.findAgent(name); err != nil {
+		member, err := s.findAgent(ctx, name)
+		if err != nil {
 			return nil, err
 		}
+		if !slices.ContainsFunc(members, func(other membership.Member) bool { return other.ID == member.ID }) {
+			members = append(members, member)
+		}
 	}
-	selected := slices.DeleteFunc(slices.Clone(s.Members.ListMembers()), func(member membership.Member) bool {
+	selected := slices.DeleteFunc(members, func(member membership.Member) bool {
 		return member.Role != membership.RoleAgent || (!slices.Contains(names, member.Name) && !slices.Contains(zones, member.Zone))
 	})
 	for _, zone := range zones {

@@ -131,7 +131,7 @@ func (s *Server) DeleteForkedCopy(ctx context.Context, request *evacv1.DeleteFor
 	if err != nil {
 		return nil, err
 	}
-	host, err := s.findAgent(request.Host)
+	host, err := s.findAgent(ctx, request.Host)
 	if err != nil {
 		return nil, err
 	}

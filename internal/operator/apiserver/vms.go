@@ -362,7 +362,7 @@ func (s *Server) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest
 	}
 	migrateRequest := hostcontrol.MigrateRequest{Key: key}
 	if request.TargetHost != "" {
-		target, err := s.findAgent(request.TargetHost)
+		target, err := s.findAgent(ctx, request.TargetHost)
 		if err != nil {
 			return nil, err
 		}

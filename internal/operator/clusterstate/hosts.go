@@ -81,7 +81,12 @@ func (c *Collector) fetchAllHosts(ctx context.Context) []Host {
 	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 	defer cancel()
 	recorded := make(chan []catalog.HostEntry, 1)
-	go func() { recorded <- c.Catalog.ViewHosts(ctx) }()
+	var answering []Host
+	go func() {
+		entries := c.Catalog.ViewHosts(ctx)
+		answering = c.fetchHostsMissingFromGossip(ctx, entries)
+		recorded <- entries
+	}()
 	hosts := c.FetchHosts(ctx, c.Members.ListMembers(), hostcontrol.StatusRequest{})
 	type nodeKey struct {
 		name string
@@ -91,7 +96,13 @@ func (c *Collector) fetchAllHosts(ctx context.Context) []Host {
 	for _, host := range hosts {
 		isListed[nodeKey{host.Member.Name, host.Member.Role}] = true
 	}
-	for _, entry := range <-recorded {
+	entries := <-recorded
+	for _, host := range answering {
+		if key := (nodeKey{host.Member.Name, host.Member.Role}); !isListed[key] {
+			isListed[key], hosts = true, append(hosts, host)
+		}
+	}
+	for _, entry := range entries {
 		gossiped, _ := c.Members.GetMember(entry.ID)
 		key := nodeKey{entry.Name, entry.Role}
 		if isListed[key] || entry.IsReleased || gossiped.Alive {
@@ -104,6 +115,17 @@ func (c *Collector) fetchAllHosts(ctx context.Context) []Host {
 	}
 	sortHosts(hosts)
 	return hosts
+}
+
+// fetchHostsMissingFromGossip returns the hosts that are in service and answer, although gossip, which uses no relays, reports them dead.
+func (c *Collector) fetchHostsMissingFromGossip(ctx context.Context, entries []catalog.HostEntry) []Host {
+	var missing []membership.Member
+	for _, entry := range entries {
+		if member, isKnown := c.Members.GetMember(entry.ID); isKnown && !member.Alive && !entry.IsReleased && entry.DownTime.IsZero() {
+			missing = append(missing, member)
+		}
+	}
+	return slices.DeleteFunc(c.FetchHosts(ctx, missing, hostcontrol.StatusRequest{}), func(host Host) bool { return !host.IsReachable })
 }
 
 // FetchHosts calls each of members, and returns them ordered by name.
