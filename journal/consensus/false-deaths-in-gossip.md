@@ -24,7 +24,8 @@ Placement still skips a host for the seconds in which gossip has it as dead.
 
 ## Tests
 
-`TestAPIFindsRunningHostThatGossipReportsDead` covers the first two rows.
+`TestAPIFindsRunningHostThatGossipReportsDead` covers the first two rows, and `TestRetirementReachesRunningHostThatGossipReportsDead` the third.
+The test of a host that misses a retirement had relied on this bug. Its host now also fails the call.
 
 ## Cost
 

@@ -180,8 +180,11 @@ func TestHostThatMissedRetirementRecovers(t *testing.T) {
 	c.waitUntil("the host has the new key", func(node *testNode) bool { return node.authority.IsCurrent(node.local) }, 3)
 
 	host.stop()
-	c.members.SetAlive(3, false) // The stopped host still answers calls, and would receive the retirement.
+	// The stopped host would otherwise answer calls, and receive the retirement.
+	c.members.SetAlive(3, false)
+	host.Transport.SetStarting(true)
 	c.requireNoError(c.getNode(1).RetireKeys(t.Context(), caller))
+	host.Transport.SetStarting(false)
 	c.members.SetAlive(3, true)
 	// New connections need the new key once the grace period has ended.
 	c.waitUntil("the old identity is refused", func(node *testNode) bool {
@@ -191,6 +194,22 @@ func TestHostThatMissedRetirementRecovers(t *testing.T) {
 	c.requireNoError(host.Resume(t.Context(), 3, nil))
 	if _, _, err := c.getNode(2).authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(3)[0]); err != nil {
 		t.Errorf("the host's identity is refused after Resume: %v", err)
+	}
+}
+
+func TestRetirementReachesRunningHostThatGossipReportsDead(t *testing.T) {
+	c := startCluster(t)
+	host, oldToken := c.getNode(3), c.issueAdminToken()
+	c.requireNoError(host.RotateKeys(t.Context(), oldToken.Text))
+	issued, err := host.IssueToken(t.Context(), oldToken.Text, pki.TokenRequest{Role: pki.RoleAdmin, TTL: time.Hour})
+	c.requireNoError(err)
+	caller, err := host.authority.VerifyBearerToken(issued.Text)
+	c.requireNoError(err)
+	host.stop()
+	c.members.SetAlive(3, false)
+	c.requireNoError(c.getNode(1).RetireKeys(t.Context(), caller))
+	if _, err := host.authority.VerifyBearerToken(oldToken.Text); err == nil {
+		t.Error("the host accepts a token of the retired key")
 	}
 }
 

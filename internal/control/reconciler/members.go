@@ -219,7 +219,7 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 	runningCount := len(voters)
 	for _, host := range info.Voters {
 		state := hoststate.FromHeartbeats(r.Liveness.GetStatus(host))
-		mayReturn := !state.IsLeaving() || time.Until(state.Deadline) > voteReleaseMargin
+		mayReturn := (!state.IsLeaving() || time.Until(state.Deadline) > voteReleaseMargin) && !r.Transport.GetAuthority().IsHostRemoved(host)
 		if !slices.Contains(voters, host) && mayReturn && len(voters) < min(request.Count, runningCount|1) {
 			voters = append(voters, host)
 		}

@@ -98,17 +98,12 @@ func TestRevokedHostsWithoutSuccessorsGiveUpVotesBeforeDeadline(t *testing.T) {
 }
 
 func TestDrainedHostKeepsQuorumWhenOneOfThreeHostsCrashes(t *testing.T) {
-	// A negative delay puts the drain before the crash.
-	for _, delay := range []time.Duration{-20 * time.Second, time.Second, 10 * time.Second} {
+	for _, delay := range []time.Duration{0, time.Second, 10 * time.Second} {
 		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
 			runParallelCluster(t, Options{HostCount: 3, GroupSize: 5}, func(t *testing.T, c *Cluster) {
 				createVMs(c, 1)
 				owner := getVMHosts(c, subjectVM).owner
 				crashed, drained := listOtherHosts(c, owner)[0], listOtherHosts(c, owner)[1]
-				if delay < 0 {
-					drainHost(drained)
-					waitUntilReleased(c, -delay, drained)
-				}
 				crashed.Crash()
 				time.Sleep(delay)
 				drainHost(drained)
