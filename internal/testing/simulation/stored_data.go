@@ -70,6 +70,8 @@ type storedCopy struct {
 	isRebuilding, isBacked bool
 	// hasValue is true for each block that is intact and has a value that its model allows.
 	hasValue []bool
+	// hasAppliedValue omits the values of pending entries, which a takeover may have discarded before the guest's write was repeated.
+	hasAppliedValue []bool
 }
 
 // readStoredCopies returns the host's copies of disks. The host may be down.
@@ -111,6 +113,12 @@ func compareCopy(local *replicastore.Copy, disk diskModel, readCheckpoint func()
 	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
 		applied, _ := local.ReadBlocks(diskrecord.Stamp{}, int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
 		blocks = append(blocks, applied...)
+	}
+	result.hasAppliedValue = make([]bool, len(disk.blocks))
+	for _, block := range blocks {
+		if block.Index < int64(len(disk.blocks)) {
+			result.hasAppliedValue[block.Index] = disk.allowsBlock(block)
+		}
 	}
 	for _, pending := range status.Pending {
 		entry, _ := local.ReadEntry(pending.Through) // An unreadable entry is empty.
@@ -219,15 +227,16 @@ func (p *process) countRequiredCopies(removed storedCopy) int {
 	return described.CountRequiredCopies()
 }
 
-// checkRemainingCopies requires requiredCount other copies of each write that the local replica of disk holds, or as many as
-// copyrank.Removal requires if isVoluntary is set. From then on that replica counts as removed, so that concurrent removals cannot
+// checkRemainingCopies requires requiredCount other copies of each write that the local replica of disk holds, and of an applied
+// one as many as copyrank.Removal requires if isVoluntary is set. From then on that replica counts as removed, so that concurrent removals cannot
 // rely on each other.
 func (p *process) checkRemainingCopies(disk ids.VMID, requiredCount int, isVoluntary bool) error {
 	o := p.cluster.oracle
 	disks := o.copyDisks(func(id ids.VMID) bool { return id == disk && o.retained[id] != "" })
 	removed := p.host.readStoredCopies(disks)[disk]
+	appliedCount := requiredCount
 	if isVoluntary && p.host.process.Load() == p {
-		requiredCount = max(requiredCount, p.countRequiredCopies(removed))
+		appliedCount = max(requiredCount, p.countRequiredCopies(removed))
 	}
 	// Of several, the subject may be one that the manifest does not name.
 	if names := listIndexFiles(p.host.files.Load(), disk); len(names) == 1 {
@@ -237,11 +246,14 @@ func (p *process) checkRemainingCopies(disk ids.VMID, requiredCount int, isVolun
 	}
 	otherHosts := slices.DeleteFunc(p.cluster.ListHosts(), func(host *Host) bool { return host == p.host })
 	remaining := listStoredCopies(otherHosts, disks)[disk]
-	requiredCount = max(1, requiredCount-o.countFaultyHolders(disk, p.host))
+	faultyCount := o.countFaultyHolders(disk, p.host)
 	for block, hasValue := range removed.hasValue {
-		value := disks[disk].blocks[block].current
-		if count := countCopiesOfBlock(remaining, block); hasValue && value != (blockValue{}) && count < requiredCount {
-			return fmt.Errorf("%d other hosts store the acknowledged value %v of block %d, expected at least %d", count, value, block, requiredCount)
+		value, expectedCount := disks[disk].blocks[block].current, max(1, requiredCount-faultyCount)
+		if removed.hasAppliedValue[block] {
+			expectedCount = max(1, appliedCount-faultyCount)
+		}
+		if count := countCopiesOfBlock(remaining, block); hasValue && value != (blockValue{}) && count < expectedCount {
+			return fmt.Errorf("%d other hosts store the acknowledged value %v of block %d, expected at least %d", count, value, block, expectedCount)
 		}
 	}
 	return nil
