@@ -7,7 +7,7 @@ source "$(dirname "$0")/harness/harness.sh"
 create_bridge 10.99.0.100
 size_mib=160
 block_count=$((size_mib * 256))
-create_cluster
+create_cluster --accept-disk-risk
 start_limited_host 1 40 --lifecycle on-demand --expected-notice 20s --disk 2GiB
 for index in 2 3 4 5 6 7; do start_limited_host $index 40 --expected-notice 20s --disk 2GiB; done
 wait_for_cluster 7
