@@ -2,7 +2,8 @@
 //
 // Each gateway polls the catalog's shards, and an agent polls one gateway while a VM of its own has an ingress
 // rule with labels. Only changed shards are sent. So the load on the catalog depends neither on the lookups nor
-// on the number of hosts. While a source does not answer, its last state stays in use.
+// on the number of hosts. While a source does not answer, its last state stays in use. DNS then gives only the records of
+// single VMs from it, and fails a query that has no other answer.
 //
 // Lookups ignore case, except among VMs whose names differ only in case. A gateway forwards other names only for guests:
 // first to the VM's own resolvers, then to its upstream. It skips a resolver that guests may not reach.
@@ -194,12 +195,17 @@ func (d *Directory) FollowCatalog(ctx context.Context, t *transport.Transport, m
 // HaveMostShardsLeaders reports whether FollowCatalog has found the leaders of over half of the shards within maxAge.
 func (d *Directory) HaveMostShardsLeaders(maxAge time.Duration) bool {
 	leaderCount := 0
-	for shard := range d.leaderTimes {
-		if leaderTime := d.leaderTimes[shard].Load(); leaderTime != nil && time.Since(*leaderTime) < maxAge {
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		if d.hasFoundLeader(shard, maxAge) {
 			leaderCount++
 		}
 	}
 	return 2*leaderCount > catalog.ShardCount
+}
+
+func (d *Directory) hasFoundLeader(shard catalog.Shard, maxAge time.Duration) bool {
+	leaderTime := d.leaderTimes[shard].Load()
+	return leaderTime != nil && time.Since(*leaderTime) < maxAge
 }
 
 func (d *Directory) serveChanges(t *transport.Transport) {

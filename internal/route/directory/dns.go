@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"time"
 	"syscall"
 
 	"github.com/miekg/dns"
@@ -102,6 +103,19 @@ func (s *Server) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 	_ = writer.WriteMsg(reply) // The client asks again.
 }
 
+// maxListingAge is the age from which a shard's listing is outdated. It exceeds an election and maxCallTimeout.
+const maxListingAge = 10 * time.Second
+
+// getShardForDomain returns what shard may contribute to an answer, and whether that is its whole, current state. A VM keeps its
+// address, so an outdated listing is still right about that.
+func (d *Directory) getShardForDomain(shard catalog.Shard, domain string) (_ *shardIndex, isCurrent bool) {
+	index, isRecent := d.getShard(shard), d.hasFoundLeader(shard, maxListingAge)
+	if !isRecent && !strings.HasSuffix(domain, vmSuffix) {
+		index = &shardIndex{}
+	}
+	return index, isRecent && index.Digest != 0 && !index.IsPartial
+}
+
 // answerQuestion denies a name only if it knows every VM of every shard.
 func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 	labels := decodeLabels(question.Name)
@@ -109,9 +123,9 @@ func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 	domain := strings.ToLower(strings.Join(labels, "."))
 	exists, isComplete := domain == "", true
 	for shard := range catalog.Shard(catalog.ShardCount) {
-		index := d.getShard(shard)
+		index, isCurrent := d.getShardForDomain(shard, domain)
 		addresses, isPresent := index.byDomain[domain]
-		if exists, isComplete = exists || isPresent, isComplete && index.Digest != 0 && !index.IsPartial; question.Qtype != dns.TypeA {
+		if exists, isComplete = exists || isPresent, isComplete && isCurrent; question.Qtype != dns.TypeA {
 			continue
 		}
 		for _, address := range addresses {

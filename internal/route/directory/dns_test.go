@@ -26,9 +26,28 @@ func newDirectory() *Directory {
 	}
 	d := &Directory{}
 	for shard, listing := range listings {
-		d.storeListing(catalog.Shard(shard), listing)
+		storeCurrentListing(d, catalog.Shard(shard), listing)
 	}
 	return d
+}
+
+// storeCurrentListing stores a listing that stays current however long the test takes.
+func storeCurrentListing(d *Directory, shard catalog.Shard, listing catalog.Listing) {
+	d.storeListing(shard, listing)
+	d.leaderTimes[shard].Store(new(time.Now().Add(time.Hour)))
+}
+
+func TestOutdatedListingsAnswerOnlyForTheVMsThatTheyHave(t *testing.T) {
+	d := newDirectory()
+	for shard := range d.leaderTimes {
+		d.leaderTimes[shard].Store(new(time.Now().Add(-maxListingAge)))
+	}
+	for name, expected := range map[string]int{"vm-1.vm.": dns.RcodeSuccess, "later.vm.": dns.RcodeServerFailure, "g1.group.label.": dns.RcodeServerFailure} {
+		var reply dns.Msg
+		if d.answerQuestion(dns.Question{Name: name + Zone, Qtype: dns.TypeA}, &reply); reply.Rcode != expected || (len(reply.Answer) > 0) != (expected == dns.RcodeSuccess) {
+			t.Errorf("%s: the reply is %v, expected code %d", name, &reply, expected)
+		}
+	}
 }
 
 // startServer returns an exchange function for a server on a loopback address of its own.
@@ -78,7 +97,7 @@ func TestServerAnswersNamesAndLabels(t *testing.T) {
 	if addresses := d.FindAddresses([]vmrecord.Label{{Key: "group", Value: "g0"}, {Key: "half", Value: "1"}}); fmt.Sprint(addresses) != "[10.9.0.17]" {
 		t.Errorf("two labels select %v, expected 10.9.0.17", addresses)
 	}
-	d.storeListing(3, catalog.Listing{Digest: 1, IsPartial: true})
+	storeCurrentListing(d, 3, catalog.Listing{Digest: 1, IsPartial: true})
 	if reply := exchange("udp", "absent.vm."+Zone, dns.TypeA); reply.Rcode != dns.RcodeServerFailure {
 		t.Errorf("a partial listing gives %v, expected a failure", reply)
 	}
@@ -98,7 +117,7 @@ func serveVMs(t *testing.T, value string, names ...string) func(protocol, name s
 				listing.VMs = append(listing.VMs, catalog.ListedVM{Name: name, Address: address, Labels: map[string]string{"city": value}, IsRunning: true})
 			}
 		}
-		d.storeListing(shard, listing)
+		storeCurrentListing(d, shard, listing)
 	}
 	return startServer(t, "127.53.0.5", &Server{Directory: d})
 }
@@ -172,7 +191,7 @@ func TestPublishedPortsHaveServiceRecords(t *testing.T) {
 	d := &Directory{}
 	for shard, listing := range listings {
 		listing.Digest = 1
-		d.storeListing(catalog.Shard(shard), listing)
+		storeCurrentListing(d, catalog.Shard(shard), listing)
 	}
 	d.SetPools(pools)
 	const target = " 203-0-113-7.public." + Zone

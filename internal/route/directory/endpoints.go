@@ -52,7 +52,8 @@ func (d *Directory) addServiceRecords(question dns.Question, labels []string, re
 	domain := strings.ToLower(strings.Join(labels, "."))
 	var services []service
 	for shard := range catalog.Shard(catalog.ShardCount) {
-		services = append(services, d.getShard(shard).byServiceDomain[domain]...)
+		index, _ := d.getShardForDomain(shard, domain)
+		services = append(services, index.byServiceDomain[domain]...)
 	}
 	isComplete, ttl := true, uint32(ttlSeconds)
 	if strings.HasSuffix(domain, vmSuffix) && len(services) > 0 {

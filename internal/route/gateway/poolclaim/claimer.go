@@ -3,7 +3,7 @@
 // Gateways have no leader and store nothing. Twice a second each asks the others when they last ran their hooks, and
 // applies the same rules (decide.go):
 //
-//   - A pool is served by the ready gateway whose hook has succeeded for it last.
+//   - A pool is served by the gateway whose hook has succeeded for it last, while that one is ready.
 //   - Its preferred gateway follows from the ready ones: each has a contiguous range of its zone's pools. Gateways of
 //     other zones come next, and those whose hook has just failed for the pool come last.
 //   - The preferred gateway claims a pool without a gateway at once, and any other after rebalanceDelay.
@@ -93,7 +93,8 @@ type Claimer struct {
 	peerHookTimes map[netip.Prefix]time.Time
 
 	// mu guards the fields below.
-	mu sync.Mutex
+	mu               sync.Mutex
+	latestClaimTimes map[netip.Prefix]time.Time
 	// claimedPools holds what each of claims has routed, which a change of the pool outdates.
 	claimedPools map[netip.Prefix]addresspool.Pool
 	claims       map[netip.Prefix]claim
@@ -115,6 +116,7 @@ func New(config Config) *Claimer {
 		config: config, incarnation: rand.Uint64(), roundEnded: workqueue.NewSignal(),
 		peers: map[ids.HostID]*peer{}, claimedPools: map[netip.Prefix]addresspool.Pool{},
 		claims: map[netip.Prefix]claim{}, isRunning: map[netip.Prefix]bool{}, peerHookTimes: map[netip.Prefix]time.Time{},
+		latestClaimTimes: map[netip.Prefix]time.Time{},
 	}
 	reportMethod.Handle(config.Transport, func(context.Context, ids.HostID, struct{}) (report, error) {
 		c.mu.Lock()
@@ -182,7 +184,7 @@ func (c *Claimer) buildReportLocked() *report {
 
 // takeSnapshotLocked also reports whether each peer has answered or is silent.
 func (c *Claimer) takeSnapshotLocked() (s *snapshot, isComplete bool) {
-	s, isComplete = &snapshot{now: time.Now(), pools: c.pools.Pools, local: c.buildReportLocked(), peerHookTimes: c.peerHookTimes}, true
+	s, isComplete = &snapshot{now: time.Now(), pools: c.pools.Pools, local: c.buildReportLocked(), peerHookTimes: c.peerHookTimes, latestClaimTimes: c.latestClaimTimes}, true
 	s.gateways = []*report{s.local}
 	for _, listed := range c.peers {
 		switch {
@@ -238,11 +240,12 @@ func (c *Claimer) startHooksLocked(ctx context.Context) {
 	for len(c.queue) > 0 && len(c.isRunning) < maxRunningHookCount && ctx.Err() == nil {
 		pool := c.queue[0]
 		c.queue, c.isRunning[pool.Prefix] = c.queue[1:], true
-		c.tasks.Go(func() { c.claimPool(ctx, pool) })
+		supersededTime := c.latestClaimTimes[pool.Prefix]
+		c.tasks.Go(func() { c.claimPool(ctx, pool, supersededTime) })
 	}
 }
 
-func (c *Claimer) claimPool(ctx context.Context, pool addresspool.Pool) {
+func (c *Claimer) claimPool(ctx context.Context, pool addresspool.Pool, supersededTime time.Time) {
 	hookCtx, cancel := context.WithTimeoutCause(ctx, hookTimeout, fmt.Errorf("it has not ended within %v", hookTimeout))
 	defer cancel()
 	startTime := time.Now()
@@ -251,6 +254,9 @@ func (c *Claimer) claimPool(ctx context.Context, pool addresspool.Pool) {
 	defer c.mu.Unlock()
 	previous := c.claims[pool.Prefix]
 	result := claim{SuccessTime: startTime, EndTime: time.Now()}
+	if !startTime.After(supersededTime) {
+		result.SuccessTime = supersededTime.Add(time.Millisecond)
+	}
 	if err != nil {
 		if result.SuccessTime, result.Failure = previous.SuccessTime, err.Error(); previous.Failure == "" && ctx.Err() == nil {
 			c.config.Logger.Error("the pool hook has failed", "pool", pool.Prefix, "error", err)

@@ -192,3 +192,32 @@ func TestStoppingGatewayWaitsForItsSuccessorsHooks(t *testing.T) {
 		}
 	})
 }
+
+func TestStoppingGatewayWaitsAlsoForASuccessorThatHasServedItsPoolsBefore(t *testing.T) {
+	runWithGateways(t, func(r *testRouter) {
+		r.isolateGateway("a1")
+		r.requireRoutesAfter(maxContactAge+time.Second, "a2", "a2", "a2", "a2", "b1", "b1", "b1", "b1")
+		r.healNetwork()
+		r.requireRoutesAfter(2*rebalanceDelay, initialRoutes...)
+		r.gateways["a2"].hookDuration.Store(int64(5 * time.Second))
+		r.gateways["a1"].HandOver(r.t.Context())
+		r.requireRoutesAfter(0, "a2", "a2", "a2", "a2", "b1", "b1", "b1", "b1")
+	})
+}
+
+func TestClaimSupersedesOneOfAGatewayWhoseClockIsAhead(t *testing.T) {
+	runWithGateways(t, func(r *testRouter) {
+		ahead := r.gateways["a1"]
+		ahead.mu.Lock()
+		for prefix := range ahead.claims {
+			ahead.claims[prefix] = claim{SuccessTime: time.Now().Add(time.Hour), EndTime: time.Now()}
+		}
+		ahead.mu.Unlock()
+		time.Sleep(time.Second)
+		r.isolateGateway("a1")
+		r.requireRoutesAfter(maxContactAge+time.Second, "a2", "a2", "a2", "a2", "b1", "b1", "b1", "b1")
+		if served := r.gateways["a2"].GetStatus().Served; !served.Contains(r.pools[0].Prefix.Addr()) {
+			r.t.Errorf("the successor serves %v, expected also %v", served, r.pools[0].Prefix)
+		}
+	})
+}

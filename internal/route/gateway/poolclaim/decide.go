@@ -23,7 +23,7 @@ const (
 
 // claim is the history of one gateway's hook for one pool. Its times are on that gateway's wall clock.
 type claim struct {
-	// SuccessTime is the start of the latest run that succeeded, or zero.
+	// SuccessTime is the start of the latest run that succeeded, or zero. It is after every claim known at that start, whatever the clocks.
 	SuccessTime time.Time `cbor:"1,keyasint,omitzero"`
 	// EndTime is the end of the latest run, which may have changed the route even if it failed.
 	EndTime time.Time `cbor:"2,keyasint,omitzero"`
@@ -61,15 +61,21 @@ type snapshot struct {
 	changeTime time.Time
 	// peerHookTimes holds the latest EndTime that any peer has reported, even one that is silent or has restarted since.
 	peerHookTimes map[netip.Prefix]time.Time
+	// latestClaimTimes holds the latest SuccessTime of any peer in the same way.
+	latestClaimTimes map[netip.Prefix]time.Time
 }
 
-// findServingGateway returns the ready gateway that has routed pool last, or nil.
+// findServingGateway returns the gateway that has routed pool last, or nil unless that one is ready.
 func (s *snapshot) findServingGateway(pool addresspool.Pool) (serving *report) {
-	var latestTime time.Time
+	latestTime := s.latestClaimTimes[pool.Prefix]
 	for _, gateway := range s.gateways {
-		if successTime := gateway.Claims[pool.Prefix].SuccessTime; gateway.IsReady && successTime.After(latestTime) {
+		successTime := gateway.Claims[pool.Prefix].SuccessTime
+		if successTime.After(latestTime) || serving == nil && !successTime.IsZero() && successTime.Equal(latestTime) {
 			serving, latestTime = gateway, successTime
 		}
+	}
+	if serving == nil || !serving.IsReady {
+		return nil
 	}
 	return serving
 }
@@ -108,7 +114,8 @@ func (s *snapshot) mayBeMisrouted(pool addresspool.Pool, repeatDelay time.Durati
 		})
 }
 
-// listDuePools returns the pools for which the local gateway should run its hook, those without a gateway first.
+// listDuePools returns the pools for which the local gateway should run its hook, those without a gateway first. The others
+// follow by the age of their local claims, so that slow hooks reach every pool.
 func (s *snapshot) listDuePools() addresspool.Set {
 	zonePoolCounts, zoneIndexes := map[string]int{}, map[string]int{}
 	for _, pool := range s.pools {
@@ -130,6 +137,9 @@ func (s *snapshot) listDuePools() addresspool.Set {
 			others = append(others, pool)
 		}
 	}
+	slices.SortStableFunc(others, func(a, b addresspool.Pool) int {
+		return s.local.Claims[a.Prefix].SuccessTime.Compare(s.local.Claims[b.Prefix].SuccessTime)
+	})
 	return append(unserved, others...)
 }
 

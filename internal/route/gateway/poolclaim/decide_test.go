@@ -35,6 +35,7 @@ func TestDuePools(t *testing.T) {
 		"the second takes the second half":       {[]*report{buildGateway("a2", true, none, none), buildGateway("a1", true, none, none)}, 0, []int{2, 3}},
 		"another zone takes none":                {[]*report{buildGateway("b1", true, none, none), buildGateway("a1", true, none, none)}, 0, nil},
 		"another zone replaces an unready one":   {[]*report{buildGateway("b1", true, none, none), buildGateway("a1", false, 5*second, none)}, 0, []int{0, 1, 2, 3}},
+		"an earlier claim does not count":        {[]*report{buildGateway("a1", true, 9*second, none), buildGateway("a2", false, 5*second, none)}, 0, []int{0, 1, 2, 3}},
 		"an unready gateway takes none":          {[]*report{buildGateway("a1", false, none, none)}, 0, nil},
 		"a served pool stays after a change":     {[]*report{buildGateway("a1", true, none, none), buildGateway("b1", true, 5*second, none)}, second, []int{1, 2, 3}},
 		"and returns later, behind the unserved": {[]*report{buildGateway("a1", true, none, none), buildGateway("b1", true, 5*second, none)}, rebalanceDelay, []int{1, 2, 3, 0}},
@@ -69,5 +70,17 @@ func TestEachGatewayGetsOneContiguousRangeOfEqualSize(t *testing.T) {
 		if due := s.listDuePools(); len(due) != 8 || len(due.MergeRanges()) != 1 {
 			t.Errorf("gateway %s claims %v, expected 8 adjacent pools", s.local.Name, due)
 		}
+	}
+}
+
+func TestRefreshesGoByTheAgeOfTheirClaims(t *testing.T) {
+	pools, _ := addresspool.SplitPrefix(netip.MustParsePrefix("10.200.0.0/25"), "a")
+	now := time.Now()
+	local := &report{Zone: "a", IsReady: true, Claims: map[netip.Prefix]claim{
+		pools[0].Prefix: {SuccessTime: now.Add(-refreshInterval)}, pools[1].Prefix: {SuccessTime: now.Add(-2 * refreshInterval)},
+	}}
+	s := snapshot{now: now, pools: pools, local: local, gateways: []*report{local}}
+	if due := s.listDuePools(); !slices.Equal(due, addresspool.Set{pools[1], pools[0]}) {
+		t.Errorf("the due pools are %v, expected the second one first", due)
 	}
 }

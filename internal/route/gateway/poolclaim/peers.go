@@ -149,6 +149,9 @@ func (c *Claimer) recordAnswers() {
 			if peerClaim.EndTime.After(c.peerHookTimes[prefix]) {
 				c.peerHookTimes[prefix] = peerClaim.EndTime
 			}
+			if peerClaim.SuccessTime.After(c.latestClaimTimes[prefix]) {
+				c.latestClaimTimes[prefix] = peerClaim.SuccessTime
+			}
 		}
 	}
 	// If most peers answer late, the agents' answers are late as well.
