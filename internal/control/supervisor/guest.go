@@ -210,7 +210,9 @@ func (i *instance) bootGuest() error {
 	command.Platform, command.Hardware = i.getPlatform(), assigned.SelectHardware()
 	if i.savedState != nil {
 		var err error
-		if runGuest, load, err = i.loadSavedGuest(*i.savedState); err != nil {
+		endWatch := i.stopLoadOnNotice()
+		runGuest, load, err = i.loadSavedGuest(*i.savedState)
+		if endWatch(); err != nil {
 			return err
 		}
 		command = vmrecord.Resume(i.key.Epoch, *i.savedState)
@@ -223,6 +225,11 @@ func (i *instance) bootGuest() error {
 	}
 	if err := workqueue.Sleep(i.ctx, time.Until(leaseExpiry)); err != nil {
 		return err
+	}
+	if i.savedState != nil {
+		if err := i.validateHostStays(); err != nil {
+			return err
+		}
 	}
 	command.Time = time.Now()
 	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, command)

@@ -99,7 +99,7 @@ func (c *capacity) validateSpaceLocked(sizeBytes, reserveBytes int64) error {
 // ReserveSpace subtracts sizeBytes from the capacity until release is called. It returns replicastore.ErrNoCapacity if they do
 // not fit beside the evacuation reserve and the demanded replicas.
 func (c *capacity) ReserveSpace(sizeBytes int64) (release func(), err error) {
-	demandedBytes := c.sumDemandedBytes()
+	demandedBytes := c.sumDemandedBytes(copyrank.Surplus)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.validateSpaceLocked(sizeBytes, max(c.getReserveBytes(), demandedBytes)); err != nil {
@@ -108,15 +108,23 @@ func (c *capacity) ReserveSpace(sizeBytes int64) (release func(), err error) {
 	return c.replicas.engine.ReserveSpace(sizeBytes)
 }
 
+// RestoreReservation is ReserveSpace for a file that already exists, which may be inside the evacuation reserve.
+func (c *capacity) RestoreReservation(sizeBytes int64) (release func(), err error) {
+	return c.replicas.engine.ReserveSpace(sizeBytes)
+}
+
 // GetDemandSignal returns a signal for one receiver, which is notified when Usage.DemandedBytes may have risen.
 func (c *capacity) GetDemandSignal() workqueue.Signal { return c.demanded }
 
-func (c *capacity) sumDemandedBytes() (demandedBytes int64) {
+// sumDemandedBytes omits the replicas whose rank is after lastRank.
+func (c *capacity) sumDemandedBytes(lastRank copyrank.Rank) (demandedBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.demands, func(_ ids.VMID, demand spaceClaim) bool { return time.Now().After(demand.expiryTime) })
 	for _, demand := range c.demands {
-		demandedBytes += c.getMissingBytes(demand)
+		if demand.rank <= lastRank {
+			demandedBytes += c.getMissingBytes(demand)
+		}
 	}
 	return demandedBytes
 }

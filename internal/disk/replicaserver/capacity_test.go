@@ -35,8 +35,15 @@ func TestReplicaDisplacesAReservation(t *testing.T) {
 		c.requireSuccess(err)
 		addition := diskprotocol.PrepareRequest{Disk: testDisk, SizeBytes: testSizeBytes, Version: c.record.GetVersion(), Demand: copyrank.Demand{Rank: copyrank.Surplus}}
 		c.requireErrorClass(c.prepareReplica(c.hosts[3], addition), replicastore.ErrNoCapacity)
+		addition.Demand.Rank = copyrank.Third
+		c.requireErrorClass(c.prepareReplica(c.hosts[3], addition), replicastore.ErrNoCapacity)
+		if usage := server.GetUsage(); usage.DemandedBytes != testSizeBytes || usage.UrgentDemandedBytes != 0 {
+			c.Fatalf("the usage is %+v, expected a demand that is not urgent", usage)
+		}
+		time.Sleep(demandLifetime + time.Second)
+		server.GetDemandSignal().Wait(c.Context(), time.Second)
 		go func() {
-			if server.GetDemandSignal().Wait(c.Context(), time.Second); server.GetUsage().DemandedBytes == testSizeBytes {
+			if server.GetDemandSignal().Wait(c.Context(), time.Second); server.GetUsage().UrgentDemandedBytes == testSizeBytes {
 				release()
 			}
 		}()

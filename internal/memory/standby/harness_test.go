@@ -65,6 +65,10 @@ func (d *testDisk) ReserveSpace(sizeBytes int64) (func(), error) {
 	return func() { d.usedBytes.Add(-sizeBytes) }, nil
 }
 
+func (d *testDisk) RestoreReservation(sizeBytes int64) (func(), error) {
+	return d.ReserveSpace(sizeBytes)
+}
+
 type testHost struct {
 	*Manager
 	id     ids.HostID

@@ -112,7 +112,7 @@ func (m *Manager) restoreCopy(data KeptData) (fileName string, err error) {
 	} else if _, err := files.Stat(path + keptSuffix); err != nil {
 		return "", err
 	}
-	releaseSpace, err := m.config.Disks.ReserveSpace(request.getSizeBytes())
+	releaseSpace, err := m.config.Disks.RestoreReservation(request.getSizeBytes())
 	if err != nil {
 		return "", err
 	}

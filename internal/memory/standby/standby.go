@@ -146,6 +146,7 @@ type Disk interface {
 	GetUsage() replicaserver.Usage
 	GetDemandSignal() workqueue.Signal
 	ReserveSpace(sizeBytes int64) (release func(), err error)
+	RestoreReservation(sizeBytes int64) (release func(), err error)
 }
 
 // Config holds the dependencies of a Manager.

@@ -180,6 +180,7 @@ func (r *Record) removeOwner(command Command) error {
 	default:
 		r.FailureCount = 0
 	}
+	r.RetriesResumption = r.RetriesResumption || command.RetriesResumption && r.IsSuspended()
 	r.recordShutdown(command)
 	previousHost, wasBooted := cmp.Or(command.FailedHost, r.Owner.Name), r.Booted
 	r.Unfenced = r.Unfenced || command.Operation == operationEvict

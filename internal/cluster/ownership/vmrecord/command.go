@@ -155,6 +155,8 @@ type Command struct {
 	// IsSuspension belongs to a BeginSuspension, and SavedState to the other commands of suspension.go.
 	IsSuspension bool        `cbor:"500,keyasint,omitempty"`
 	SavedState   *SavedState `cbor:"501,keyasint,omitempty"`
+	// RetriesResumption belongs to a Release, and sets that field of a suspended VM's record.
+	RetriesResumption bool `cbor:"502,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
@@ -175,7 +177,7 @@ func Decline(epoch ids.Epoch) Command {
 
 // Release ends epoch. Only its owner may propose it, after its guest has ended.
 func Release(epoch ids.Epoch, cause Cause, message string) Command {
-	return Command{Operation: operationRelease, Time: time.Now(), Epoch: epoch, Cause: cause, Message: message}
+	return Command{Operation: operationRelease, Time: time.Now(), Epoch: epoch, Cause: cause, Message: message, RetriesResumption: true}
 }
 
 // Evict ends epoch without the cooperation of its owner, whose guest may still run.

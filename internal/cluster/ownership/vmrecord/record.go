@@ -109,6 +109,8 @@ type Record struct {
 	SavedState *SavedState `cbor:"500,keyasint,omitempty"`
 	// ResumeID is the UpdateID of the latest Resume. It tells a repetition from the attempt of another guest of that epoch.
 	ResumeID UpdateID `cbor:"501,keyasint,omitempty"`
+	// RetriesResumption means that failed starts discard no saved state, as they did in version 4. It is never cleared.
+	RetriesResumption bool `cbor:"502,keyasint,omitempty"`
 
 	// RestartCause and PreviousHost describe the loss that the next boot recovers from.
 	RestartCause Cause  `cbor:"18,keyasint,omitempty" v1:"RestartCause"`

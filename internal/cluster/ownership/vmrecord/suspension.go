@@ -23,7 +23,7 @@ const (
 
 	minSuspendTimeout = time.Second
 	maxSuspendTimeout = 7 * 24 * time.Hour
-	// maxResumeFailureCount is the number of owners in a row that may fail to load a SavedState.
+	// maxResumeFailureCount is the number of owners in a row that may fail to load a SavedState in a log of version 4.
 	maxResumeFailureCount = 3
 )
 
@@ -196,7 +196,7 @@ func (r *Record) settleSuspension(now time.Time) {
 	case !r.IsSuspended():
 	case r.Intent != IntentRunning:
 		r.discardSavedState(now, CauseSuspensionCanceled, "the guest was suspended, and has ended without a shutdown")
-	case r.FailureCount >= maxResumeFailureCount:
+	case r.FailureCount >= maxResumeFailureCount && !r.RetriesResumption:
 		r.discardSavedState(now, CauseSavedStateLost, fmt.Sprintf("%d attempts to resume the guest have failed", r.FailureCount))
 	}
 }

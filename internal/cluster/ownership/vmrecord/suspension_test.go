@@ -165,14 +165,27 @@ func TestSuspensionAndAbortExcludeEachOther(t *testing.T) {
 	expectConflict(t, aborted, CommitSuspension(newSavedState(2), "test"))
 }
 
-func TestRepeatedFailuresToResumeRestartTheVM(t *testing.T) {
+func TestFailedStartsDiscardNoSavedState(t *testing.T) {
+	record := newSuspendedRecord(t)
+	for range 2 * maxResumeFailureCount {
+		applyAll(t, record, Assign(record.Epoch, hostA, 0))
+		applyAll(t, record, Release(record.Epoch, CauseStartFailure, "test"))
+	}
+	if applyAll(t, record, Assign(record.Epoch, hostA, 0)); !record.IsSuspended() {
+		t.Errorf("the saved state is gone: %+v", record.getLatestEvent())
+	}
+}
+
+func TestRepeatedFailuresToResumeRestartTheVMInALogOfVersion4(t *testing.T) {
 	record := newSuspendedRecord(t)
 	for range maxResumeFailureCount {
 		if !record.IsSuspended() {
 			t.Fatalf("the saved state is gone after %d failures", record.FailureCount)
 		}
 		applyAll(t, record, Assign(record.Epoch, hostA, 0))
-		applyAll(t, record, Release(record.Epoch, CauseStartFailure, "test"))
+		release := Release(record.Epoch, CauseStartFailure, "test")
+		release.RetriesResumption = false
+		applyAll(t, record, release)
 	}
 	applyAll(t, record, Assign(record.Epoch, hostA, 0))
 	applyAll(t, record, Boot(record.Epoch, 101))
