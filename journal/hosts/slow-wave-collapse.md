@@ -46,3 +46,5 @@ and each receiver then proposed the events too. The collapse above had hundreds 
 
 A second change made the leader of a disk stop replacing lagging replicas while most round trips are long, and back off after a failed addition of a third copy. Its only drill ran beside other work that exhausted the
 machine's memory, and did not finish its setup. It was reverted unmeasured: see the commit "diskleader: postpone third copies while most round trips are long".
+
+The cause was later found in a smaller cluster: see [the limit on unfinished work](work-limit.md).

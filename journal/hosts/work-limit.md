@@ -29,11 +29,18 @@ One run each with the case above, each row including those before it. The machin
 | Raft ticks are throttled under overload, an addition waits up to 30 s for late replicas, and a common slowness restarts the time until a drain. | Healthy at 68 s |
 | A late addition is repeated with the same host. A nudge renews only the updated routes. | Not healthy at 81 s. The waits of 405 additions expired together just after the shortage. |
 | The limit rises only while no step is slow. A slow leader waits 2 minutes for silence that it has not witnessed. The leases of stopped VMs are renewed once per round, not once per voter. | Healthy at 63 s, with 4 additions instead of 462 |
-| A leader without contact to a majority adds no replica for silence. | Healthy at 37 to 75 s |
+| A leader without contact to a majority adds no replica for silence. | Healthy at 75, 35 and 54 s. The load was back near 2 CPUs within 55 s each time, no guest restarted, and all 288 disks were read back. The build before this row took 37 s. |
 
 The last row came from the simulation. When all links got a queue of 1.5 s at once, each leader saw every other host fail before any round trip showed the delay, and gave itself a replica: 156 for 81 disks, and none afterwards.
 
 The gateway was the second bottleneck. It renewed each of 1,788 routes for each of five voters twice a second, which took half of its share of the busy CPUs. Its tick was then late, which voids all leases.
+
+## Overloads that it was not tuned to
+
+- **A shortage during a wave,** once: the same cluster, and four notices of 120 s just before the shortage. No guest restarted, all VMs had left by the deadline, and all disks were read back. But the CPUs stayed busy until then,
+  **the four hosts were not released in time,** and the status was clean only 97 s after the shortage. Memory peaked at 4.6 GB and fell to 2.7. The load average was up to 440.
+- **Creations on one core** still fail. With 15 hosts, 106 of 205 timed out. No disk was reported lost. Creations are outside the limit.
+- Delays of all links and of all storage ran only in the simulation.
 
 ## Wrong guesses
 
@@ -53,6 +60,14 @@ The transport's limits of 16,384 handlers and 512 MiB of requests now apply to t
 `ChooseVoters` ends with its context, instead of excluding the fleet host by host. The budgets for hedges, searches and replacements of lagging replicas remain, because that work outlasts the step that starts it.
 
 ## Costs
+
+Without overload the limit costs nothing measurable. Twelve agents had 296 VMs, of which 96 ran. The runs alternated with cee779b5, and the new build also had other fixes of the disks. The times include polling.
+
+| Seconds until | cee779b5 | With the limit |
+|---|---|---|
+| The VMs of a killed host run again | 6.5, 6.7, 6.3 | 6.0, 6.9, 7.0 |
+| Every disk has three complete copies after that | 6.9, 6.8, 6.4 | 6.4, 7.5, 6.9 |
+| The same after two notices of 120 s, most of which is the deliberate delay of replacements | 49.0, 49.4, 48.9 | 49.0, 49.1, 49.0 |
 
 - On an overloaded host, a crashed host's replicas are replaced after up to 30 s instead of 4, and after up to 2 minutes if the leader is slow and has not witnessed the silence. Failovers do not wait.
 - Raft elections take four times as long on an overloaded host with more than 48 awake replicas.
