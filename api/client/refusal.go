@@ -27,6 +27,8 @@ const (
 	RefusalDelayed Refusal = "delayed"
 	// RefusalIsolated means that the agent is cut off from the cluster, or too slow for the call. It needs HeaderCanFailOver.
 	RefusalIsolated Refusal = "isolated"
+	// RefusalNotStopped means that RestoreSnapshot has found no obstacle but that the VM is not stopped.
+	RefusalNotStopped Refusal = "not-stopped"
 )
 
 // GetRefusal returns the Refusal of err, or "" if it has none.

@@ -54,7 +54,7 @@ Each disk is that of its last checkpoint, so later writes are lost.
 VMs get no snapshots, and new addresses unless they request one.
 Those that were running are started, and the command fails unless they run.
 One whose last checkpoint cannot be restored is reported and stays stopped. So do all while the other
-cluster still writes its heartbeat, which the command watches for 20 s before it starts a VM.
+cluster still writes its heartbeat, which the command watches for 20 s unless --stopped is given.
 The other cluster's objects are only read. Repeating the command does what is left to do.`,
 	}
 	var store objectStoreFlags
@@ -84,6 +84,9 @@ The other cluster's objects are only read. Repeating the command does what is le
 		}
 		if slices.ContainsFunc(reports, func(report *restoreReport) bool { return report.vm != nil }) {
 			printLine(s.messages, "The bucket cannot show a write, a change or a deletion that it has not received or has lost. Check the VMs and the times of their disks.")
+			if *staysStopped {
+				printLine(s.messages, "With --stopped the other cluster may still run. Once it is off, repeat the command to get its last checkpoints.")
+			}
 		}
 		var outcome error
 		if failed := slices.DeleteFunc(slices.Clone(reports), func(report *restoreReport) bool { return report.err == nil }); len(failed) > 0 {

@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -113,7 +113,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			return s.printVMs(response, response.Vm)
 		}
 		current, readErr := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
-		if connect.CodeOf(err) != connect.CodeFailedPrecondition || readErr != nil || isStopped(current.Vm) {
+		if client.GetRefusal(err) != client.RefusalNotStopped || readErr != nil || isStopped(current.Vm) {
 			return err
 		}
 		stopped, err := s.StopVM(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
@@ -122,7 +122,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		}
 		request.Revision = stopped.Vm.Revision
 		if response, err = s.RestoreSnapshot(ctx, request); err != nil {
-			return fmt.Errorf("VM %s is stopped: %w", name, err)
+			return s.undoStop(ctx, stopped.Vm, err)
 		}
 		started, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: vmID, Revision: response.Vm.Revision})
 		if err != nil {
@@ -130,6 +130,18 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		}
 		return cmp.Or(s.printVMs(started, started.Vm), checkRunning(started.Vm))
 	})
+}
+
+// undoStop starts stopped again after the failed restore of its disk, also if ctx has ended. The start needs the revision of the
+// stop, so it is refused if an import has begun, and otherwise keeps a delayed one from beginning.
+func (s *session) undoStop(ctx context.Context, stopped *evacv1.VM, restoreErr error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bootTimeout)
+	defer cancel()
+	name := stopped.Spec.GetName()
+	if _, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: stopped.Id, Revision: stopped.Revision}); err != nil {
+		return fmt.Errorf("VM %s is stopped: %w", name, restoreErr)
+	}
+	return fmt.Errorf("VM %s was started again with its unchanged disk: %w", name, restoreErr)
 }
 
 func newSnapshotDeleteCommand() *cobra.Command {

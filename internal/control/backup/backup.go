@@ -30,8 +30,8 @@
 // # Restore of a cluster
 //
 // The restore copies --parallel disks at a time: first those of VMs that request an address, and higher priorities first. A
-// repetition overwrites no disk that it has not created. It replaces the disk of a VM that has not been started if a later
-// checkpoint has become readable. The copies run during the observation of the heartbeat, which compares no clocks;
+// repetition overwrites no disk that it has not created. It gives a VM that has not been started the latest spec and the
+// latest readable checkpoint, and fails for a started one that lacks either. The copies run during the observation of the heartbeat, which compares no clocks;
 // --stopped skips that observation. A VM that does not run a minute after the last copy fails the command.
 //
 //   - A store that ends each response for an object early, as SeaweedFS does for damage and in an outage, makes that
@@ -44,10 +44,10 @@
 //
 // The VM's ID selects a deleted VM with retained objects, which is otherwise listed as skipped, and a VM whose name a newer
 // one has taken. A different image under a restored image's name fails the command. A running cluster rewrites its
-// heartbeat every 4 s; one of version 3 or earlier has none.
+// heartbeat every 4 s; one of version 3 or earlier has none, so its VMs stay stopped.
 //
-// A snapshot can pass for the latest checkpoint only if the store loses both manifests of the one after it, and the cluster
-// was lost before it had recorded that checkpoint in the VM's head. Of two histories after two recoveries, the restore
+// A snapshot can pass for the latest checkpoint only if the store loses both manifests of the one after it, that one is
+// no snapshot, and the cluster was lost in the seconds before the VM's head recorded it. Of two histories after two recoveries, the restore
 // takes the later checkpoint without a report if the other history has not reached the store since.
 //
 // # The bucket

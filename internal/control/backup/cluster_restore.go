@@ -96,8 +96,8 @@ type restoration struct {
 
 // RestoreVM creates a VM of source with its latest whole checkpoint, and starts it if it was running and no later
 // checkpoint has existed. Otherwise it returns ErrOutdated, also when it is repeated, until the operator starts the VM.
-// It overwrites no disk, except its own copy of an earlier checkpoint on which the VM was never started.
-// While the cluster of source runs, the VM stays stopped too, with ErrSourceRunning.
+// It overwrites no disk and no spec, except those of its own earlier copy on which the VM was never started.
+// While the cluster of source runs, the VM stays stopped too, with ErrSourceRunning unless staysStopped.
 // With a newName, the VM also requests no address.
 func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, newName string, staysStopped bool) (RestoredVM, error) {
 	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
@@ -131,7 +131,7 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, new
 		err = r.copyLatestDisk(ctx, disk)
 	}
 	if err == nil {
-		err = r.finishRestore(ctx, stored.document.IsRunning && !staysStopped)
+		err = r.finishRestore(ctx, staysStopped)
 	}
 	if err == nil {
 		err = r.markSourceAsCopied(ctx)
@@ -178,14 +178,10 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 		return err
 	} else if strings.HasPrefix(record.ImportSource, checkpoint.GetDiskPrefix(r.stored.document.ID)) {
 		r.copiedName = record.ImportSource
-		return nil
+		return r.refreshSpec(ctx, adaptSpec(spec, record))
 	}
-	// An earlier call may have dropped the address, or have found a checkpoint of another size.
-	existing := record.GetDesiredSpec()
-	if spec.DiskBytes = existing.DiskBytes; existing.Address == "" {
-		spec.Address = ""
-	}
-	if !existing.Equal(spec) {
+	// An earlier call may have found a checkpoint of another size.
+	if spec.DiskBytes = 0; !record.GetDesiredSpec().Equal(adaptSpec(spec, record)) {
 		return fmt.Errorf("VM %s: %w", spec.Name, provision.ErrExists)
 	}
 	if !isRestoreTarget(record, r.stored.document.ID) {
@@ -193,6 +189,36 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 			"delete it if its disk and snapshots are not needed: %w", spec.Name, r.stored.document.ID, vmrecord.ErrConflict)
 	}
 	return nil
+}
+
+// adaptSpec returns the spec that a restore of stored gives the existing VM of record. An earlier call may have dropped
+// the address, and no disk shrinks.
+func adaptSpec(stored vmrecord.Spec, record vmrecord.Record) vmrecord.Spec {
+	existing := record.GetDesiredSpec()
+	if stored.DiskBytes = max(stored.DiskBytes, existing.DiskBytes); existing.Address == "" {
+		stored.Address = ""
+	}
+	return stored
+}
+
+// refreshSpec gives spec to a VM that an earlier call has restored. One that has been started keeps its own, which is reported.
+func (r *restoration) refreshSpec(ctx context.Context, spec vmrecord.Spec) error {
+	observed := r.Entry.Record
+	if observed.GetDesiredSpec().Equal(spec) {
+		return nil
+	} else if err := observed.GetDesiredSpec().ValidateUpdate(spec); err != nil {
+		return fmt.Errorf("the bucket now has another image or driver for VM %s; delete this copy and repeat the command: %w", spec.Name, vmrecord.ErrConflict)
+	}
+	record, err := r.service.Provisioner.UpdateSpec(ctx, r.Entry, spec, func(current vmrecord.Record) error {
+		if !wasNeverStarted(current) {
+			return fmt.Errorf("VM %s is unchanged, because it has been started, and the bucket has another spec for it: %w", spec.Name, vmrecord.ErrConflict)
+		}
+		return requireImport(observed)(current)
+	})
+	if err == nil {
+		r.Entry.Record = record
+	}
+	return err
 }
 
 // isRestoreTarget takes a VM whose ImportSource is no checkpoint of source. It reports whether that VM has no disk yet, or
@@ -258,6 +284,11 @@ func (r *restoration) mayHaveOutdatedCopy() bool {
 	return importID.IsOutdatedCopy() || lacksLatest && importID.IsCopy()
 }
 
+// isOvertaken reports whether the VM has a checkpoint that was the latest at its copy, and no longer is.
+func (r *restoration) isOvertaken() bool {
+	return r.copiedName != "" && !r.Entry.Record.ImportID.IsOutdatedCopy() && r.stored.isEarlier(r.copiedName, r.stored.latestName)
+}
+
 // confirmSourceEnded returns ErrSourceRunning unless the source has ended, and has done so before the VM was selected.
 func (r *restoration) confirmSourceEnded(ctx context.Context) error {
 	if err := r.service.requireSilentSource(ctx, r.source, r.stored.store); err != nil {
@@ -270,8 +301,8 @@ func (r *restoration) confirmSourceEnded(ctx context.Context) error {
 	return err
 }
 
-func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err error) {
-	record, name := r.Entry.Record, r.Entry.Record.Spec.Name
+func (r *restoration) finishRestore(ctx context.Context, staysStopped bool) (err error) {
+	record, name, mustRun := r.Entry.Record, r.Entry.Record.Spec.Name, r.stored.document.IsRunning && !staysStopped
 	defect := "it is not in the bucket"
 	if r.stored.defect != nil {
 		defect = r.stored.defect.Error()
@@ -281,6 +312,8 @@ func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err erro
 	switch {
 	case record.HasUnfinishedImport():
 		return fmt.Errorf("%w: %s; VM %s has no disk, and cannot start until an import", ErrOutdated, defect, name)
+	case !wasNeverStarted(record) && r.isOvertaken():
+		return fmt.Errorf("%w: VM %s has been started, and the bucket has since received a later checkpoint; its cluster may still run", ErrOutdated, name)
 	case !wasNeverStarted(record):
 	case r.copiedName == "" && (mustRun || r.mayHaveOutdatedCopy()):
 		return fmt.Errorf("VM %s stays stopped, because the source of its disk is unknown; evac vm start %[1]s accepts that: %w", name, vmrecord.ErrConflict)
@@ -295,11 +328,15 @@ func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err erro
 			description += ", which a bucket of version 2 cannot prove to be without a part of an import"
 		}
 		return fmt.Errorf("%w: %s; the VM is stopped and has %s; evac vm start %s accepts that", ErrOutdated, defect, description, name)
-	case mustRun:
-		if err := r.confirmSourceEnded(ctx); err != nil {
-			return fmt.Errorf("VM %s stays stopped, so that it does not run twice: %w; turn that cluster off and repeat the command", name, err)
+	case !staysStopped: // A stopped VM's last writes can reach the bucket a minute after its stop.
+		if err := r.confirmSourceEnded(ctx); errors.Is(err, errNoHeartbeat) {
+			return fmt.Errorf("VM %s stays stopped: %w; turn that cluster off, repeat the command with --stopped, and start the VMs with evac vm start", name, err)
+		} else if err != nil {
+			return fmt.Errorf("VM %s stays stopped, and may lack its latest checkpoint: %w; turn that cluster off and repeat the command", name, err)
 		}
-		r.Entry.Record, err = r.service.Provisioner.SetIntentIf(ctx, record, vmrecord.IntentRunning, 0, requireImport(record))
+		if mustRun {
+			r.Entry.Record, err = r.service.Provisioner.SetIntentIf(ctx, record, vmrecord.IntentRunning, 0, requireImport(record))
+		}
 	}
 	return err
 }

@@ -51,6 +51,7 @@ func TestComputeLatestVersion(t *testing.T) {
 		"blocks after a lost manifest":  {laterNames: []string{formatName(4, "blocks")}, expected: 3},
 		"first upload after a recovery": {laterNames: []string{formatName(recoveredVersion, "blocks")}, expected: 2},
 		"bound of the document":         {head: vmhead.Head{Document: vmhead.Document{MinVersion: 3}}, expected: 3},
+		"snapshot of the head":          {head: vmhead.Head{SnapshotPins: []diskrecord.Pin{{Checkpoint: diskrecord.Checkpoint{Version: 6}}}}, expected: 6},
 		"checkpoint of the head":        {head: vmhead.Head{Checkpoint: diskrecord.Checkpoint{Version: 7}}, expected: 7},
 	} {
 		if actual := computeLatestVersion(test.head, slices.Concat(snapshot, test.laterNames)); actual != test.expected {
@@ -123,7 +124,7 @@ func TestHeartbeatObservation(t *testing.T) {
 		"one read":                      {[]read{{"a", 0, 0}}, sourceUnknown},
 		"unchanged for too short":       {[]read{{"a", 0, 0}, {"a", 19, 19}}, sourceUnknown},
 		"unchanged":                     {[]read{{"a", 0, 0}, {"a", 20, 20}}, sourceSilent},
-		"always missing":                {[]read{{"", 0, 0}, {"", 20, 20}}, sourceSilent},
+		"always missing":                {[]read{{"", 0, 0}, {"", 20, 20}}, sourceUnobservable},
 		"slow reads count for no time":  {[]read{{"a", 0, 15}, {"a", 20, 50}}, sourceUnknown},
 		"changed":                       {[]read{{"a", 0, 0}, {"b", 4, 4}}, sourceRunning},
 		"created":                       {[]read{{"", 0, 0}, {"a", 4, 4}}, sourceRunning},

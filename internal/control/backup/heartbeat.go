@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
 )
@@ -29,6 +30,8 @@ const (
 
 // ErrSourceRunning is returned for a VM that is not started, because its former instance may run.
 var ErrSourceRunning = wire.NewError("backup.source_running", "the cluster of the bucket is still running")
+
+var errNoHeartbeat = fmt.Errorf("the bucket has no heartbeat, as before format version 4, so its cluster may still be running: %w", vmrecord.ErrConflict)
 
 // predecessorWatch is the liveness watch of the agent with the next lower ID. The zero value watches none.
 type predecessorWatch struct {
@@ -78,6 +81,8 @@ const (
 	sourceUnknown sourceState = iota
 	sourceRunning
 	sourceSilent
+	// sourceUnobservable has had no readable heartbeat for heartbeatTimeout.
+	sourceUnobservable
 )
 
 // heartbeatObservation is what one agent has read of one source. The zero value has no read.
@@ -99,8 +104,10 @@ func (o *heartbeatObservation) recordRead(value string, startTime, endTime time.
 }
 
 func (o *heartbeatObservation) getState() sourceState {
-	switch {
-	case o.lastReadTime.Sub(o.firstReadTime) >= heartbeatTimeout:
+	switch isUnchanged := o.lastReadTime.Sub(o.firstReadTime) >= heartbeatTimeout; {
+	case isUnchanged && o.value == "":
+		return sourceUnobservable
+	case isUnchanged:
 		return sourceSilent
 	case !o.changeTime.IsZero() && o.lastReadTime.Sub(o.changeTime) < heartbeatTimeout:
 		return sourceRunning
@@ -136,7 +143,7 @@ func (s *Service) readSourceState(ctx context.Context, source Source, store *obj
 	return watch.observation.getState(), nil
 }
 
-// requireSilentSource returns ErrSourceRunning if the heartbeat of source changes. Otherwise it waits until
+// requireSilentSource returns ErrSourceRunning if the heartbeat of source changes, and errNoHeartbeat without one. Otherwise it waits until
 // heartbeatTimeout after the first read of this agent. The cluster's own bucket has no other cluster.
 func (s *Service) requireSilentSource(ctx context.Context, source Source, store *objectstore.Store) error {
 	for !s.isOwnSource(source) {
@@ -144,6 +151,8 @@ func (s *Service) requireSilentSource(ctx context.Context, source Source, store 
 			return err
 		} else if state == sourceRunning {
 			return ErrSourceRunning
+		} else if state == sourceUnobservable {
+			return errNoHeartbeat
 		} else if err := workqueue.Sleep(ctx, heartbeatPollInterval); err != nil {
 			return err
 		}

@@ -31,12 +31,8 @@ var errNothingToPublish = errors.New("the head stays as it is")
 // buildDocument takes isImporting also for a finished import that no checkpoint is known to have.
 func (s *Service) buildDocument(ctx context.Context, record vmrecord.Record, isImporting bool) vmhead.Document {
 	disk, _, hasDisk := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
-	document := vmhead.Document{
-		ID: record.ID, Spec: record.GetDesiredSpec(), Address: record.Address, CreateTime: record.CreateTime, ImageID: record.ImageID,
-		IsRunning: record.Intent == vmrecord.IntentRunning || record.IsRestarting, IsImporting: isImporting, ImportID: record.ImportID,
-		MinVersion: computeMinVersion(record, isImporting, disk.Checkpoints), SourceVM: vmrecord.ParseSourceVM(record.ID, record.ImportSource),
-		ChangeCount: record.ChangeCount, Generation: record.Generation,
-	}
+	document := vmhead.NewDocument(record)
+	document.IsImporting, document.MinVersion = isImporting, computeMinVersion(record, isImporting, disk.Checkpoints)
 	if disk.Checkpoints.Latest.Version == 0 && record.ImageID == 0 && record.ImportState == vmrecord.ImportNone {
 		document.IsEmpty = record.BootID == 0 || hasDisk && s.Provisioner.Disks.IsBlank(ctx, record.ID, disk)
 	}

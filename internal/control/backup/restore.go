@@ -70,6 +70,11 @@ func (s *Service) openCheckpoint(ctx context.Context, source Source, manifestNam
 	return checkpoint.Open(ctx, store, manifestName, copyPriority)
 }
 
+// NotStoppedError refuses a restore that a stop of the VM would permit.
+type NotStoppedError struct{ error }
+
+func (e NotStoppedError) Unwrap() error { return e.error }
+
 // RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the disk alone
 // unless every object of the snapshot can be read and the disk is saved, and puts it back if one is lost during the copy.
 func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (record vmrecord.Record, err error) {
@@ -89,8 +94,10 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 	var former formerDisk
 	defer func() { former.releaseHold() }()
 	record, err = s.importCheckpoint(ctx, entry, entry.Record.ImportID.NewSuccessor(), Source{}, snapshot.Manifest, func(current vmrecord.Record) (err error) {
-		if err := cmp.Or(precondition(current), current.ValidateStopped()); err != nil {
+		if err := cmp.Or(precondition(current), current.ValidateNotBlocked(), current.ValidateNoRollout()); err != nil {
 			return err
+		} else if err := current.ValidateStopped(); err != nil {
+			return NotStoppedError{err}
 		}
 		former.releaseHold()
 		if former, err = s.saveFormerDisk(ctx, current); err != nil {

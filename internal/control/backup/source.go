@@ -105,6 +105,9 @@ func loadRestorableHead(ctx context.Context, store *objectstore.Store, vm ids.VM
 // disk in ascending order.
 func computeLatestVersion(head vmhead.Head, names []string) uint64 {
 	latestVersion, previousVersion := max(head.Document.MinVersion, head.Checkpoint.Version), uint64(0)
+	for _, pin := range head.SnapshotPins {
+		latestVersion = max(latestVersion, pin.Checkpoint.Version)
+	}
 	for _, name := range names {
 		version := checkpoint.GetVersion(name)
 		if checkpoint.IsManifestName(name) {

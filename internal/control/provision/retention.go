@@ -36,14 +36,21 @@ func updateRetention(ctx context.Context, store *objectstore.Store, vm ids.VMID,
 	return err
 }
 
-// RetainObjects keeps every object of the disk of vm until endTime, if vm is deleted. That is zero without a store.
-func (p *Provisioner) RetainObjects(ctx context.Context, vm ids.VMID) (endTime time.Time, _ error) {
+// RetainObjects keeps every object of the disk of the VM until endTime, if that VM is deleted. That is zero without a store.
+// A lost head gets the spec of lastKnown, because a VM without a leader does not repair it.
+func (p *Provisioner) RetainObjects(ctx context.Context, lastKnown vmrecord.Record) (endTime time.Time, _ error) {
 	store, err := p.findStore(ctx)
 	if store == nil {
 		return endTime, err
 	}
 	endTime = time.Now().Add(vmhead.RetentionPeriod)
-	return endTime, updateRetention(ctx, store, vm, func(retention *vmhead.Retention) { retention.EndTime = endTime })
+	_, err = vmhead.Update(ctx, store, lastKnown.ID, func(head *vmhead.Head) error {
+		if head.Retention.EndTime = endTime; objectstore.IsObjectLost(head.Damage) {
+			head.Document = vmhead.NewDocument(lastKnown)
+		}
+		return nil
+	})
+	return endTime, err
 }
 
 // SelectSnapshotPins returns the pins of snapshots, without the reservations of the VM that has had them.

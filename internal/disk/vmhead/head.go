@@ -19,8 +19,8 @@
 // leaves it unchanged. Package backup reads the heads back and repairs them every 30 s. The conditions are If-Match and
 // If-None-Match, and are omitted for a store that answers with status 501.
 //
-// While neither object can be read, a replacement and the deletion of a lost disk are refused, and the leader of an existing
-// VM writes the head again. If that VM is deleted within the next 7 days, its objects are retained until those end, because
+// While neither object can be read, a replacement is refused. The leader of an existing VM, or the deletion of its lost disk,
+// writes the head again. If that VM is deleted within the next 7 days, its objects are retained until those end, because
 // the former head may have required that.
 package vmhead
 
@@ -103,6 +103,15 @@ type Document struct {
 	Generation  multiraft.Generation `cbor:"13,keyasint,omitempty"`
 	// ImportTime is the store's time at which a cluster of versions 1 to 3 reported the unfinished import, or zero.
 	ImportTime time.Time `cbor:"14,keyasint,omitzero"`
+}
+
+// NewDocument returns the part of a Document that follows from record alone.
+func NewDocument(record vmrecord.Record) Document {
+	return Document{
+		ID: record.ID, Spec: record.GetDesiredSpec(), Address: record.Address, CreateTime: record.CreateTime, ImageID: record.ImageID,
+		IsRunning: record.Intent == vmrecord.IntentRunning || record.IsRestarting, IsImporting: record.HasUnfinishedImport(), ImportID: record.ImportID,
+		SourceVM: vmrecord.ParseSourceVM(record.ID, record.ImportSource), ChangeCount: record.ChangeCount, Generation: record.Generation,
+	}
 }
 
 // Divergence states that a committed record of the disk does not descend from the stored checkpoint of Version, which

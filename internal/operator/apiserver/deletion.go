@@ -105,7 +105,7 @@ func (s *Server) protectLostDisk(ctx context.Context, vm catalog.Summary, accept
 	}
 	ctx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
 	defer cancel()
-	retentionEnd, err := s.Provisioner.RetainObjects(ctx, vm.Record.ID)
+	retentionEnd, err := s.Provisioner.RetainObjects(ctx, vm.Record)
 	if err != nil {
 		return retentionEnd, newError(connect.CodeUnavailable, "VM %s is unchanged, because the object store must retain the last checkpoint of its lost disk: %w", name, err)
 	}

@@ -36,7 +36,7 @@
 //   - PlanEvacuation first gives capacity to the VMs of hosts that are already leaving or silent.
 //   - GetVM omits the activity if the host is degraded and needs over 0.1 s.
 //   - StartVM returns when the VM has booted or has a reason to wait. A StopVM that it cancels returns the running VM.
-//   - An import keeps the bytes after the image, but the rest of its last block becomes zeros if that block is lost.
+//   - An import keeps the bytes after the image, and is refused if it ends inside a block that is lost.
 //   - RemoveHost needs a quorum of the catalog shard to find that a host is down. It refuses the name of such a host, with
 //     the IDs, if an earlier agent of that name went down within a day and is not removed.
 //   - A change of the object store that another one overtakes is UNAVAILABLE.

@@ -88,8 +88,8 @@ func (s *Server) newLossCheck(record vmrecord.Record) lossCheck {
 	}
 }
 
-// readPadding returns the disk's bytes from imageBytes to the end of their block, which an import must keep. It returns
-// none if the block is lost, because an import is how such a disk is repaired.
+// readPadding returns the disk's bytes from imageBytes to the end of their block, which an import must keep. It fails
+// if the block is lost, and names the size of an image that replaces it.
 func readPadding(ctx context.Context, device exportSource, imageBytes int64, isLost lossCheck) ([]byte, error) {
 	tailBytes := imageBytes % driver.BlockSize
 	if tailBytes == 0 {
@@ -105,7 +105,8 @@ func readPadding(ctx context.Context, device exportSource, imageBytes int64, isL
 		case err == nil:
 			return block[tailBytes:], nil
 		case errors.Is(err, diskprotocol.ErrCorrupt), hasTimedOut && isLost(ctx, offset):
-			return nil, nil
+			return nil, newError(connect.CodeFailedPrecondition, "the image of %d bytes ends inside a block that is lost, so the bytes after it cannot be kept; pad the image to %d bytes",
+				imageBytes, roundUpToBlock(imageBytes))
 		case !hasTimedOut:
 			return nil, fmt.Errorf("read the block in which the image of %d bytes ends: %w", imageBytes, err)
 		}

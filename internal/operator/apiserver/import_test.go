@@ -2,7 +2,7 @@ package apiserver
 
 import (
 	"context"
-	"errors"
+	"strings"
 	"testing"
 
 	"evac/internal/cluster/ownership/diskrecord"
@@ -13,10 +13,10 @@ type failingSource struct{ err error }
 
 func (s failingSource) ReadAt(context.Context, []byte, int64) error { return s.err }
 
-func TestPaddingIsOmittedOnlyForACorruptBlock(t *testing.T) {
-	for readErr, expectedErr := range map[error]error{diskprotocol.ErrCorrupt: nil, diskrecord.ErrStaleEpoch: diskrecord.ErrStaleEpoch} {
-		if padding, err := readPadding(t.Context(), failingSource{readErr}, 512, nil); padding != nil || !errors.Is(err, expectedErr) {
-			t.Errorf("after the read error %v, the padding has %d bytes and the error %v, expected none and %v", readErr, len(padding), err, expectedErr)
+func TestImportFailsWithoutItsPadding(t *testing.T) {
+	for readErr, expectedText := range map[error]string{diskprotocol.ErrCorrupt: "pad the image to 4096 bytes", diskrecord.ErrStaleEpoch: diskrecord.ErrStaleEpoch.Error()} {
+		if _, err := readPadding(t.Context(), failingSource{readErr}, 512, nil); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("after the read error %v, the error is %v, expected %q", readErr, err, expectedText)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -114,7 +115,9 @@ func (s *Server) RestoreSnapshot(ctx context.Context, request *evacv1.RestoreSna
 	if err == nil {
 		entry.Record, err = s.Backups.RestoreSnapshot(ctx, entry, snapshot, s.requireRevision(ctx, request.Revision))
 	}
-	if err != nil {
+	if _, isRunning := errors.AsType[backup.NotStoppedError](err); isRunning {
+		return nil, newRefusal(connect.CodeFailedPrecondition, client.RefusalNotStopped, "%w", err)
+	} else if err != nil {
 		return nil, err
 	}
 	return &evacv1.RestoreSnapshotResponse{Vm: s.convertAndPublish(ctx, entry)}, nil

@@ -102,9 +102,11 @@ func (h *Host) CreateVM(spec *evacv1.VMSpec) error {
 func (h *Host) ReplaceVM(vm *evacv1.VM) error {
 	h.cluster.AllowDeletion(vm.Spec.Name)
 	return h.changeVM("replace", vm.Spec.Name, expectAbsent|expectRunning, func() error {
-		response, err := CallAPI(h, (*apiserver.Server).ReplaceVM, &evacv1.ReplaceVMRequest{Spec: vm.Spec, VmId: vm.Id, Revision: vm.Revision, AcceptDataLoss: true})
-		h.cluster.oracle.recordCreation(response.GetVm()) // This excludes expectAbsent after a success.
-		return err
+		return h.cluster.acceptJustifiedLoss(vm.Spec.Name, func(acceptsDataLoss bool) error {
+			response, err := CallAPI(h, (*apiserver.Server).ReplaceVM, &evacv1.ReplaceVMRequest{Spec: vm.Spec, VmId: vm.Id, Revision: vm.Revision, AcceptDataLoss: acceptsDataLoss})
+			h.cluster.oracle.recordCreation(response.GetVm()) // This excludes expectAbsent after a success.
+			return err
+		})
 	})
 }
 
@@ -124,8 +126,10 @@ func (h *Host) IncrementLabel(vm *evacv1.VM) error {
 func (h *Host) DeleteVM(name string) error {
 	h.cluster.AllowDeletion(name)
 	return h.changeVM("delete", name, expectAbsent, func() error {
-		_, err := CallAPI(h, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: name, AcceptDataLoss: true})
-		return err
+		return h.cluster.acceptJustifiedLoss(name, func(acceptsDataLoss bool) error {
+			_, err := CallAPI(h, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: name, AcceptDataLoss: acceptsDataLoss})
+			return err
+		})
 	})
 }
 

@@ -138,6 +138,7 @@ func (g *guest) changeBlocks(first, end int, isDiscard bool) {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	g.vm.mayHaveFork = g.vm.mayHaveFork || err != nil || g.ctx.Err() != nil
 	switch {
 	case g.ctx.Err() != nil:
 	case err != nil:
@@ -207,5 +208,10 @@ func (g *guest) verifyDisk() error {
 // AllowLostWrites accepts any earlier content of the VM's disk from its next boot on, as a forced
 // recovery from a stale survivor may produce.
 func (c *Cluster) AllowLostWrites(name string) {
-	c.oracle.forEachVM(name, func(vm *vmModel) { clear(vm.disk.blocks) })
+	c.oracle.forEachVM(name, (*vmModel).forgetWrites)
+}
+
+func (vm *vmModel) forgetWrites() {
+	clear(vm.disk.blocks)
+	vm.mayHaveFork = true
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/disk/objectstore"
 )
@@ -25,6 +27,12 @@ func (b *backupCluster) importBootSector() error {
 	return startImport(b.t.Context(), b.Cluster, b.api, 512, &evacv1.ImportDiskRequest{Data: bytes.Repeat([]byte{2}, 512)})()
 }
 
+func (b *backupCluster) importPaddedBootSector() (image []byte) {
+	image = append(bytes.Repeat([]byte{2}, 512), make([]byte, 4096-512)...)
+	b.RequireNoError(startImport(b.t.Context(), b.Cluster, b.api, 4096, &evacv1.ImportDiskRequest{Data: image})())
+	return image
+}
+
 func (b *backupCluster) requireDiskPrefix(expected []byte) {
 	b.t.Helper()
 	content, _, err := exportSubjectDisk(b.Cluster, b.api)
@@ -33,13 +41,14 @@ func (b *backupCluster) requireDiskPrefix(expected []byte) {
 	}
 }
 
-func TestImportEndsInsideABlockWhoseObjectIsLost(t *testing.T) {
+func TestImportMustCoverABlockWhoseObjectIsLost(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createUnreadableClone(objectstore.ErrNotFound)
-		b.RequireNoError(b.importBootSector())
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, b.importBootSector())
+		padded := b.importPaddedBootSector()
 		b.clearHook()
-		b.requireDiskPrefix(append(bytes.Repeat([]byte{2}, 512), make([]byte, 4096-512)...))
+		b.requireDiskPrefix(padded)
 	})
 }
 
@@ -48,10 +57,10 @@ func TestLostObjectOfTheLastExtentLeavesTheDiskAttachable(t *testing.T) {
 	runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createUnreadableClone(objectstore.ErrNotFound)
 		time.Sleep(time.Minute) // It exceeds the time after which an unavailable disk is reported as lost.
-		b.RequireNoError(b.importBootSector())
+		padded := b.importPaddedBootSector()
 		time.Sleep(time.Minute)
 		b.clearHook()
-		b.requireDiskPrefix(append(bytes.Repeat([]byte{2}, 512), make([]byte, 4096-512)...))
+		b.requireDiskPrefix(padded)
 	})
 }
 

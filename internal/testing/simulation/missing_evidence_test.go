@@ -35,7 +35,7 @@ func TestRetentionDoesNotOverwriteAHeadThatReadsAsDamaged(t *testing.T) {
 			}
 			return nil
 		})
-		_, err := getAPIHost(b.Cluster).GetNode().API.Provisioner.RetainObjects(b.t.Context(), vm)
+		_, err := getAPIHost(b.Cluster).GetNode().API.Provisioner.RetainObjects(b.t.Context(), vmrecord.Record{ID: vm, Spec: vmrecord.Spec{Name: subjectVM}})
 		b.bucket.SetFaults(objectstoretest.Faults{})
 		if head := loadHead(b.Cluster, vm); !head.HasDocument() {
 			b.t.Errorf("RetainObjects returned %v and left the head %+v, expected one with the spec", err, head)
@@ -48,7 +48,7 @@ func TestRepairOfAHeadThatReadsAsDamagedKeepsItsRetention(t *testing.T) {
 	runBackupCluster(t, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
 		vm := getSubjectID(b.Cluster)
-		endTime, err := getAPIHost(b.Cluster).GetNode().API.Provisioner.RetainObjects(b.t.Context(), vm)
+		endTime, err := getAPIHost(b.Cluster).GetNode().API.Provisioner.RetainObjects(b.t.Context(), vmrecord.Record{ID: vm, Spec: vmrecord.Spec{Name: subjectVM}})
 		b.RequireNoError(err)
 		var isRepaired atomic.Bool
 		b.setHook(func(operation objectstore.Operation, name string) error {

@@ -52,6 +52,8 @@ type vmModel struct {
 	mayRestart bool
 	// mayLoseDisk is true if a fault since the last convergence has stopped the hosts of all complete replicas.
 	mayLoseDisk bool
+	// mayHaveFork is true once a recovery may have lost a write: an acknowledged one, or one whose outcome no guest has seen.
+	mayHaveFork bool
 	// isDiskDeleted is true once a host has removed a disk replica because the VM's deletion was committed.
 	isDiskDeleted bool
 	// successors have run under the name or the address of this VM after its deletion.

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -8,6 +10,8 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/control/recovery"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
 	"evac/internal/operator/apiserver"
 )
 
@@ -68,13 +72,24 @@ func (e *episode) recoverCluster(ignored ...string) {
 	e.Logf("the recovery returned %v and error %v", response, err)
 	e.RequireNoError(err)
 	// A lost manifest never returns, so the operator gives it up as the failure advises.
-	if !slices.Contains(ignored, recovery.ObjectStoreName) && slices.ContainsFunc(response.Failures, isBlockedByLostObject) {
+	if !slices.Contains(ignored, recovery.ObjectStoreName) && slices.ContainsFunc(response.Failures, e.isBlockedByLostManifest) {
 		e.recoverCluster(append(ignored, recovery.ObjectStoreName)...)
 	}
 }
 
-func isBlockedByLostObject(failure string) bool {
-	return strings.Contains(failure, "the object store did not return")
+var lostObjectPattern = regexp.MustCompile(`the object store did not return (?:the latest checkpoint ([^,]+),)?`)
+
+// isBlockedByLostManifest fails the test if failure reports the loss of an object that the bucket has, or that no fault removes.
+func (e *episode) isBlockedByLostManifest(failure string) bool {
+	match := lostObjectPattern.FindStringSubmatch(failure)
+	if match == nil {
+		return false
+	}
+	ctx, store := objectstore.WithoutRetries(e.t.Context()), e.bucket.CloneObjects().OpenStore(nil)
+	if _, err := checkpoint.LoadManifest(ctx, store, match[1], oraclePriority); match[1] == "" || !objectstore.IsObjectLost(err) {
+		e.RequireNoError(fmt.Errorf("the recovery is blocked by an object that is not lost: %s", failure))
+	}
+	return true
 }
 
 // allowLossOfDisksWithoutHolder covers each VM whose complete replicas are all on stopped hosts, even if its groups have

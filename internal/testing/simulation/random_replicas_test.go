@@ -177,18 +177,6 @@ func (a *aimedFaults) waitForMembership(host *Host, isMember bool, timeout time.
 	time.Sleep(a.drawDuration(drawElement(a.episode, []time.Duration{time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second})))
 }
 
-// getLatestDiskRecord returns the highest version that a running host has applied.
-func (c *Cluster) getLatestDiskRecord(disk ids.VMID) (latest diskrecord.Record) {
-	for _, host := range c.ListHosts() {
-		if p := host.process.Load(); p != nil {
-			if record, _, _ := diskrecord.Type.GetLocal(p.node.Groups, disk); record.GetVersion().Compare(latest.GetVersion()) > 0 {
-				latest = record
-			}
-		}
-	}
-	return latest
-}
-
 // waitUntilDisksUsable fails the test fatally if a disk completes no request within ConvergenceTimeout, although the running
 // hosts together store every acknowledged block. An operator runs `evac recover` only if a group of the VM stays without a leader,
 // and `evac vm recover` only if every running member of the log has restarted, because any of them may have been

@@ -293,7 +293,7 @@ func (c *Cluster) AllowWritesLostWithStoppedHosts() {
 		if len(copies) > 0 && !slices.ContainsFunc(copies, func(stored storedCopy) bool { return !slices.Contains(stored.hasValue, false) }) {
 			c.Logf("every surviving copy of disk %s is stale", id)
 			c.oracle.mu.Lock()
-			clear(c.oracle.vms[id].disk.blocks)
+			c.oracle.vms[id].forgetWrites()
 			c.oracle.mu.Unlock()
 		}
 	}
