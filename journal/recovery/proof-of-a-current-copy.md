@@ -6,20 +6,22 @@
 
 1. from a replica that had been replaced long before, although `evac status` named the three current hosts; with an object store, from an outdated checkpoint;
 2. from a lone replica whose whole data directory had been restored from a backup;
-3. from a former `disks` volume of a stopped VM, on a new host.
+3. from a former `disks` volume of a stopped VM, on a new host;
+4. from a replica that was still listed, as `rebuilding`, and whose own record called it a member.
 
 **Cause.** A copy was current unless something contradicted it, and the record that judged it could come from its own host. The catalog's summary was not evidence at all.
 A checkpoint that was later than a trusted replica was trusted too, although it proves that writes have bypassed that replica.
 
 **Fix.** `diskrecovery/proof.go` asks for a proof, with the takeover's own rule (`CanDenyEntry`): one member that has not restarted, or two that have. A commit limit, a recorded
 answer, a closed log and a log of one member count only in a committed record. Any copy with a later write refutes the proof. Each summary in the catalog now has the version of
-the replica set, and a later one, or a later start of the VM, shows that the surviving record is outdated. Quarantined files are salvaged before the plan, and then face the same rule.
+the disk's record, and a later one, or a later start of the VM, shows that the surviving record is outdated. Quarantined files are salvaged before the plan, and then face the same rule.
 
 | Option | Verdict |
 |---|---|
 | Only print that the lone copy may have been rolled back | Rejected. `--accept-data-loss` consents before that line exists. |
 | Doubt a replica that the summary does not list | Rejected. A summary lags by up to 5 s in a wave, so new replicas would be doubted. The version orders the two. |
-| Put the record's whole version into the summary | Rejected. Each attachment and each change of members would cost a write to the catalog. The version of the set changes only with the list that is published anyway. |
+| Publish a summary for each new version | Rejected. Each attachment would cost a write to the catalog. The version only accompanies the changes that are published anyway. |
+| Use the version at which a replica last joined or left | Built first. It missed the fourth case if that replica had only been partitioned. |
 | Rebuild the groups and let the VM wait, as for a lost disk | Rejected for an outdated record. The rebuilt VM group publishes that record over the summary, and a repetition would succeed. Such a recovery now changes nothing. |
 | Trust two volumes that agree, without a record | Rejected. Two former replicas agree too. |
 
@@ -32,4 +34,5 @@ The summary and the survey each have one more field. The write path is unchanged
 bytes equal those of current replicas. So do several `disks` volumes that lack only the last two seconds, the lag of the high-water marks; a mark for each write would cost a second sync.
 For a disk of format version 3 the rule is the conversion's: one replica suffices if every listed host has answered.
 
-**Tests.** `TestProofOfTheLastWrite`, `TestComputePlanChoosesActionAndSource`, `TestRecoveryRefusesAReplicaThatTheCatalogShowsToBeReplaced`, `TestRecoveryRefusesALoneReplicaThatWasRolledBack`.
+**Tests.** `TestProofOfTheLastWrite`, `TestComputePlanChoosesActionAndSource`, `TestRecoveryRefusesAReplicaThatTheCatalogShowsToBeReplaced`, `TestRecoveryRefusesAListedReplicaThatTheCatalogShowsToBeBypassed`,
+`TestRecoveryRefusesALoneReplicaThatWasRolledBack`.

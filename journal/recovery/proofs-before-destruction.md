@@ -10,6 +10,7 @@ restores and deletions with what each must prove, and a test in which it refuses
 | `recover`, `catalog recover` | The replicas of a deleted VM | [A committed deletion](discarded-objects.md) | `TestRecoveryKeepsTheReplicaOfAVMWhoseObjectsWereDiscarded` |
 | `recover` | A snapshot's pin | That the store [lacks its manifest](snapshots-in-the-head.md) | `TestPlanDropsPinsOnlyFromARebuiltGroup` |
 | `vm delete`, a replacement | A lost disk, or a fork | The operator's consent | `TestDeletionOfAVMWithAForkedCopyNeedsConsent` |
+| `host remove` | A host's return | That no lost or [missing](removal-beside-a-missing-vm.md) VM may need it | `TestRemovalOfAHostBesideAMissingVMNeedsConsent` |
 | `vm snapshot restore` | A running guest's memory | That [nothing else](../backups/refused-snapshot-restore.md) prevents the restore | `TestRefusedSnapshotRestoreLeavesTheVMRunning` |
 | `vm disk import` | The rest of the image's last block | That it [can keep it](../backups/import-over-a-lost-block.md) | `TestImportMustCoverABlockWhoseObjectIsLost` |
 | `cluster restore` | A VM with the name | That its record [names the source](../backups/restore-beside-a-namesake.md) | `TestClusterRestoreReportsANamesakeWithAnotherImport` |

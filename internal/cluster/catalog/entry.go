@@ -105,8 +105,8 @@ type Summary struct {
 	LaggingHosts []ids.HostID `cbor:"480,keyasint,omitempty"`
 	// ForkedHosts have quarantined copies with writes that a forced recovery has not kept.
 	ForkedHosts []ids.HostID `cbor:"430,keyasint,omitempty"`
-	// ReplicaSetVersion is that of DiskReplicas; see diskrecord.Record.GetReplicaSetVersion.
-	ReplicaSetVersion uint64 `cbor:"520,keyasint,omitempty"`
+	// DiskSetVersion is the SetVersion of the disk's record from which the other fields were copied.
+	DiskSetVersion uint64 `cbor:"520,keyasint,omitempty"`
 }
 
 // DiskReplica summarizes one replica.
@@ -119,13 +119,20 @@ type DiskReplica struct {
 // SetDisk copies the replica set of disk.
 func (s *Summary) SetDisk(disk diskrecord.Record) {
 	s.DiskLost, s.DiskReplicas, s.BackedHosts, s.ForkedHosts = disk.Lost, nil, nil, disk.ForkedHosts
-	s.LaggingHosts, s.ReplicaSetVersion = disk.ListLaggingHosts(), disk.GetReplicaSetVersion()
+	s.LaggingHosts, s.DiskSetVersion = disk.ListLaggingHosts(), disk.SetVersion
 	for _, replica := range disk.Replicas {
 		s.DiskReplicas = append(s.DiskReplicas, DiskReplica{Host: replica.Host, Complete: replica.Complete})
 		if replica.IsBacked() {
 			s.BackedHosts = append(s.BackedHosts, replica.Host)
 		}
 	}
+}
+
+// EncodeForComparison omits DiskSetVersion, which changes with every attachment and alone justifies no write to the catalog.
+func (s *Summary) EncodeForComparison() []byte {
+	compared := *s
+	compared.DiskSetVersion = 0
+	return wire.Encode(compared)
 }
 
 // ListFullHosts returns the hosts of the complete replicas that are not backed.

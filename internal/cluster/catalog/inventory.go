@@ -50,7 +50,7 @@ func newInventory() inventory {
 func (i inventory) addItem(item inventoryItem) {
 	if existing, isKnown := i.VMs[item.Record.ID]; isKnown {
 		// The hosts answer in no order, so of two summaries with one configuration the later replica set prevails.
-		if item.ConfigIndex == existing.ConfigIndex && item.ReplicaSetVersion < existing.ReplicaSetVersion {
+		if item.ConfigIndex == existing.ConfigIndex && item.DiskSetVersion < existing.DiskSetVersion {
 			existing, item = item, existing
 		}
 		existing.mergeSummary(item.Summary)

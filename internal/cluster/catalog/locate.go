@@ -14,7 +14,6 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -51,7 +50,7 @@ func IsOutdated(ctx context.Context, t *transport.Transport, members membership.
 	defer cancel()
 	stored, err := peekMethod.Call(ctx, t, hosts[rand.N(len(hosts))], name)
 	current.Record.Events = nil
-	return err == nil && !bytes.Equal(wire.Encode(stored), wire.Encode(current))
+	return err == nil && !bytes.Equal(stored.EncodeForComparison(), current.EncodeForComparison())
 }
 
 // LocateGroup returns hosts that probably have a replica of group, for a host whose own hints have

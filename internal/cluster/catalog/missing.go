@@ -69,6 +69,11 @@ func (c *Client) GetCachedMissingVMs() MissingVMs {
 	return missing
 }
 
+// ReadMissingVMs is GetCachedMissingVMs for the committed list.
+func (c *Client) ReadMissingVMs(ctx context.Context) (MissingVMs, error) {
+	return missingVMsSetting.Read(ctx, c)
+}
+
 // AddMissingVMs commits found, drops the VMs that have been restored, and returns the resulting list.
 func (c *Client) AddMissingVMs(ctx context.Context, found []MissingVM) (MissingVMs, error) {
 	if current, err := missingVMsSetting.Read(ctx, c); err != nil || len(current)+len(found) == 0 {

@@ -301,7 +301,7 @@ func (r *restoration) confirmSourceEnded(ctx context.Context) error {
 	return err
 }
 
-func (r *restoration) finishRestore(ctx context.Context, staysStopped bool) (err error) {
+func (r *restoration) finishRestore(ctx context.Context, staysStopped bool) error {
 	record, name, mustRun := r.Entry.Record, r.Entry.Record.Spec.Name, r.stored.document.IsRunning && !staysStopped
 	defect := "it is not in the bucket"
 	if r.stored.defect != nil {
@@ -329,14 +329,22 @@ func (r *restoration) finishRestore(ctx context.Context, staysStopped bool) (err
 		}
 		return fmt.Errorf("%w: %s; the VM is stopped and has %s; evac vm start %s accepts that", ErrOutdated, defect, description, name)
 	case !staysStopped: // A stopped VM's last writes can reach the bucket a minute after its stop.
-		if err := r.confirmSourceEnded(ctx); errors.Is(err, errNoHeartbeat) {
-			return fmt.Errorf("VM %s stays stopped: %w; turn that cluster off, repeat the command with --stopped, and start the VMs with evac vm start", name, err)
-		} else if err != nil {
-			return fmt.Errorf("VM %s stays stopped, and may lack its latest checkpoint: %w; turn that cluster off and repeat the command", name, err)
-		}
-		if mustRun {
-			r.Entry.Record, err = r.service.Provisioner.SetIntentIf(ctx, record, vmrecord.IntentRunning, 0, requireImport(record))
-		}
+		return r.confirmAndStart(ctx, mustRun)
 	}
+	return nil
+}
+
+// confirmAndStart fails while the source runs. One that cannot be observed only keeps the VM from being started.
+func (r *restoration) confirmAndStart(ctx context.Context, mustRun bool) error {
+	record, err := r.Entry.Record, r.confirmSourceEnded(ctx)
+	switch {
+	case errors.Is(err, ErrNoHeartbeat) && mustRun:
+		return fmt.Errorf("VM %s stays stopped, so that it does not run twice: %w; once that cluster is off, run evac vm start %[1]s", record.Spec.Name, err)
+	case err != nil && !errors.Is(err, ErrNoHeartbeat):
+		return fmt.Errorf("VM %s stays stopped, and may lack its latest checkpoint: %w; turn that cluster off and repeat the command", record.Spec.Name, err)
+	case !mustRun:
+		return nil
+	}
+	r.Entry.Record, err = r.service.Provisioner.SetIntentIf(ctx, record, vmrecord.IntentRunning, 0, requireImport(record))
 	return err
 }

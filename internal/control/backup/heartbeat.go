@@ -11,7 +11,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
 )
@@ -31,7 +30,8 @@ const (
 // ErrSourceRunning is returned for a VM that is not started, because its former instance may run.
 var ErrSourceRunning = wire.NewError("backup.source_running", "the cluster of the bucket is still running")
 
-var errNoHeartbeat = fmt.Errorf("the bucket has no heartbeat, as before format version 4, so its cluster may still be running: %w", vmrecord.ErrConflict)
+// ErrNoHeartbeat is ErrSourceRunning for a cluster that cannot be observed.
+var ErrNoHeartbeat = wire.NewError("backup.no_heartbeat", "the bucket has no heartbeat, as before format version 4, so its cluster may still be running")
 
 // predecessorWatch is the liveness watch of the agent with the next lower ID. The zero value watches none.
 type predecessorWatch struct {
@@ -143,7 +143,7 @@ func (s *Service) readSourceState(ctx context.Context, source Source, store *obj
 	return watch.observation.getState(), nil
 }
 
-// requireSilentSource returns ErrSourceRunning if the heartbeat of source changes, and errNoHeartbeat without one. Otherwise it waits until
+// requireSilentSource returns ErrSourceRunning if the heartbeat of source changes, and ErrNoHeartbeat without one. Otherwise it waits until
 // heartbeatTimeout after the first read of this agent. The cluster's own bucket has no other cluster.
 func (s *Service) requireSilentSource(ctx context.Context, source Source, store *objectstore.Store) error {
 	for !s.isOwnSource(source) {
@@ -152,7 +152,7 @@ func (s *Service) requireSilentSource(ctx context.Context, source Source, store 
 		} else if state == sourceRunning {
 			return ErrSourceRunning
 		} else if state == sourceUnobservable {
-			return errNoHeartbeat
+			return ErrNoHeartbeat
 		} else if err := workqueue.Sleep(ctx, heartbeatPollInterval); err != nil {
 			return err
 		}

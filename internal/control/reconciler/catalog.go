@@ -16,7 +16,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
-	"evac/internal/format/wire"
 )
 
 const (
@@ -60,7 +59,7 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 		return r.proposeCommand(ctx, vm, vmrecord.TrimEvents(0))
 	}
 	summary := r.buildSummary(ctx, record, info)
-	encoded, isPublished, needsAudit := string(wire.Encode(summary)), false, false
+	encoded, isPublished, needsAudit := string(summary.EncodeForComparison()), false, false
 	r.withState(vm, func(state *vmState) {
 		isPublished, needsAudit, state.needsAudit = state.published == encoded, state.needsAudit, false
 	})

@@ -78,7 +78,7 @@ func (r *run) discoverVMs(ctx context.Context) (discovery catalog.Discovery) {
 
 // collectEvidence omits what cannot change the plan: for a healthy VM that the operator has not named, it asks only the groups.
 func (r *run) collectEvidence(ctx context.Context, summary catalog.Summary, discover func() catalog.Discovery) *Evidence {
-	e := &Evidence{Record: summary.Record, ReplicaSetVersion: summary.ReplicaSetVersion, HostNames: map[ids.HostID]string{}}
+	e := &Evidence{Record: summary.Record, DiskSetVersion: summary.DiskSetVersion, HostNames: map[ids.HostID]string{}}
 	r.collectGroups(ctx, e)
 	if e.IsRemoved || !r.request.IsForOneVM && !needsRecovery(e, r.request) {
 		return e
@@ -173,7 +173,7 @@ func collectRecords(e *Evidence, discovery catalog.Discovery) {
 		if summary.Record.ID != e.Record.ID || !e.lacksMajority(ids.KindVM) {
 			continue
 		}
-		if e.ReplicaSetVersion = max(e.ReplicaSetVersion, summary.ReplicaSetVersion); e.Record.IsOlderThan(summary.Record) {
+		if e.DiskSetVersion = max(e.DiskSetVersion, summary.DiskSetVersion); e.Record.IsOlderThan(summary.Record) {
 			e.Record = summary.Record
 		}
 	}

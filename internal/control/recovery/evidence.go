@@ -52,8 +52,8 @@ type Evidence struct {
 	// IsDiskDestroyed is true if an agent has a tombstone of the disk's group, which only a deletion of the VM leaves.
 	IsDiskDestroyed bool
 
-	// ReplicaSetVersion is the latest that a summary in the catalog or on a voter has.
-	ReplicaSetVersion uint64
+	// DiskSetVersion is the latest that a summary in the catalog or on a voter has.
+	DiskSetVersion uint64
 	// Disk has the reports of the live agents.
 	Disk diskcopy.Survey
 	// IsSalvaged is true if this recovery has attempted the salvage of the disk's quarantined files.
@@ -136,7 +136,7 @@ func (e *Evidence) listSilentHosts(request Request) []ids.HostID {
 
 // isDiskRecordOutdated reports whether the VM's summary or record proves a change of the disk's record that no survivor has.
 func (e *Evidence) isDiskRecordOutdated() bool {
-	hasLaterState := e.Disk.ReplicaSetVersion < e.ReplicaSetVersion || e.Disk.Epoch < e.getAttachedEpoch()
+	hasLaterState := e.Disk.SetVersion < e.DiskSetVersion || e.Disk.Epoch < e.getAttachedEpoch()
 	return e.Disk.HasRecord && !e.Disk.IsRecordCurrent && hasLaterState
 }
 

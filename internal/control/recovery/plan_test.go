@@ -100,7 +100,7 @@ func TestComputePlanChoosesActionAndSource(t *testing.T) {
 	heal := func(e *Evidence) { e.UnavailableGroups, e.Disk.IsUsable = nil, true }
 	markStale := func(e *Evidence) { e.Disk.Replicas[0].IsStale = true }
 	markUnproven := func(e *Evidence) { e.Disk.Replicas[0].IsUnproven = true }
-	changeReplicaSet := func(e *Evidence) { e.ReplicaSetVersion = e.Disk.ReplicaSetVersion + 1 }
+	changeReplicaSet := func(e *Evidence) { e.DiskSetVersion = e.Disk.SetVersion + 1 }
 	removeWrites := func(e *Evidence) { e.Disk.Replicas[0] = diskcopy.Report{Host: 1, FenceEpoch: 1} }
 	removeReplicas := func(e *Evidence) { e.Disk.Replicas = nil }
 	// The replica and the checkpoint are from a recovery at format version 2, and no record has survived.

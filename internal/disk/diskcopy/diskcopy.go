@@ -115,8 +115,7 @@ type Survey struct {
 	Epoch        ids.Epoch
 	Acknowledged diskrecord.Stamp
 	Checkpoints  diskrecord.Checkpoints
-	// ReplicaSetVersion is the result of diskrecord.Record.GetReplicaSetVersion.
-	ReplicaSetVersion uint64
+	SetVersion   uint64
 	// IsRecordCurrent is true if that record is committed, and no recovery has left its history undecided.
 	IsRecordCurrent bool
 	// IsUsable is true if the group has a majority, and a replica provably has every acknowledged write.

@@ -171,7 +171,7 @@ func (e evidence) buildSurvey(agents []ids.HostID) diskcopy.Survey {
 		Replicas: e.listReports(), RecordedCheckpoint: e.listRecordedCheckpoint(),
 		HasRecord: e.hasRecord(), Checkpoints: record.Checkpoints, Epoch: max(record.Epoch, record.Recovery.Epoch),
 		Acknowledged:    replicastore.GetLaterStamp(record.Acknowledged, record.Log.Start),
-		IsRecordCurrent: e.isRecordCurrent(), ReplicaSetVersion: record.GetReplicaSetVersion(),
+		IsRecordCurrent: e.isRecordCurrent(), SetVersion: record.SetVersion,
 	}
 	for _, host := range agents {
 		answer, hasAnswered := e.answers[host]

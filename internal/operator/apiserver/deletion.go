@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -183,8 +184,12 @@ func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostNa
 	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	entries, shardErrors := s.Catalog.ListEntries(readCtx)
-	if err := shardErrors.ToError(); err != nil {
+	missing, err := s.Catalog.ReadMissingVMs(readCtx)
+	if err = cmp.Or(shardErrors.ToError(), err); err != nil {
 		return newError(connect.CodeUnavailable, "host %s is not removed, because the catalog cannot list the disks of which it has copies; %s: %v", hostName, advice, err)
+	}
+	if vm, isMissing := findMissingVM(missing, entries); isMissing {
+		return newError(connect.CodeFailedPrecondition, "host %s is not removed, because it may have a copy of the disk of the missing VM %s; %s", hostName, cmp.Or(vm.Name, vm.ID.String()), advice)
 	}
 	for _, entry := range entries {
 		if entry.Record.Intent == vmrecord.IntentDeleted {
@@ -203,6 +208,16 @@ func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostNa
 		}
 	}
 	return nil
+}
+
+// findMissingVM returns one that has had a disk, and is neither dismissed nor among entries again. Its hosts are unknown.
+func findMissingVM(missing catalog.MissingVMs, entries []catalog.Entry) (catalog.MissingVM, bool) {
+	for _, vm := range missing.ListUndismissed() {
+		if !vm.IsReplacement && !slices.ContainsFunc(entries, func(entry catalog.Entry) bool { return vm.IsRestoredBy(entry.Record) }) {
+			return vm, true
+		}
+	}
+	return catalog.MissingVM{}, false
 }
 
 // mayHaveCopy reports whether host has a complete replica of vm. For a disk that is recorded as lost, any replica counts.

@@ -143,6 +143,7 @@ var errorCodes = []struct {
 	{backup.ErrNotFound, connect.CodeNotFound},
 	{backup.ErrOutdated, connect.CodeDataLoss},
 	{backup.ErrSourceRunning, connect.CodeFailedPrecondition},
+	{backup.ErrNoHeartbeat, connect.CodeFailedPrecondition},
 	{checkpointer.ErrOutdatedRecord, connect.CodeFailedPrecondition},
 	{recovery.ErrDeleted, connect.CodeNotFound},
 	{recovery.ErrInvalidSource, connect.CodeInvalidArgument},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
 	"evac/internal/control/recovery"
 	"evac/internal/operator/apiserver"
 )
@@ -93,6 +94,41 @@ func TestRecoveryRefusesAReplicaThatTheCatalogShowsToBeReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No other host can take a replica, so the partitioned one stays listed, and its own record still calls it a member.
+func TestRecoveryRefusesAListedReplicaThatTheCatalogShowsToBeBypassed(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		setWorkload(c, subjectVM, BusyWorkload)
+		hosts := getVMHosts(c, subjectVM)
+		bypassed := hosts.replicas[slices.IndexFunc(hosts.replicas, func(host *Host) bool { return host != hosts.owner && host != hosts.leader })]
+		bypassed.Isolate()
+		time.Sleep(4 * time.Second)
+		c.AllowRestart(subjectVM)
+		for _, host := range slices.DeleteFunc(c.ListHosts()[5:], func(host *Host) bool { return host == bypassed }) {
+			host.Crash()
+		}
+		bypassed.EndIsolation()
+		time.Sleep(time.Minute)
+		if response := recoverAll(c); len(response.RecoveredVms) > 0 || !hasFailure(response, "--source") {
+			t.Fatalf("the recovery returned %v, expected that it requires a source", response)
+		}
+		restoreCluster(c)
+	})
+}
+
+func TestRemovalOfAHostBesideAMissingVMNeedsConsent(t *testing.T) {
+	checkVMThatOnlyTheObjectStoreHas(t, func(c *Cluster, vm ids.VMID) {
+		c.AddHost()
+		time.Sleep(5 * time.Minute)
+		request := &evacv1.RemoveHostRequest{Host: c.ListHosts()[0].GetID().String()}
+		if err := getError(CallAPI(getAPIHost(c), (*apiserver.Server).RemoveHost, request)); err == nil || !strings.Contains(err.Error(), "missing VM") {
+			c.t.Fatalf("the removal returned %v, expected a refusal that names the missing VM", err)
+		}
+		c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).DismissMissingVM, &evacv1.DismissMissingVMRequest{Name: vm.String()})))
+		c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).RemoveHost, request)))
+	})
 }
 
 func TestRecoveryRefusesALoneReplicaThatWasRolledBack(t *testing.T) {

@@ -28,6 +28,7 @@ func TestRepeatedClusterRestoreTakesTheLatestSpec(t *testing.T) {
 	runBackupCluster(t, source, func(b *backupCluster) {
 		b.RequireNoError(getError(b.restoreBackup()))
 		<-replayWrites(source, []*objectstoretest.Bucket{final})
+		time.Sleep(time.Minute)
 		b.restoreGrownDisk()
 		b.requireUpdatedSpec()
 	})

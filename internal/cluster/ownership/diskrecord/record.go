@@ -118,15 +118,6 @@ func (r Record) GetVersion() Version {
 	return Version{Epoch: r.Epoch, AttachCount: r.AttachCount, SetVersion: r.SetVersion}
 }
 
-// GetReplicaSetVersion returns the SetVersion at which a replica last joined or left the set.
-func (r Record) GetReplicaSetVersion() uint64 {
-	version := r.RemovalVersion
-	for _, replica := range r.Replicas {
-		version = max(version, replica.JoinVersion)
-	}
-	return version
-}
-
 // GetReplica returns the member of the set on host.
 func (r Record) GetReplica(host ids.HostID) (Replica, bool) {
 	for _, replica := range r.Replicas {
