@@ -16,7 +16,7 @@ func TestHostWithANoticeDoesNotCompleteAResumption(t *testing.T) {
 	options := fullFleetOptions
 	options.ConfigureMember = func(member *membership.Member) {
 		if member.Name == fmt.Sprint("host-", options.HostCount) {
-			member.LinkBytesPerSecond = 10e3 // The load of the saved state takes half a minute.
+			member.LinkBytesPerSecond = 100e3 // The load of the saved state takes some seconds.
 		}
 	}
 	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
@@ -28,7 +28,7 @@ func TestHostWithANoticeDoesNotCompleteAResumption(t *testing.T) {
 			}
 			return nil
 		})
-		if reclaimHosts(c, 45*time.Second, target); hasEvent(c, subjectVM, vmrecord.EventResumed) {
+		if reclaimHosts(c, time.Minute, target); hasEvent(c, subjectVM, vmrecord.EventResumed) {
 			t.Fatal("the VM has resumed on the host with a notice")
 		}
 		requireOutcome(c, "")
@@ -41,13 +41,14 @@ func TestSavedStateOutlastsARestartOfItsHolderInsideTheReserve(t *testing.T) {
 	options.ConfigureMember = func(member *membership.Member) { member.DiskBytes = cmp.Or(reducedBytes.Swap(0), member.DiskBytes) }
 	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
 		holder := suspendSubject(c)
-		usage := holder.GetNode().Disks.GetUsage()
+		// The saved state and the replicas then fill the holder, including its evacuation reserve.
+		capacityBytes := DefaultMemoryBytes + int64(len(holder.GetNode().Disks.GetUsage().Replicas)+1)*DefaultDiskBytes
 		holder.KillAgent()
 		time.Sleep(agentRestartDelay)
-		reducedBytes.Store(usage.UsedBytes) // What the host already stores then reaches into its evacuation reserve.
+		reducedBytes.Store(capacityBytes)
 		holder.Start()
-		if actual := holder.GetNode().Disks.GetUsage().CapacityBytes; actual != usage.UsedBytes {
-			t.Fatalf("the capacity is %d bytes, expected %d", actual, usage.UsedBytes)
+		if actual := holder.GetNode().Disks.GetUsage().CapacityBytes; actual != capacityBytes {
+			t.Fatalf("the capacity is %d bytes, expected %d", actual, capacityBytes)
 		}
 		requireOutcome(c, "")
 	})
