@@ -39,11 +39,13 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A second snapshot that returned the first](backups/default-snapshot-name.md)
 - [A deleted VM that a restore started, at cluster version 2](backups/deleted-vm-at-version-2.md)
 - [Deleted VMs that a restore brought back after store faults](backups/deletion-under-store-faults.md)
+- [A VM without a leader and a head could not be deleted](backups/deletion-without-a-head.md)
 - [A listing of directories ended early on SeaweedFS](backups/directory-listing-on-seaweedfs.md)
 - [A VM that a restore omitted without a word](backups/disk-without-a-document.md)
 - [Failed requests that looked like an empty bucket](backups/failed-listing.md)
 - [One head object per VM](backups/head-object.md)
 - [A restore beside a running cluster](backups/heartbeat.md)
+- [An import zeroed the rest of a lost block](backups/import-over-a-lost-block.md)
 - [A whole snapshot that a restore passed over](backups/interrupted-import-in-a-version-2-bucket.md)
 - [A damaged object that passed for an outage](backups/interrupted-objects.md)
 - [A snapshot that passed for the latest checkpoint beside an old document](backups/lagging-minimum-version.md)
@@ -61,14 +63,19 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An old directory that emptied the list of images](backups/old-directory-drops-images.md)
 - [A restored disk with half an import, at cluster version 2](backups/partial-import-at-version-2.md)
 - [Downloads that ignored a raised fetch rate](backups/raised-fetch-rate.md)
+- [A refused restore of a snapshot left its VM stopped](backups/refused-snapshot-restore.md)
 - [A repeated restore that accepted an outdated disk](backups/repeated-restore-at-version-2.md)
 - [A repeated restore that started an earlier checkpoint](backups/repeated-restore.md)
 - [A restore that took the abandoned history](backups/restore-after-two-recoveries.md)
+- [A restore took an unrelated VM for the restored one](backups/restore-beside-a-namesake.md)
 - [An image that a restore took for its own copy](backups/restore-beside-another-image.md)
 - [A restored disk with half an import](backups/restore-during-import.md)
 - [Advice that deleted the only backup](backups/restore-from-the-own-bucket.md)
+- [A restore beside a running cluster succeeded for a stopped VM](backups/restore-of-a-stopped-vm.md)
 - [A deleted VM that a restore started](backups/restore-of-deleted-vm.md)
 - [Requested addresses that a restore gave to other VMs](backups/restore-of-requested-addresses.md)
+- [A repeated restore started the latest disk under an outdated spec](backups/restore-under-an-outdated-spec.md)
+- [A restore took a missing heartbeat for a cluster that had ended](backups/restore-without-a-heartbeat.md)
 - [A VM that was restored with an empty disk](backups/restore-without-checkpoint.md)
 - [A restore that discarded a disk which it had not saved](backups/restore-without-former-disk.md)
 - [A schedule that stopped at 512 snapshots](backups/schedule-at-the-snapshot-limit.md)
@@ -80,6 +87,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A deletion that raced with a restore at cluster version 2](backups/snapshot-deletion-race-at-version-2.md)
 - [A snapshot with parts of two disks](backups/snapshot-during-import.md)
 - [A snapshot that passed for the latest checkpoint](backups/snapshot-for-a-lost-checkpoint.md)
+- [A restore took an earlier snapshot for a lost later one](backups/snapshot-for-a-lost-snapshot.md)
 - [A VM with 512 snapshots that could not be restored](backups/snapshot-limit.md)
 - [Verifying a new snapshot](backups/snapshot-verification.md)
 - [Snapshots, images and the restore of a cluster](backups/snapshots-and-images.md)
@@ -94,11 +102,16 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 ## Consensus
 
+- [No relay started while TCP failed and UDP passed](consensus/blocked-connections.md)
 - [Consensus: one event loop and one writer](consensus/consensus-event-loop.md)
 - [Reports about voters and releases that led to no change](consensus/consensus-limits.md)
 - [Dead hubs delay a revocation](consensus/dead-hubs.md)
+- [The API answered "no such host" for running hosts](consensus/false-deaths-in-gossip.md)
 - [A revoked host is released late when four hosts stay](consensus/fifth-voter-release.md)
+- [A gateway that could not renew its routes dropped all traffic unreported](consensus/gateway-without-connections.md)
 - [The guest of a deleted VM kept running](consensus/guest-without-group.md)
+- [An owner without TCP to its disk and most voters was never evicted](consensus/heartbeats-without-connections.md)
+- [A revoked leader that cannot connect to the replacements lost every group](consensus/leader-without-connections.md)
 - [DNS goes back to an old catalog](consensus/listing-of-isolated-voter.md)
 - [Overload control: why a zone loss did not end](consensus/overload-control.md)
 - [A VM that was cut from its disk was never evicted](consensus/owner-cut-from-its-disk.md)
@@ -106,9 +119,11 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Two cut links restarted a healthy VM](consensus/owner-cut-from-most-voters.md)
 - [A partition between two zones restarted healthy VMs](consensus/partial-partitions.md)
 - [Peer transport](consensus/peer-transport.md)
+- [An agent restart beside the loss of a zone stopped every VM](consensus/proven-restarts.md)
 - [A relayed commit made the pause 0.5 s](consensus/relayed-commit.md)
 - [One relay in the transport, in place of a rule for each partial partition](consensus/relays.md)
 - [A test expected a host to stay that no group needed](consensus/release-without-successor.md)
+- [A drained host of three was released with all its votes](consensus/released-with-votes.md)
 - [Two short cuts that counted as one long one](consensus/repeated-disk-cuts.md)
 - [VMs restarted on hosts that reached none of their replicas](consensus/restart-cut-from-the-disk.md)
 - [Budgets for hedges, relays and lookups](consensus/retry-budgets.md)
@@ -126,14 +141,19 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 ## Disks
 
 - [Damage while the tail holder is away](disks/absent-tail-holder.md)
+- [Notices in two zones and one crash lost admitted disks](disks/admission-for-two-zones.md)
+- [A takeover forgot that it had found the end of the log](disks/answers-of-a-failed-takeover.md)
 - [Answers that outlast a member](disks/answers-that-outlast-a-member.md)
 - [A disk protocol that applies after the commit and merges by stamp](disks/apply-after-commit.md)
 - [A resync from a backed source](disks/backed-resync.md)
 - [The gate of the new disk protocol](disks/before-the-gate.md)
 - [A checkpoint when writes are applied after their commit](disks/checkpoint-after-commit.md)
+- [Guest writes delayed checkpoints without a bound](disks/checkpoints-behind-guest-writes.md)
 - [A leader may close the log of a writer that still runs](disks/closing-a-live-log.md)
 - [Converting the disks of the first protocol](disks/conversion.md)
+- [A disk was lost beside running, empty hosts](disks/copies-on-released-hosts.md)
 - [A copy freed the content that a discard had replaced](disks/copy-over-partial-discard.md)
+- [A cordoned former host withheld the only value of a block](disks/cordoned-former-host.md)
 - [A removal on the confirmation of a crashed host](disks/crashed-confirmation.md)
 - [Deleting a replica beside a block that every copy has lost](disks/deletion-beside-a-lost-block.md)
 - [A deleted replica that returned as damaged](disks/deletion-on-a-full-volume.md)
@@ -149,6 +169,8 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Disks that share their replica hosts](disks/disks-that-share-hosts.md)
 - [Giving up a copy, and moving a fill, under the log](disks/displacement-without-a-role.md)
 - [A leader removed the only replica that the writer reached](disks/disputed-replicas.md)
+- [Read-only replicas justified the deletion of a healthy one](disks/evidence-of-read-only-replicas.md)
+- [A substitute uploader reported its last failure for good](disks/failure-of-a-substitute-uploader.md)
 - [The seeds that the disk protocol must pass](disks/fault-seeds.md)
 - [Fills at tight deadlines](disks/fills-at-tight-deadlines.md)
 - [An attachment to a lost disk](disks/final-stamp.md)
@@ -165,21 +187,27 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An independent check of the new disk protocol](disks/independent-check-of-the-gate.md)
 - [A last copy waited behind those of a drain](disks/last-copies-by-deadline.md)
 - [Saving a last copy beside an evacuation](disks/last-copy-scheduling.md)
+- [A rising latency lost an admitted disk](disks/last-copy-under-rising-latency.md)
 - [A last copy that no host takes](disks/last-copy-without-a-host.md)
+- [A last copy stayed on its revoked host while its group had no majority](disks/last-copy-without-a-majority.md)
 - [The last full replica under a deadline](disks/last-full-replica.md)
 - [Writes that only revoked hosts had](disks/last-lasting-replica.md)
 - [A log of two members, after one loss and one restart](disks/last-member-after-a-restart.md)
 - [A moment without a complete replica restarted a VM](disks/last-reachable-replica.md)
 - [The status and the repair of a disk with one restarted holder](disks/last-restarted-holder.md)
+- [A read-only copy withheld its last write](disks/last-write-of-a-read-only-copy.md)
 - [A late replacement when every holder's volume is full](disks/late-replacement-of-full-holders.md)
 - [A leader that was cut from the writer added unreachable replicas](disks/leader-cut-from-writer.md)
 - [A leader that reaches no spare host](disks/leader-without-spares.md)
 - [Writes beside two leaving holders](disks/leaving-holders.md)
+- [A busy guest lost its disk to notices alone](disks/link-for-urgent-copies.md)
 - [The final stamp travels with a live migration](disks/live-handoff.md)
 - [When a writer removes a member from its log, and takes it back](disks/log-members.md)
+- [A lost disk was never reported while the network failed every 20 s](disks/loss-unreported-between-outages.md)
 - [A working disk that one agent reported as lost](disks/lost-disk-from-a-cut-agent.md)
 - [A lost journal frame of an unknown replica](disks/lost-frame-without-owner.md)
 - [Disks while many hosts are slow at once](disks/many-slow-hosts.md)
+- [One stalled replica blocked the status of every disk of its host](disks/marks-locked-during-io.md)
 - [Members that prove nothing about the end of a log](disks/members-that-prove-nothing.md)
 - [A merge that waited until its source had ended](disks/merge-before-source-deadline.md)
 - [Intact copies that a merge could not use](disks/merge-sources.md)
@@ -192,11 +220,13 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [One interface in front of both disk protocols](disks/protocol-switch.md)
 - [Replicas on a host that cannot write](disks/read-only-replicas.md)
 - [An update that was "not executed" had grown the disk](disks/refused-growth.md)
+- [A bad sector keeps its host from being released](disks/release-beside-an-unreadable-block.md)
 - [Disk faults that remain](disks/remaining-disk-limits.md)
 - [Unprovable values kept a repair from its later extents](disks/repair-behind-unprovable-blocks.md)
 - [Unreadable blocks beside a former holder under notice](disks/repair-from-leaving-former-holder.md)
 - [An unfinished resync deleted with the only intact values](disks/repair-from-unfinished-resync.md)
 - [Scheduling disk repair against deadlines](disks/repair-scheduling.md)
+- [With syncs over 2 s, no write was ever acknowledged](disks/repetitions-under-slow-syncs.md)
 - [Discards of intact replicas](disks/replica-discards.md)
 - [Replica format 2: slots under a hash chain](disks/replica-format.md)
 - [A host took a replica just after its cordon](disks/replica-on-cordoned-host.md)
@@ -206,12 +236,17 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A resync requested every discarded extent](disks/resync-after-missed-discard.md)
 - [A tail holder that blocked the second copy](disks/resync-beside-tail-holder.md)
 - [A resync whose gap no live member covers](disks/resync-without-gap-source.md)
+- [A revoked host gave up its copies beside two others](disks/retention-until-full-strength.md)
 - [A confirmation that outlived a rollback](disks/rollback-during-write.md)
 - [A second independent check of the disk protocol](disks/second-check-of-the-gate.md)
 - [A copied tail that could not leave its host](disks/second-tail-copy.md)
+- [The only copy after a displacement was not trusted after a restart](disks/sole-survivor-of-a-log.md)
+- [A displacement and one crash lost a disk](disks/space-for-second-copies.md)
+- [An upload let a replica outgrow its disk](disks/space-of-pinned-slots.md)
 - [A stalled tail holder that blocks a resync](disks/stalled-tail-holder.md)
 - [A last copy with little slack on a busy machine](disks/start-of-a-last-copy.md)
 - [Copies of the tail got no share of the link](disks/starved-tail-copy.md)
+- [A frozen volume kept a notice from its host](disks/status-beside-a-frozen-volume.md)
 - [Successors of the first protocol's regression tests](disks/successors-of-the-old-tests.md)
 - [A former holder with a gap that could not copy a tail](disks/tail-copy-after-interrupted-resync.md)
 - [A discarded write that blocked the copy of a tail](disks/tail-copy-over-discarded-write.md)
@@ -221,6 +256,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A takeover that spread the loss of a table](disks/takeover-from-damaged-replica.md)
 - [A truncated qcow2 image that was imported as zeros](disks/truncated-qcow2-tables.md)
 - [An unaligned discard was an I/O error](disks/unaligned-discard.md)
+- [A revoked host did not move an unconverted last replica](disks/unconverted-replica-without-a-leader.md)
 - [The release of a host whose volume has failed](disks/undeletable-replicas.md)
 - [The end of a rebuild dropped the undo log](disks/undo-log-at-end-of-rebuild.md)
 - [Acknowledged values under unacknowledged writes](disks/undo-log.md)
@@ -233,6 +269,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A bad sector in an entry page blocked a disk](disks/write-beside-bad-entry-page.md)
 - [Replicas that the writer cannot reach](disks/writer-reachability.md)
 - [The writes after the start of an open log](disks/writes-after-the-log-start.md)
+- [A distant notice stopped a healthy disk](disks/writes-under-a-distant-notice.md)
 
 ## Guests
 
@@ -241,9 +278,11 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An adoption that applied the rules of placement](guests/adoption-and-placement.md)
 - [An adoption between QEMU's switchover and the commit](guests/adoption-in-a-switchover.md)
 - [An attached console fell silent after an agent restart](guests/console-after-adoption.md)
+- [A partitioned gateway gave outdated DNS answers as authoritative](guests/dns-without-the-catalog.md)
 - [A dead guest that stayed running after an adoption](guests/failure-before-an-adoption.md)
 - [A stop that did not say that its guest was killed](guests/failure-during-a-shutdown.md)
 - [Guests that outlive their agent](guests/guest-adoption.md)
+- [An overloaded agent ended healthy guests](guests/guest-ended-by-its-agents-run-queue.md)
 - [Detecting failed guests without restarting healthy ones](guests/guest-health.md)
 - [Pause protocol, scheduling and verification in the process guest](guests/guest-process.md)
 - [Ingress rules, warnings and names](guests/guest-services.md)
@@ -273,6 +312,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 ## Hosts
 
+- [Calls without an end: a frozen copy host, a frozen recipient and a released holder](hosts/calls-to-frozen-hosts.md)
 - [A restart ends the cloud's drain](hosts/cloud-drain-across-restart.md)
 - [Budgets per agent for the packets that follow a loss](hosts/control-traffic-budgets.md)
 - [Identity of data directories, and evidence for removals](hosts/data-directory-identity.md)
@@ -299,6 +339,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An owner without gateways that kept its VMs](hosts/owner-without-gateways.md)
 - [A rebalance recommendation withdrew a scheduled event](hosts/partly-read-notice.md)
 - [A plan that gave the same room to two VMs](hosts/plan-beside-leaving-hosts.md)
+- [A pool launched hosts for its controller's own pause](hosts/pool-blames-hosts-for-its-pause.md)
 - [Timeouts that follow the round trip](hosts/recovery-from-delay.md)
 - [A released host was reported as down](hosts/release-across-a-postponement.md)
 - [A release that reached the catalog before the host did](hosts/release-before-the-record.md)
@@ -319,9 +360,11 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [The start of a revocation withdrew its deadline](hosts/started-revocation.md)
 - [Writes waited for the end of a cut from a gateway](hosts/three-hosts-cut-from-a-gateway.md)
 - [An uncordon ends the cloud's drain](hosts/uncordon-and-cloud.md)
+- [One limit per host on unfinished work](hosts/work-limit.md)
 
 ## Migration
 
+- [Intact saved states were discarded](migration/a-saved-state-is-data.md)
 - [A test that expected no standby pack after an outage](migration/abandoned-standby-pack.md)
 - [A nearly complete move that was given up for a hopeless one](migration/abort-for-a-move-that-cannot-fit.md)
 - [A last resort that the scheduler refused](migration/advisory-drain-as-target.md)
@@ -398,6 +441,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 ## Operations
 
 - [An apply that took a pending replacement for a VM](operations/apply-beside-a-pending-replacement.md)
+- [`evac apply` reported what it had tried](operations/apply-reports-what-is.md)
 - [`apply` passed its dry run and then applied half of a manifest](operations/apply-validation.md)
 - [`apply` ignored its timeout while it read a pipe](operations/apply-with-a-stalled-input.md)
 - [A stop that was executed twice](operations/change-executed-twice.md)
@@ -411,10 +455,12 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An event history without gaps](operations/event-history.md)
 - [An abandoned creation had no `deleted` event](operations/events-of-an-abandoned-creation.md)
 - [Input that was ignored without an error](operations/ignored-input.md)
+- [The command line dropped or misread inputs](operations/inputs-that-were-dropped-silently.md)
 - [A replacement that left no VM](operations/interrupted-replacement.md)
 - [A pending replacement that no command saw](operations/invisible-replacement.md)
 - [Label flags dropped a value or a quote](operations/label-flags.md)
 - [Late events that a follower dropped](operations/late-events-with-since.md)
+- [An entry adopted an unrelated VM](operations/members-beyond-the-count.md)
 - [Dashboard, metrics and webhook](operations/observability.md)
 - [A restarted agent with a revoked access key](operations/outdated-settings.md)
 - [A refused `cluster set` had changed the group size](operations/partial-settings-change.md)
@@ -429,7 +475,9 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A starting agent answered "unknown method"](operations/request-to-a-starting-agent.md)
 - [Revisions of hosts and settings](operations/revisions-of-hosts-and-settings.md)
 - [Rolling updates](operations/rolling-updates.md)
+- [An undo reverted the wrong VMs and the wrong settings](operations/scope-of-an-undo.md)
 - [Sizes without a unit, and images without a driver](operations/sizes-without-a-unit.md)
+- [A replacement deleted a disk that its snapshot did not have](operations/snapshot-before-a-replacement.md)
 - [A VM without room that displaced one that fitted](operations/unplaced-vm-in-the-plan.md)
 - [Commands waited for a VM that had been deleted](operations/wait-for-deleted-vm.md)
 
@@ -446,6 +494,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [What a gateway sends and receives in a wave](packets/gateway-datagrams.md)
 - [Address pools and home zones](packets/home-zones.md)
 - [A VM received its peer's old packet after a new one](packets/old-packets-between-vms.md)
+- [A gateway's outdated claim kept a pool from failing over](packets/only-the-latest-claim-counts.md)
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
 - [Packing by host pair](packets/packing.md)
 - [Failover of an address pool](packets/pool-failover.md)
@@ -494,7 +543,10 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A backed replica fetched outdated blocks from another recovery's checkpoint](recovery/checkpoint-of-another-recovery.md)
 - [Recovery as collect, plan, apply](recovery/collect-plan-apply.md)
 - [A recovery brings back a deleted snapshot, which stops the collection of objects](recovery/deleted-snapshot-after-a-recovery.md)
+- [A replacement destroyed forked copies without consent](recovery/deletion-beside-a-fork.md)
+- [A recovery took discarded objects for a deleted VM](recovery/discarded-objects.md)
 - [DNS denies a VM after a recovery of the catalog](recovery/dns-after-catalog-recovery.md)
+- [A recovery advised an empty replica as the best copy](recovery/empty-best-copy.md)
 - [The recovered entry of a deleted VM displaced its successor](recovery/entry-displaces-successor.md)
 - [A recovered catalog kept the entry of a deleted VM](recovery/entry-outlasts-its-groups.md)
 - [What `evac vm recover` refused or only claimed](recovery/forced-disk-recovery.md)
@@ -503,14 +555,18 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A new VM that hid a lost one](recovery/lost-vm-behind-its-name.md)
 - [An earlier recovery prevailed over a later one](recovery/order-of-recoveries.md)
 - [A recovery served an outdated replica and deleted the current one](recovery/outdated-survivor.md)
+- [A recovery took the lack of a contradiction for proof](recovery/proof-of-a-current-copy.md)
+- [What a recovery or a restore must prove first](recovery/proofs-before-destruction.md)
 - [A repeated recovery that succeeded beside a lost disk](recovery/recovery-beside-a-lost-disk.md)
 - [A recovery that failed because its merge had ended](recovery/recovery-beside-finished-merge.md)
 - [Fencing the old generation after a forced recovery](recovery/recovery-fences.md)
 - [A disk that was recovered from a backed replica ignored its full copies](recovery/recovery-from-backed-replica.md)
 - [`evac recover` succeeded although it had recovered no VM](recovery/recovery-without-survivor.md)
 - [A recovery that served a former copy unasked](recovery/rejoined-former-copy.md)
+- [The hosts of a missing VM were removed without consent](recovery/removal-beside-a-missing-vm.md)
 - [Salvage of quarantined replica files](recovery/replica-salvage.md)
 - [`evac recover` revived a deleted VM](recovery/revived-vm.md)
+- [A recovery dropped all snapshots](recovery/snapshots-in-the-head.md)
 - [A sole voter from an old data directory](recovery/sole-voter.md)
 - [A failed recovery that replaced the stored spec](recovery/spec-of-a-failed-recovery.md)
 - [A restarted gateway routed a generation that a recovery had ended](recovery/superseded-generation-route.md)
@@ -561,6 +617,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A VM left before its host was erased](testing/move-before-the-erasure.md)
 - [The drill on several machines](testing/multi-machine-drill.md)
 - [What a new reader could not follow in the manual](testing/newcomer-reading.md)
+- [The simulated operator accepted every loss](testing/operator-that-accepts-every-loss.md)
 - [Probing every cutover](testing/probing-every-cutover.md)
 - [Tests whose results depend only on the code](testing/replay-in-ci.md)
 - [Two tests that passed without their fixes](testing/replica-test-sensitivity.md)
@@ -579,13 +636,16 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A slow status call skipped a test's limit](testing/status-poll-past-its-limit.md)
 - [A test of the Raft store depended on the machine's speed](testing/store-test-deadline.md)
 - [Valid specs were refused by an agent without QEMU](testing/validation-on-one-host.md)
+- [The replica store's tests ran against a real timeout](testing/virtual-clock-for-the-replica-store.md)
 
 ## Upgrades
 
 - [Every change of versions 2 and 3](upgrades/changes-of-versions-2-and-3.md)
 - [The documented stop of a cluster shrank every group](upgrades/cluster-stop.md)
+- [A salvaged replica of version 3 was never converted](upgrades/conversion-of-a-salvaged-replica.md)
 - [Version 4 upgrades by one coordinated restart](upgrades/coordinated-restart.md)
 - [A version 3 field in the files of a version 2 cluster](upgrades/encoded-empty-stamp.md)
+- [Version 5, and the fixtures of version 4](upgrades/fixtures-of-version-4.md)
 - [Formats that can change](upgrades/format-evolution.md)
 - [A gateway that could not store the cluster version required no permits](upgrades/gateway-without-stored-version.md)
 - [A rolling upgrade between two real binaries](upgrades/upgrade-between-releases.md)
