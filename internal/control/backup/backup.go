@@ -59,7 +59,8 @@
 //   - cluster, with the cluster's ID.
 //
 // An object of a checkpoint is deleted once a committed record lists it in neither the latest checkpoint nor a pin, and can
-// no longer come to. Without conditional writes, one of two simultaneous changes to a head can be lost. For GCS the
+// no longer come to. Without conditional writes a change to a head can be lost, so each collection tests them first, and
+// deletes no object of a deleted VM or image unless they are enforced. For GCS the
 // condition is x-goog-if-generation-match, which is tested only against an imitation.
 //
 // The restore reports a VM, does not start it, and fails in these cases. If the old cluster still writes to the bucket, the
@@ -135,9 +136,9 @@ type Service struct {
 	// predecessor belongs to writeHeartbeat.
 	predecessor predecessorWatch
 	// These belong to collectGarbage. collectionTime is the start of the collectionInterval of its last call.
-	collectionTime time.Time
-	deletionResult taskResult
-	unlistedVMs    map[ids.VMID]unlistedVM
+	collectionTime                  time.Time
+	deletionResult, conditionResult taskResult
+	unlistedVMs                     map[ids.VMID]unlistedVM
 }
 
 // leaderState holds what is known to be done. Each field is accessed only by the handler of one queue.

@@ -83,8 +83,10 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	store, catalogClient := s.Objects.GetStore(), s.Provisioner.Catalog
 	intervalStart := time.Now().Truncate(collectionInterval)
 	isDue := !intervalStart.Equal(s.collectionTime) || s.deletionResult.failure.Load() != nil
-	if s.collectionTime = intervalStart; !catalogClient.IsSettingsLeader() || !isDue {
-		return s.deletionResult.recordResult(nil)
+	if s.collectionTime = intervalStart; !catalogClient.IsSettingsLeader() {
+		return errors.Join(s.deletionResult.recordResult(nil), s.conditionResult.recordResult(nil))
+	} else if !isDue {
+		return nil
 	}
 	// The entries must be listed after the images: see provision.Provisioner.createDisk.
 	images, err := s.Provisioner.Images.ListImages(ctx)
@@ -101,14 +103,17 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	for _, entry := range entries {
 		delete(listing, entry.Record.ID)
 	}
-	unlisted := s.collectUnlistedVMs(ctx, listing)
+	conditionErr := s.verifyConditions(ctx)
+	unlisted := s.collectUnlistedVMs(ctx, listing, conditionErr)
 	var recordErr error
 	for _, vm := range unlisted {
 		if err = errors.Join(err, vm.collectErr); recordErr == nil {
 			recordErr = vm.recordErr
 		}
 	}
-	err = errors.Join(err, s.deletionResult.recordResult(recordErr), collectPacks(ctx, store))
+	if err = errors.Join(err, s.deletionResult.recordResult(recordErr), collectPacks(ctx, store)); conditionErr != nil {
+		return errors.Join(err, conditionErr)
+	}
 	for _, candidate := range images {
 		isUsed := func(entry catalog.Entry) bool { return usesImage(&entry.Record, candidate) }
 		if candidate.IsDeleted() && !slices.ContainsFunc(entries, isUsed) && !slices.ContainsFunc(unlisted, func(vm unlistedVM) bool { return vm.mayUseImage(candidate.ID) }) {
@@ -118,16 +123,31 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	return err
 }
 
+// verifyConditions returns nil if the heads are evidence for a deletion: without conditional puts, one can have lost its
+// retention. An outage leaves the reported result as it is.
+func (s *Service) verifyConditions(ctx context.Context) error {
+	err := s.Objects.GetStore().VerifyConditions(ctx)
+	if errors.Is(err, objectstore.ErrNoConditions) {
+		err = fmt.Errorf("the objects of deleted VMs and images are kept until the store is upgraded or reconfigured: %w", err)
+	} else if err != nil {
+		return err
+	}
+	return s.conditionResult.recordResult(err)
+}
+
 // collectUnlistedVMs returns the state of each VM of listing. It makes no request for one that is unchanged and not due.
-func (s *Service) collectUnlistedVMs(ctx context.Context, listing map[ids.VMID]vmhead.Fingerprint) []unlistedVM {
+// It only records deletions unless conditionErr, the result of verifyConditions, is nil.
+func (s *Service) collectUnlistedVMs(ctx context.Context, listing map[ids.VMID]vmhead.Fingerprint, conditionErr error) []unlistedVM {
 	vms := slices.Sorted(maps.Keys(listing))
 	states := make([]unlistedVM, len(vms))
 	var collections errgroup.Group
 	collections.SetLimit(maxConcurrentCollection)
 	for index, vm := range vms {
-		if states[index] = s.unlistedVMs[vm]; states[index].fingerprint != listing[vm] || !time.Now().Before(states[index].dueTime) {
+		states[index] = s.unlistedVMs[vm]
+		isWaiting := conditionErr != nil && states[index].head.IsDeletionCommitted()
+		if states[index].fingerprint != listing[vm] || !isWaiting && !time.Now().Before(states[index].dueTime) {
 			collections.Go(func() error {
-				states[index] = s.collectUnlistedVM(ctx, vm)
+				states[index] = s.collectUnlistedVM(ctx, vm, conditionErr == nil)
 				states[index].fingerprint = listing[vm]
 				return nil
 			})
@@ -141,7 +161,7 @@ func (s *Service) collectUnlistedVMs(ctx context.Context, listing map[ids.VMID]v
 	return states
 }
 
-func (s *Service) collectUnlistedVM(ctx context.Context, vm ids.VMID) (state unlistedVM) {
+func (s *Service) collectUnlistedVM(ctx context.Context, vm ids.VMID, mayDelete bool) (state unlistedVM) {
 	store := s.Objects.GetStore()
 	head, err := vmhead.Load(ctx, store, vm)
 	// Only a tombstone proves a deletion. A recovered catalog can lack a VM whose hosts are down. A head that cannot be
@@ -157,7 +177,8 @@ func (s *Service) collectUnlistedVM(ctx context.Context, vm ids.VMID) (state unl
 		return unlistedVM{recordErr: fmt.Errorf("store the deletion of VM %v: %w", vm, err)}
 	}
 	// A VM whose hosts have returned since its objects were discarded may need those that are left, or upload new ones.
-	if state.head = head; !head.IsDeleted() || head.IsDiscarded && len(location.Voters) > 0 {
+	mayBeNeeded := !head.IsDeleted() || head.IsDiscarded && len(location.Voters) > 0
+	if state.head = head; mayBeNeeded || !mayDelete {
 		return state
 	} else if state.collectErr = collectDeletedVM(ctx, store, vm, head); state.collectErr == nil {
 		state.dueTime = computeCollectionTime(head, time.Now())

@@ -57,7 +57,7 @@ func (t *taskResult) getFailure(statistics objectstore.Statistics) *Failure {
 // GetFailure returns the oldest failure that keeps something which this host is responsible for from being restored.
 // Its Err is nil if there is none.
 func (s *Service) GetFailure() (oldest Failure) {
-	results := []*taskResult{&s.metadata.result, &s.imageScrub.result, &s.deletionResult}
+	results := []*taskResult{&s.metadata.result, &s.imageScrub.result, &s.deletionResult, &s.conditionResult}
 	statistics := s.Objects.GetStatistics()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -171,6 +172,9 @@ func (s *Service) DeleteRetainedObjects(ctx context.Context, vm ids.VMID) error 
 		if location := catalog.LocateVM(ctx, s.Transport, s.Provisioner.Catalog.Members, vm); !location.IsRemoved && len(location.Voters) > 0 {
 			return fmt.Errorf("a host still has a record of VM %v, which may need its objects; see evac vm recover: %w", vm, vmrecord.ErrConflict)
 		}
+	}
+	if err := store.VerifyConditions(ctx); errors.Is(err, objectstore.ErrNoConditions) {
+		return fmt.Errorf("no collection would delete the objects of VM %v: %w: %w", vm, err, vmrecord.ErrConflict)
 	}
 	_, err = vmhead.DiscardObjects(ctx, store, vm, func(head *vmhead.Head) {
 		if head.IsAbandoned, head.Retention.EndTime = true, (time.Time{}); !use.isInherited[vm] {

@@ -22,6 +22,8 @@ var (
 	ErrInterrupted = wire.NewError("objectstore.interrupted", "the response has ended inside the object")
 	// ErrConflict rejects a conditional put. An earlier attempt of the same call may have caused it.
 	ErrConflict = wire.NewError("objectstore.conflict", "the object has changed since it was read")
+	// ErrNoConditions is returned for a store that ignores the condition of a put, or does not implement it.
+	ErrNoConditions = wire.NewError("objectstore.no_conditions", "the object store does not enforce conditional puts (If-Match and If-None-Match)")
 )
 
 // MayObjectBeLost includes IsObjectLost. It justifies another source or a repair, but no step that cannot be undone.
@@ -56,7 +58,7 @@ type Body struct {
 // Bucket makes one request per call, without retries. Its errors wrap an error class of this package.
 type Bucket interface {
 	// Put stores sizeBytes of body, whose MD5 digest is digest, atomically. It returns ErrConflict if the store
-	// enforces conditions, and the object does not satisfy condition.
+	// enforces conditions, and the object does not satisfy condition, and ErrNoConditions if it refuses every condition.
 	Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte, condition Condition) error
 	// GetRange returns the bytes from offset on, at most length. It returns ErrDamaged if there are none.
 	GetRange(ctx context.Context, name string, offset, length int64) (Body, error)

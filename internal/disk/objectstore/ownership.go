@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,7 +29,7 @@ func (s *Store) ClaimDirectory(ctx context.Context, clusterID string) error {
 }
 
 // VerifyAccess uses every permission that a cluster needs. It fails if another cluster has claimed the
-// key's directory, because each would collect the other's objects.
+// key's directory, because each would collect the other's objects. It returns ErrNoConditions only if all else succeeds.
 func (s *Store) VerifyAccess(ctx context.Context, clusterID string) error {
 	if owner, err := s.GetOwner(ctx); err == nil && owner != clusterID {
 		return fmt.Errorf("%w: cluster %s has written to this bucket with this data key; a new cluster needs a new key file", ErrInvalidChange, owner)
@@ -41,7 +42,11 @@ func (s *Store) VerifyAccess(ctx context.Context, clusterID string) error {
 	}
 	_, getErr := s.GetSize(ctx, name)
 	_, listErr := s.List(ctx, name)
-	return errors.Join(getErr, listErr, s.Delete(ctx, name))
+	conditionErr := s.verifyConditionsOn(ctx, name)
+	if errors.Is(conditionErr, ErrNoConditions) {
+		conditionErr = fmt.Errorf("%w: %w", ErrInvalidChange, conditionErr)
+	}
+	return cmp.Or(errors.Join(getErr, listErr, s.Delete(ctx, name)), conditionErr)
 }
 
 // RepairClaim repeats ClaimDirectory if the store has lost or damaged its object.

@@ -62,6 +62,11 @@ func (p Priority) isBackground() bool {
 	return class >= linksched.ClassRepair
 }
 
+// isFinalReply reports whether another attempt would get the same reply.
+func isFinalReply(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) || errors.Is(err, ErrNoConditions)
+}
+
 // runRequest calls send until it succeeds, at most attemptCount times. A throttled request that is not
 // background work continues for stallTimeout, because its caller's longer backoff would lose the quota to others.
 func (s *Store) runRequest(ctx context.Context, operation Operation, name string, priority Priority, send func(*request) error) (err error) {
@@ -78,7 +83,7 @@ func (s *Store) runRequest(ctx context.Context, operation Operation, name string
 		}
 		if err = s.runAttempt(ctx, operation, name, priority, send); err == nil {
 			return nil
-		} else if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) || ctx.Value(retryKey{}) != nil || errors.Is(err, errStalled) && ctx.Value(stallRetryKey{}) != nil {
+		} else if isFinalReply(err) || ctx.Value(retryKey{}) != nil || errors.Is(err, errStalled) && ctx.Value(stallRetryKey{}) != nil {
 			break
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,8 +38,6 @@ func (c Credentials) Validate() error {
 type s3Bucket struct {
 	client *minio.Core
 	Location
-	// lacksConditions reports a store that does not implement If-Match and If-None-Match for puts.
-	lacksConditions *atomic.Bool
 }
 
 // OpenS3Bucket makes no request. scheduler sizes the socket buffers.
@@ -80,7 +77,7 @@ func openBucketOver(transport http.RoundTripper, location Location, source Crede
 		return nil, fmt.Errorf("open the object store at %s: %w", location.Endpoint, err)
 	}
 	client.SetS3EnableDualstack(false) // Traffic is free through a gateway endpoint, which is IPv4 by default.
-	return s3Bucket{client, location, new(atomic.Bool)}, nil
+	return s3Bucket{client, location}, nil
 }
 
 func classifyError(err error) error {
@@ -100,7 +97,7 @@ func classifyError(err error) error {
 }
 
 func (b s3Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte, condition Condition) error {
-	options, isConditional := minio.PutObjectOptions{DisableContentSha256: true}, condition != Condition{} && !b.lacksConditions.Load()
+	options, isConditional := minio.PutObjectOptions{DisableContentSha256: true}, condition != Condition{}
 	if isConditional && condition.IsAbsent {
 		options.SetMatchETagExcept("*")
 	} else if isConditional {
@@ -110,7 +107,7 @@ func (b s3Bucket) Put(ctx context.Context, name string, body io.Reader, sizeByte
 	switch response := minio.ToErrorResponse(err); {
 	case !isConditional:
 	case response.StatusCode == http.StatusNotImplemented:
-		b.lacksConditions.Store(true) // The next attempt is unconditional.
+		return fmt.Errorf("%w: %w", ErrNoConditions, err)
 	case response.StatusCode == http.StatusPreconditionFailed, response.StatusCode == http.StatusConflict, response.Code == minio.NoSuchKey:
 		// S3 answers 409 to one of two concurrent writes, and 404 to If-Match after a deletion.
 		return fmt.Errorf("%w: %w", ErrConflict, err)

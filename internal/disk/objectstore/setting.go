@@ -175,7 +175,7 @@ func (f *Follower) openSecrets(setting Setting) (Secrets, error) {
 }
 
 // Configure adds a store to the cluster, or changes its credentials, if Store.VerifyAccess succeeds.
-// The location and the key never change.
+// The location and the key never change, so a store without conditions that is already in use still gets new credentials.
 func (f *Follower) Configure(ctx context.Context, url string, secrets Secrets) error {
 	candidate, err := f.OpenStore(url, secrets)
 	if err != nil {
@@ -187,7 +187,7 @@ func (f *Follower) Configure(ctx context.Context, url string, secrets Secrets) e
 		updated.FetchRate = cmp.Or(current.FetchRate, updated.FetchRate)
 		if err := f.validateChange(ctx, current, candidate, url, secrets.Key); err != nil {
 			return current, err
-		} else if err := candidate.VerifyAccess(ctx, clusterID); err != nil {
+		} else if err := candidate.VerifyAccess(ctx, clusterID); err != nil && (current.URL == "" || !errors.Is(err, ErrNoConditions)) {
 			return current, err
 		}
 		return updated, candidate.ClaimDirectory(ctx, clusterID)

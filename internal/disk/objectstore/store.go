@@ -91,9 +91,14 @@ func (s *Store) PutVerified(ctx context.Context, name string, data []byte, prior
 }
 
 // PutVerifiedIf is PutVerified for an object that is overwritten, with a condition of GetForUpdate. It returns
-// ErrConflict if another put has preceded or followed this one. Some stores ignore the condition.
+// ErrConflict if another put has preceded or followed this one. The put is unconditional on a store that
+// fails VerifyConditions, so that the backups of a cluster which already uses one continue.
 func (s *Store) PutVerifiedIf(ctx context.Context, name string, data []byte, condition Condition, priority Priority) error {
-	if err := s.putIf(ctx, name, data, condition, priority); err != nil {
+	err := s.putIf(ctx, name, data, condition, priority)
+	if errors.Is(err, ErrNoConditions) {
+		err = s.Put(ctx, name, data, priority)
+	}
+	if err != nil {
 		return err
 	}
 	stored, err := s.Get(ctx, name, priority)

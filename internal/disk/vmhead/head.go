@@ -7,6 +7,7 @@
 // Every change is a read of both objects, followed by a conditional put of the first and then of the second. A reader
 // takes the one with the higher Sequence. So the loss of either object loses nothing, and a put that the store executes
 // late changes nothing. On a store that ignores conditions such a put replaces one object, and the other still prevails.
+// Two such puts can undo a change, so package backup then deletes no object on the evidence of a head.
 //
 // A failed read is no evidence of what a head had. resolveDamage has the one rule by which such a head is replaced.
 //
@@ -17,7 +18,7 @@
 //
 // A head has a changed spec within seconds, and outlives its VM by 30 days, without the spec. A recovery that yields no disk
 // leaves it unchanged. Package backup reads the heads back and repairs them every 30 s. The conditions are If-Match and
-// If-None-Match, and are omitted for a store that answers with status 501.
+// If-None-Match, and a put is repeated without them if the store answers with status 501.
 //
 // While neither object can be read, a replacement is refused. The leader of an existing VM, or the deletion of its lost disk,
 // writes the head again. If that VM is deleted within the next 7 days, its objects are retained until those end, because

@@ -191,18 +191,36 @@ func attemptUpdate(ctx context.Context, store *objectstore.Store, vm ids.VMID, c
 	if head.Sequence == 0 {
 		return head, nil
 	}
-	data := wire.Encode(head)
-	for index, name := range listNames(vm) {
-		if read := stored.copies[index]; !bytes.Equal(read.data, data) {
-			if err := store.PutVerifiedIf(ctx, name, data, read.condition, priority); err != nil {
-				return head, err
-			}
-		}
+	if err := writeCopies(ctx, store, vm, stored.copies, wire.Encode(head)); err != nil {
+		return head, err
 	}
 	for _, name := range stored.version3Names {
 		_ = store.Delete(ctx, name) // The head hides what remains, and Remove deletes it.
 	}
 	return head, nil
+}
+
+// writeCopies stores data in each object of copies that lacks it. Another update can complete while one put is delayed, so
+// the condition of the next put is tested here too. A store that ignores conditions then keeps that update in one object.
+func writeCopies(ctx context.Context, store *objectstore.Store, vm ids.VMID, copies []storedCopy, data []byte) error {
+	hasWritten := false
+	for index, name := range listNames(vm) {
+		if bytes.Equal(copies[index].data, data) {
+			continue
+		}
+		if hasWritten {
+			if _, current, err := store.GetForUpdate(ctx, name, priority); err != nil && !objectstore.MayObjectBeLost(err) {
+				return err
+			} else if !current.IsAbsent && current != copies[index].condition {
+				return fmt.Errorf("put object %s: %w", name, objectstore.ErrConflict)
+			}
+		}
+		if err := store.PutVerifiedIf(ctx, name, data, copies[index].condition, priority); err != nil {
+			return err
+		}
+		hasWritten = true
+	}
+	return nil
 }
 
 // RecordDeletion stores the committed deletion of vm, together with the idempotent change amend. It precedes the removal

@@ -10,7 +10,7 @@
 //   - vm_unavailable and catalog_unavailable: no reachable replica has known a leader for 2 s, or a gateway refuses hosts
 //     that have missed a recovery.
 //   - checkpoints_failing: a host's uploads or fetches have failed for 10 s, a spec or a deletion does not reach the
-//     bucket, a scheduled snapshot fails, or a snapshot or an image has lost an object.
+//     bucket, a scheduled snapshot fails, a snapshot or an image has lost an object, or the store lacks conditional puts.
 //   - notice_too_short ignores VMs that migrate or fill their first standby copy.
 //   - join_token_expiring: the last join token has expired, or expires within 7 days or a quarter of its lifetime.
 //   - join_token_expired and duplicate_host: a node was refused within 10 minutes, and its address has not joined since.
