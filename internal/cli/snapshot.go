@@ -59,7 +59,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 		Use: "create VM [SNAPSHOT]", Short: "Snapshot the disk of a running or stopped VM", Args: cobra.RangeArgs(1, 2), ValidArgsFunction: completeVMs,
 		Long: "Store the disk as of one acknowledged write, as a power loss would leave it. The guest is not paused.\n" +
 			"The default name is the current time. If the VM has a snapshot of that name, nothing changes.\n" +
-			"A new snapshot is unverified until the cluster has read its objects back; see evac vm snapshot list.",
+			"The command succeeds only after the cluster has read the whole snapshot back, which takes as long as a download of the disk.",
 	}, func(ctx context.Context, s *session, arguments []string) error {
 		arguments = append(arguments, time.Now().UTC().Format(defaultSnapshotLayout))
 		response, err := s.CreateSnapshot(ctx, &evacv1.CreateSnapshotRequest{Name: arguments[0], Snapshot: arguments[1]})

@@ -13,7 +13,7 @@ snapshot's stamp, one command moves the pin to it.
 | Removing the pin and adding it again | A crash in between loses the name, and a write in between changes the content. |
 | Rebuilding the damaged object from a replica | It works only for blocks that the guest has not overwritten, and needs a second kind of upload. |
 
-**Limit.** A guest that writes before the damage is found leaves the snapshot `damaged`. The state and `evac status` say so, and the next snapshot is intact.
+**Limit.** A guest that writes before the damage is found leaves the snapshot `damaged`. The state and `evac status` say so, and the next snapshot is intact. That limit has since [ended for manual snapshots](snapshot-verified-before-success.md).
 
 **Cost.** One download of the disk per manual snapshot, in the class of repairs. A new leader does not know what its predecessor has read, and downloads the disk for its first scheduled snapshot. After an upgrade every existing snapshot is read once.
 

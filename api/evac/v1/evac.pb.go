@@ -8817,7 +8817,7 @@ type Snapshot struct {
 	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// The size of its objects, which it shares with other snapshots of the VM.
 	StoredBytes int64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// CreateSnapshot always returns UNVERIFIED, and so does ListSnapshots while the store does not answer.
+	// CreateSnapshot always returns VERIFIED. ListSnapshots returns UNVERIFIED while the store does not answer.
 	State SnapshotState `protobuf:"varint,5,opt,name=state,proto3,enum=evac.v1.SnapshotState" json:"state,omitempty"`
 	// It was taken of a VM that this one has replaced.
 	Inherited     bool `protobuf:"varint,6,opt,name=inherited,proto3" json:"inherited,omitempty"`

@@ -17,7 +17,7 @@
 //   - A snapshot that overlaps an import is refused. A scheduled snapshot also counts as verified by reads in the preceding
 //     24 hours. The objects of all snapshots and images are listed every hour, and each is read once a day.
 //   - After damage is found, a full replica uploads the disk again. That repairs the snapshot if the disk has not been
-//     written since.
+//     written since. CreateSnapshot does that before it returns, and otherwise takes its snapshot again.
 //   - A restore first reads every object of the snapshot and uploads the current disk. If the store loses an object during
 //     the copy, the restore puts the former content back, unless that had an unreadable block or an unfinished import. The
 //     snapshot cannot be deleted while its restore is unfinished. A snapshot that is smaller than the disk leaves the
@@ -161,6 +161,7 @@ func Start(config Config) *Service {
 	s.scrubQueue = s.newQueue("scrubs", s.maintainSnapshots)
 	copyMethod.Handle(s.Transport, s.handleCopy)
 	verifyMethod.Handle(s.Transport, s.handleVerify)
+	findDamageMethod.Handle(s.Transport, s.handleFindDamage)
 	s.loops.Go(func() {
 		for workqueue.Sleep(ctx, workqueue.AlignDelay(pollInterval)) == nil {
 			s.enqueueLedVMs()

@@ -186,7 +186,12 @@ func verifyCheckpoint(ctx context.Context, reader *checkpoint.Reader) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(copyConcurrency)
 	for _, name := range reader.Manifest.ListObjectNames() {
-		reads.Go(func() error { return reader.VerifyObject(ctx, name) })
+		reads.Go(func() error {
+			if err := reader.VerifyObject(ctx, name); err != nil {
+				return &checkpoint.ObjectError{Name: name, Err: err}
+			}
+			return nil
+		})
 	}
 	return reads.Wait()
 }

@@ -13,18 +13,6 @@ import (
 
 // This file has the steps of a rollout that move data; see package rolloutstep.
 
-// SaveDisk is CreateSnapshot for a disk that is about to be overwritten. It also reads every object of the snapshot.
-func (s *Service) SaveDisk(ctx context.Context, record vmrecord.Record, snapshotName string) error {
-	snapshot, err := s.CreateSnapshot(ctx, record, snapshotName)
-	if err != nil {
-		return err
-	}
-	if _, err := liveness.CallUntilFailure(ctx, s.Liveness, verifyMethod, s.chooseLocalCopyHost(record.ID), snapshot.Manifest); err != nil {
-		return fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshotName, err)
-	}
-	return nil
-}
-
 // CompleteImport copies the source of the import that record has begun, and finishes it.
 func (s *Service) CompleteImport(ctx context.Context, record vmrecord.Record) error {
 	request := copyRequest{VM: record.ID, SizeBytes: record.Spec.DiskBytes, Epoch: record.Epoch, Manifest: record.ImportSource}

@@ -54,20 +54,18 @@ func selectSnapshots(disk ids.VMID, checkpoints diskrecord.Checkpoints) (snapsho
 	return snapshots
 }
 
-// CreateSnapshot returns the snapshot that has snapshotName, which it takes unless the VM has one. record is committed.
-func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, snapshotName string) (Snapshot, error) {
+// takeSnapshot does nothing if the VM has a snapshot with snapshotName. It reads no shared object. record is committed.
+func (s *Service) takeSnapshot(ctx context.Context, record vmrecord.Record, snapshotName string) error {
 	store, err := s.Objects.RequireStore(ctx)
 	if err == nil {
 		err = cmp.Or(record.ValidateImportFinished(), record.ValidateNotBlocked())
 	}
 	if err != nil {
-		return Snapshot{}, err
+		return err
 	}
 	inherited, err := s.loadInheritedSnapshots(ctx, record.Predecessors)
-	if index := slices.IndexFunc(inherited, func(snapshot Snapshot) bool { return snapshot.Name == snapshotName }); index >= 0 {
-		return inherited[index], nil
-	} else if err != nil {
-		return Snapshot{}, err
+	if err != nil || slices.ContainsFunc(inherited, func(snapshot Snapshot) bool { return snapshot.Name == snapshotName }) {
+		return err
 	}
 	// The collection finds the objects of a deleted VM, and the image that they refer to, through its head.
 	head, err := vmhead.Load(ctx, store, record.ID)
@@ -75,7 +73,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, sn
 		_, err = s.publishHead(ctx, s.buildDocument(ctx, record, false))
 	}
 	if err != nil {
-		return Snapshot{}, err
+		return err
 	}
 	snapshot := Snapshot{Name: snapshotName, Disk: record.ID}
 	if snapshot.Checkpoint, err = s.Provisioner.Disks.PinCheckpoint(ctx, record.ID, snapshot.getPinID()); errors.Is(err, diskrecord.ErrPartialCheckpoint) {
@@ -87,9 +85,9 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, sn
 		err = s.publishSnapshots(ctx, record.ID)
 	}
 	if err != nil {
-		return Snapshot{}, fmt.Errorf("snapshot the disk of VM %s: %w", record.Spec.Name, err)
+		return fmt.Errorf("snapshot the disk of VM %s: %w", record.Spec.Name, err)
 	}
-	return snapshot, nil
+	return nil
 }
 
 // confirmSnapshot takes a snapshot that was pinned after the read of record. It fails if the VM has been deleted since,
@@ -160,10 +158,10 @@ func (s *Service) applySchedule(ctx context.Context, record vmrecord.Record, sta
 // rotateSnapshots deletes after it has created, unless only the limit of the disk's pins prevents the creation.
 func (s *Service) rotateSnapshots(ctx context.Context, record vmrecord.Record, name string) error {
 	keepCount := record.Spec.SnapshotSchedule.KeepCount
-	_, err := s.CreateSnapshot(ctx, record, name)
+	err := s.takeSnapshot(ctx, record, name)
 	if errors.Is(err, diskrecord.ErrTooManyPins) {
 		if err = s.pruneSnapshots(ctx, record, keepCount-1); err == nil {
-			_, err = s.CreateSnapshot(ctx, record, name)
+			err = s.takeSnapshot(ctx, record, name)
 		}
 	}
 	if err != nil {

@@ -146,7 +146,7 @@ func (s *Service) verifySnapshot(ctx context.Context, scrub *scrubState, snapsho
 	}
 	result := classifyVerification(tracked.stored, tracked.err, err)
 	if result != tracked.stored {
-		if err := s.storeVerification(ctx, snapshot, result, snapshots); err != nil {
+		if err := s.storeVerification(ctx, snapshot, result, func() ([]Snapshot, error) { return snapshots, nil }); err != nil {
 			return err
 		}
 		tracked.stored = result
@@ -157,9 +157,13 @@ func (s *Service) verifySnapshot(ctx context.Context, scrub *scrubState, snapsho
 	return err
 }
 
-// storeVerification also removes the results for the snapshots that no longer exist.
-func (s *Service) storeVerification(ctx context.Context, snapshot Snapshot, result vmhead.Verification, snapshots []Snapshot) error {
+// storeVerification also removes the results that are missing from listSnapshots, which it calls after it has read them.
+func (s *Service) storeVerification(ctx context.Context, snapshot Snapshot, result vmhead.Verification, listSnapshots func() ([]Snapshot, error)) error {
 	_, err := vmhead.Update(ctx, s.Objects.GetStore(), snapshot.Disk, func(head *vmhead.Head) error {
+		snapshots, err := listSnapshots()
+		if err != nil {
+			return err
+		}
 		results := map[string]vmhead.Verification{}
 		for _, existing := range snapshots {
 			results[existing.getKey()] = head.Verifications[existing.getKey()]
@@ -184,7 +188,7 @@ func (s *Service) repairSnapshot(ctx context.Context, snapshot Snapshot, damaged
 	}
 	latest := disk.Checkpoints.Latest
 	manifest, err := checkpoint.LoadManifest(ctx, s.Objects.GetStore(), latest.Manifest, copyPriority)
-	if err == nil && slices.Contains(manifest.ListObjectNames(), damagedName) {
+	if damagedName == latest.Manifest || err == nil && slices.Contains(manifest.ListObjectNames(), damagedName) {
 		// A later history deletes objects that an old data directory still lists.
 		if err = disks.ValidateHistory(ctx, snapshot.Disk); err == nil {
 			_, err = diskrecord.Type.Propose(ctx, s.Provisioner.Groups, snapshot.Disk, diskrecord.RequestRewrite(latest.Version))

@@ -132,7 +132,7 @@ func (e *Executor) runStep(ctx context.Context, record vmrecord.Record, chosen s
 	case actionRestoreSnapshot:
 		return e.restoreSnapshot(ctx, record)
 	case actionSaveDisk:
-		if err := e.backups.SaveDisk(ctx, record, record.Rollout.Snapshot); err != nil {
+		if _, err := e.backups.CreateSnapshot(ctx, record, record.Rollout.Snapshot); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,7 @@ var (
 type (
 	stallRetryKey struct{}
 	retryKey      struct{}
+	fetchRateKey  struct{}
 )
 
 // WithoutStallRetries returns a context whose requests fail at their first stall. It is for callers that have another source.
@@ -43,6 +44,11 @@ func WithoutStallRetries(ctx context.Context) context.Context {
 // WithoutRetries returns a context whose requests fail at their first error, without a backoff.
 func WithoutRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, retryKey{}, true)
+}
+
+// WithoutFetchRate returns a context to whose downloads Connection.BackgroundFetchRate does not apply, whatever their class.
+func WithoutFetchRate(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fetchRateKey{}, true)
 }
 
 // request is one attempt.
@@ -153,7 +159,7 @@ func (p *pacedReader) Read(buffer []byte) (int, error) {
 
 // getFetchRate returns the limit that now applies to p, or zero.
 func (p *pacedReader) getFetchRate() int64 {
-	if p.direction != linksched.Ingress || !p.priority.isBackground() {
+	if p.direction != linksched.Ingress || !p.priority.isBackground() || p.ctx.Value(fetchRateKey{}) != nil {
 		return 0
 	}
 	if p.BackgroundFetchRate > 0 && time.Since(p.fetchRateTime) >= fetchRatePollInterval {

@@ -197,16 +197,23 @@ func TestSnapshotThatSharesADamagedObjectIsNeverRestored(t *testing.T) {
 		const unverified, verified, damaged = evacv1.SnapshotState_SNAPSHOT_STATE_UNVERIFIED, evacv1.SnapshotState_SNAPSHOT_STATE_VERIFIED, evacv1.SnapshotState_SNAPSHOT_STATE_DAMAGED
 		b.damageSharedObject()
 		// The disk is written before the verification, so no replica has the snapshot's content any more.
-		b.failRequests(objectstore.OperationGet, ".copy.manifest", objectstore.ErrUnavailable)
-		if snapshot := createSnapshot(b.Cluster, subjectVM, "damaged"); snapshot.State != unverified {
-			b.t.Errorf("the new snapshot is %v, expected it to be unverified", snapshot)
-		}
+		sharedNames := listObjectNames(b.Cluster, ".blocks")
+		b.setHook(func(operation objectstore.Operation, name string) error {
+			if operation == objectstore.OperationGet && slices.Contains(sharedNames, name) {
+				return objectstore.ErrUnavailable
+			}
+			return nil
+		})
+		request := &evacv1.CreateSnapshotRequest{Name: subjectVM, Snapshot: "damaged"}
+		requireErrorCode(b.Cluster, connect.CodeUnavailable, getError(b.api.CreateSnapshot(b.t.Context(), request)))
+		waitUntilSnapshotStates(b.Cluster, verified, unverified)
 		b.RequireNoError(b.sendImage(2, filledDiskBytes)())
 		b.clearHook()
 		time.Sleep(time.Minute)
 		createSnapshot(b.Cluster, subjectVM, "later")
 		waitUntilSnapshotStates(b.Cluster, verified, damaged, verified)
 		b.waitUntilBackupsFail(true)
+		requireErrorCode(b.Cluster, connect.CodeUnavailable, getError(b.api.CreateSnapshot(b.t.Context(), request)))
 		requireErrorCode(b.Cluster, connect.CodeUnavailable, b.restoreSnapshot("damaged"))
 		b.requireDisk(2)
 		b.RequireNoError(b.deleteSnapshot("damaged"))

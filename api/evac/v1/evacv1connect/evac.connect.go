@@ -247,7 +247,7 @@ type EvacServiceClient interface {
 	WriteConsole(context.Context, *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error)
 	// The calls about snapshots and images need an object store, or fail with FAILED_PRECONDITION.
 	// Returns when the store has the disk with every write that was acknowledged before the call. If the
-	// VM has a snapshot of that name, the call returns it.
+	// VM has a snapshot of that name, the call returns it. It succeeds only after it has read every object of the snapshot.
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
 	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
 	// Overwrites the disk of a stopped VM, under the rules of ImportDisk.
@@ -1378,7 +1378,7 @@ type EvacServiceHandler interface {
 	WriteConsole(context.Context, *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error)
 	// The calls about snapshots and images need an object store, or fail with FAILED_PRECONDITION.
 	// Returns when the store has the disk with every write that was acknowledged before the call. If the
-	// VM has a snapshot of that name, the call returns it.
+	// VM has a snapshot of that name, the call returns it. It succeeds only after it has read every object of the snapshot.
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
 	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
 	// Overwrites the disk of a stopped VM, under the rules of ImportDisk.
