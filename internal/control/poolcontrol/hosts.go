@@ -43,6 +43,7 @@ type watchedHost struct {
 
 type demandReading struct {
 	demand planner.Demand
+	disks  []planner.Disk
 	time   time.Time
 }
 
@@ -183,6 +184,16 @@ func sumDemand(entries []catalog.Entry) (demand planner.Demand) {
 	return demand
 }
 
+// listDisks omits the disks of which no copy can be made.
+func listDisks(entries []catalog.Entry) (disks []planner.Disk) {
+	for _, entry := range entries {
+		if record := &entry.Record; record.Intent != vmrecord.IntentDeleted && !entry.DiskLost && record.Spec.DiskBytes > 0 {
+			disks = append(disks, planner.Disk{ID: record.ID, SizeBytes: record.Spec.DiskBytes})
+		}
+	}
+	return disks
+}
+
 // refreshDemand reads the catalog, in which a VM counts once, also while it migrates or waits for a host.
 func (t *term) refreshDemand(ctx context.Context) {
 	t.startCall(ctx, callOptions{callKey{method: "read demand"}, catalogTimeout, demandInterval}, func(ctx context.Context) (*hostpool.Change, error) {
@@ -196,7 +207,7 @@ func (t *term) refreshDemand(ctx context.Context) {
 			if err == nil {
 				t.mu.Lock()
 				defer t.mu.Unlock()
-				t.demands[shard] = demandReading{sumDemand(entries), time.Now()}
+				t.demands[shard] = demandReading{sumDemand(entries), listDisks(entries), time.Now()}
 			}
 			return err
 		})

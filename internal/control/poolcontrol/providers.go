@@ -202,7 +202,7 @@ func (t *term) listInstances(ctx context.Context, spec hostpool.Spec, records ho
 // compareListing returns the differences between records and a listing from listTime. An instance that the listing
 // lacks has ended only if it is old enough to be listed, and its agent does not answer.
 func compareListing(records hostpool.Records, pool string, sightings []hostpool.Sighting, listTime time.Time, mayBeRunning func(ids.HostID) bool) hostpool.Listing {
-	listing, isListed := hostpool.Listing{Pool: pool}, map[string]bool{}
+	listing, isListed := hostpool.Listing{Pool: pool, DistrustsTags: true}, map[string]bool{}
 	for _, sighting := range sightings {
 		if isListed[sighting.ID] = true; records.IsNews(sighting) {
 			listing.Instances = append(listing.Instances, sighting)

@@ -14,6 +14,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/hostpool"
 	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/poolcontrol/planner"
 	"evac/internal/network/linksched"
@@ -149,6 +150,14 @@ func (r *Reporter) handleReport(ctx context.Context, _ ids.HostID, known *summar
 		Capacity:     planner.Resources{MemoryBytes: load.Memory.CapacityBytes, DiskBytes: load.DiskBytes},
 		Used:         planner.Resources{MemoryBytes: load.Memory.UsedBytes, DiskBytes: load.DiskUsedBytes},
 		ReserveBytes: load.Memory.ReserveBytes, UnplacedBytes: load.UnplacedBytes, Refused: r.listRefusals(),
+	}
+	diskLoad, err := placement.DiskLoadMethod.Call(ctx, r.host.Transport, report.ID, placement.DiskLoadRequest{})
+	if err != nil {
+		return planner.Host{}, err
+	}
+	// Other hosts take over the copies of a read-only volume.
+	if usage := r.host.Disks.GetUsage(); usage.WriteError == nil {
+		report.Replicas, report.AvailableDiskBytes = usage.Replicas, diskLoad.GetAvailableBytes()
 	}
 	if cpu := load.Memory.CPU; cpu.Host != nil {
 		report.Platform, report.GuestCPUCount = cpu.Host.Platform, cpu.UsedCount

@@ -3,6 +3,7 @@ package poolcontrol
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -144,6 +145,13 @@ func (t *term) buildInput(state catalog.PoolState) (input planner.Input, isCompl
 	var reports reportState
 	input.Hosts, reports = t.listReportsLocked(state.Records)
 	input.Demand, input.IsDemandComplete = t.sumDemandLocked()
+	for _, reading := range t.demands {
+		input.Disks = append(input.Disks, reading.disks...)
+	}
+	input.NodeAddresses = map[netip.Addr]bool{}
+	for _, member := range t.Members.ListMembers() {
+		input.NodeAddresses[member.Address.Addr().Unmap()] = member.Address.IsValid()
+	}
 	for name, view := range t.pools {
 		input.Offerings[name] = view.offerings
 	}

@@ -49,6 +49,8 @@ type Outcome struct {
 type Listing struct {
 	Pool      string     `cbor:"1,keyasint,omitempty"`
 	Instances []Sighting `cbor:"2,keyasint,omitempty"`
+	// DistrustsTags gives StateUnknown to each new instance that may be a copy of a host. It is false only in the logs of format version 4.
+	DistrustsTags bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Join names its instance by Instance, or else by Launch and Address.
@@ -72,6 +74,7 @@ type Transition struct {
 
 // formerStates holds the states from which a Transition reaches each state.
 var formerStates = map[InstanceState][]InstanceState{
+	StateUnknown:    {StateLaunched},
 	StateDraining:   {StateJoined},
 	StateJoined:     {StateDraining},
 	StateRetired:    {StateJoined, StateDraining},
@@ -164,7 +167,7 @@ func (m *Machine) endLaunch(outcome Outcome) error {
 	}
 	for _, sighting := range outcome.Instances {
 		sighting.Launch = launch.ID
-		m.recordSighting(launch.Pool, sighting)
+		m.recordSighting(launch.Pool, sighting, false)
 	}
 	launch = m.Launches[launch.ID]
 	if missingCount := launch.CountPending(); missingCount > 0 {
@@ -189,7 +192,7 @@ func (m *Machine) applyListing(listing Listing) error {
 		return err
 	}
 	for _, sighting := range listing.Instances {
-		m.recordSighting(listing.Pool, sighting)
+		m.recordSighting(listing.Pool, sighting, listing.DistrustsTags)
 	}
 	m.updateLedger(listing.Pool, func(ledger *Ledger) { ledger.IsListed = true })
 	return nil
@@ -207,12 +210,12 @@ func (r Records) IsNews(sighting Sighting) bool {
 	return sighting.IsTerminated || sighting.Address.IsValid() && sighting.Address != instance.Address
 }
 
-func (m *Machine) recordSighting(pool string, sighting Sighting) {
+func (m *Machine) recordSighting(pool string, sighting Sighting, distrustsTags bool) {
 	instance, exists := m.Instances[sighting.ID]
 	if !m.IsNews(sighting) {
 		return
 	} else if !exists {
-		instance = m.newInstance(pool, sighting)
+		instance = m.newInstance(pool, sighting, distrustsTags)
 	}
 	instance.Address = cmp.Or(sighting.Address, instance.Address)
 	if m.Instances[instance.ID] = instance; sighting.IsTerminated {
@@ -221,18 +224,28 @@ func (m *Machine) recordSighting(pool string, sighting Sighting) {
 }
 
 // newInstance gives StateLaunched only to an instance whose launch proves that it has had no record, and so has not joined.
-func (m *Machine) newInstance(pool string, sighting Sighting) Instance {
+// Tags alone do not prove that, because the tools that restore or clone an instance copy them.
+func (m *Machine) newInstance(pool string, sighting Sighting, distrustsTags bool) Instance {
 	instance := Instance{ID: sighting.ID, Pool: pool, Launch: sighting.Launch, Offering: sighting.Offering, State: StateUnknown, StateTime: m.Now, LaunchTime: m.Now}
 	launch, hasLaunch := m.Launches[sighting.Launch]
-	if !hasLaunch || launch.Pool != pool || slices.Contains(launch.InstanceIDs, sighting.ID) {
+	isNewToLaunch := hasLaunch && launch.Pool == pool && !slices.Contains(launch.InstanceIDs, sighting.ID)
+	if !isNewToLaunch || distrustsTags && launch.CountPending() == 0 {
 		return instance
 	}
-	instance.State, instance.LaunchTime, instance.LaunchReason = StateLaunched, launch.Time, launch.Reason
+	if instance.LaunchTime, instance.LaunchReason = launch.Time, launch.Reason; !distrustsTags || !slices.ContainsFunc(launch.InstanceIDs, m.mayHaveJoined) {
+		instance.State = StateLaunched
+	}
 	launch.InstanceIDs = append(slices.Clip(launch.InstanceIDs), sighting.ID)
 	m.Launches[launch.ID] = launch
 	m.updateLedger(pool, func(ledger *Ledger) { ledger.LaunchedTotal++ })
 	m.addEvent(vmrecord.EventHostLaunched, instance.ID, "pool %s launched %s because of: %s", pool, instance.Offering, launch.Reason)
 	return instance
+}
+
+// mayHaveJoined is also true for an instance whose record has been pruned.
+func (r Records) mayHaveJoined(id string) bool {
+	state := r.Instances[id].State
+	return state != StateLaunched && state != StateAbandoned
 }
 
 func (m *Machine) setState(instance Instance, state InstanceState) {

@@ -11,7 +11,7 @@
 //
 //	launched -> joined <-> draining -> retired -> terminated
 //	launched -> abandoned -> terminated
-//	unknown  -> joined
+//	launched -> unknown -> joined
 package hostpool
 
 import (

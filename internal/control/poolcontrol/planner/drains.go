@@ -11,6 +11,9 @@ import (
 // drainTimeout ends a drain that does not complete. The host is then left alone for as long again.
 const drainTimeout = 30 * time.Minute
 
+// maxDrainCandidateCount bounds the time of a plan.
+const maxDrainCandidateCount = 32
+
 func (p *pool) hasDrainTimedOut(instance hostpool.Instance) bool {
 	age := p.Now.Sub(instance.DrainTime)
 	return age >= drainTimeout && age < 2*drainTimeout
@@ -39,11 +42,11 @@ func (p *pool) reviewDrains() {
 }
 
 // lacksRoomForVMs disregards the headroom.
-func (b *balance) lacksRoomForVMs() bool {
-	return !b.joined.Add(b.pending, 1).covers(b.demand) || b.holderCount+b.pendingHolderCount < b.getRequiredHolderCount()
+func (p *pool) lacksRoomForVMs() bool {
+	return !p.joined.Add(p.pending, 1).covers(p.demand) || p.holderCount+p.pendingHolderCount < p.getRequiredHolderCount() || p.countHostsForCopies(nil) > 0
 }
 
-// canSpare reports whether the joined hosts suffice without the staying instance.
+// canSpare reports whether the sums of the joined hosts suffice without the staying instance.
 func (p *pool) canSpare(instance hostpool.Instance) bool {
 	supply := p.getSupply(p.hostsByInstance[instance.ID])
 	hasRoom := p.joined.Add(supply, -1).covers(p.required) && p.holderCount-p.countHolders(supply) >= p.getRequiredHolderCount()
@@ -71,6 +74,7 @@ func (p *pool) compareDrainOrder(a, b hostpool.Instance) int {
 func (p *pool) addDrain(instance hostpool.Instance, reason hostpool.Reason) {
 	p.addTransition(hostpool.Transition{Instance: instance.ID, State: hostpool.StateDraining, Reason: reason})
 	p.explainAction("Drain %s because of: %s.", instance.ID, reason)
+	p.isDrained[instance.ID] = true
 	p.drainCount++
 }
 
@@ -78,10 +82,16 @@ func (p *pool) canStartDrain() bool {
 	return !p.spec.IsPaused && p.drainCount < p.spec.Limits.MaxDrains
 }
 
-func (p *pool) listSpareInstances() []hostpool.Instance {
-	return slices.DeleteFunc(slices.Clone(p.staying), func(instance hostpool.Instance) bool {
+// findSpareInstance returns the one to drain next. It tests the copies of at most maxDrainCandidateCount instances.
+func (p *pool) findSpareInstance() (_ hostpool.Instance, isFound bool) {
+	candidates := slices.DeleteFunc(slices.Clone(p.staying), func(instance hostpool.Instance) bool {
 		return instance.State != hostpool.StateJoined || p.hasDrainTimedOut(instance) || !p.canSpare(instance)
 	})
+	slices.SortFunc(candidates, p.compareDrainOrder)
+	if index := slices.IndexFunc(candidates[:min(len(candidates), maxDrainCandidateCount)], p.canMoveCopies); index >= 0 {
+		return candidates[index], true
+	}
+	return hostpool.Instance{}, false
 }
 
 func (p *pool) startDrains() {
@@ -95,8 +105,7 @@ func (p *pool) startDrains() {
 			p.addDrain(instance, hostpool.ReasonUnhealthy)
 		}
 	}
-	for spare := p.listSpareInstances(); len(spare) > 0; spare = p.listSpareInstances() {
-		instance := slices.MinFunc(spare, p.compareDrainOrder)
+	for instance, isFound := p.findSpareInstance(); isFound; instance, isFound = p.findSpareInstance() {
 		reason := p.selectDrainReason(instance)
 		if reason == "" || !p.canStartDrain() {
 			break

@@ -6,7 +6,8 @@
 //   - Headroom is the capacity of the largest wave of any pool, and at least the hosts' evacuation reserve.
 //   - Supply is the launches in flight and the hosts that answer and stay, also those of no pool.
 //
-// A cluster with a disk also needs three hosts that can hold its replicas.
+// Beside the sums, each disk needs three copies on the hosts that stay. Those that fit on none are launched for, and no
+// host is drained whose copies do not fit on the others (copies.go).
 //
 // A deficit is launched at once: as spot in the zones with the fewest hosts, and otherwise on demand. A host that should
 // go, because of a recommendation or because it is an old on-demand one, is replaced by spot only. No drain starts
@@ -24,6 +25,7 @@
 package planner
 
 import (
+	"net/netip"
 	"time"
 
 	"evac/internal/base/ids"
@@ -100,6 +102,10 @@ type Host struct {
 	// Platform is zero if the host has no qemu driver, or does not know it yet. GuestCPUCount is that of its QEMU guests.
 	Platform      vmrecord.Platform `cbor:"11,keyasint,omitzero"`
 	GuestCPUCount int               `cbor:"12,keyasint,omitempty"`
+	// Replicas has the disks of which the host has a copy that can stay, also one that is being filled.
+	Replicas []ids.VMID `cbor:"13,keyasint,omitempty"`
+	// AvailableDiskBytes is placement.DiskLoad.GetAvailableBytes.
+	AvailableDiskBytes int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // Demand describes the VMs of the catalog.
@@ -125,14 +131,21 @@ func (d Demand) Merge(other Demand) Demand {
 
 // getUsable subtracts the memory that is left over on a full host: exactly for VMs of one size, and otherwise half of a mean VM.
 func (d Demand) getUsable(capacity Resources) Resources {
-	switch {
-	case d.RunningCount == 0 || d.SmallestBytes <= 0:
-	case capacity.MemoryBytes < d.SmallestBytes || d.SmallestBytes == d.LargestBytes:
-		capacity.MemoryBytes -= capacity.MemoryBytes % d.SmallestBytes
-	default:
-		capacity.MemoryBytes = max(d.SmallestBytes, capacity.MemoryBytes-d.MemoryBytes/int64(2*d.RunningCount))
+	if d.RunningCount > 0 {
+		capacity.MemoryBytes = subtractRemainder(capacity.MemoryBytes, d.SmallestBytes, d.LargestBytes, d.MemoryBytes/int64(d.RunningCount))
 	}
 	return capacity
+}
+
+// subtractRemainder returns the part of capacityBytes that items with the given sizes can fill.
+func subtractRemainder(capacityBytes, smallestBytes, largestBytes, meanBytes int64) int64 {
+	switch {
+	case smallestBytes <= 0:
+		return capacityBytes
+	case capacityBytes < smallestBytes || smallestBytes == largestBytes:
+		return capacityBytes - capacityBytes%smallestBytes
+	}
+	return max(smallestBytes, capacityBytes-meanBytes/2)
 }
 
 // Input is everything on which a plan depends.
@@ -145,6 +158,10 @@ type Input struct {
 	// Hosts holds the agents that answer.
 	Hosts  []Host
 	Demand Demand
+	// Disks has those of the VMs of Demand.
+	Disks []Disk
+	// NodeAddresses has the addresses of all nodes that gossip lists.
+	NodeAddresses map[netip.Addr]bool
 	// IsDemandComplete is false while a catalog shard has not been read recently. No drain starts then.
 	IsDemandComplete bool
 	// HasLateReports is true if an element of Hosts may be outdated. No drain starts then either.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/units"
 	"evac/internal/cluster/catalog/hostpool"
 	"evac/internal/cluster/placement"
@@ -34,6 +35,13 @@ type balance struct {
 	hasUnplacedVM    bool
 	// holderCount and pendingHolderCount count the hosts and the launched instances that have room for a replica of any disk.
 	holderCount, pendingHolderCount int
+	// pendingDiskBytes has the disk capacity of each instance to come.
+	pendingDiskBytes []int64
+	// isDrained has the instances that a pool drains.
+	isDrained map[string]bool
+	// diskIndexes locates each element of Disks, whose sizes add up to totalDiskBytes.
+	diskIndexes    map[ids.VMID]int
+	totalDiskBytes int64
 }
 
 // pool is one pool's part of a balance.
@@ -42,9 +50,11 @@ type pool struct {
 	spec   hostpool.Spec
 	status hostpool.Status
 	// unit is the usable capacity of the preferred offering, or zero if the provider has listed none.
-	unit      Resources
-	instances []hostpool.Instance
-	launches  []hostpool.Launch
+	unit Resources
+	// unitDiskBytes is the whole disk capacity of that offering.
+	unitDiskBytes int64
+	instances     []hostpool.Instance
+	launches      []hostpool.Launch
 	// staying has the joined instances that count as supply. pendingCount counts the instances to come.
 	staying      []hostpool.Instance
 	pendingCount int
@@ -59,7 +69,8 @@ type pool struct {
 
 // MakePlan does not modify input.
 func MakePlan(input Input) Plan {
-	b := &balance{Input: input, hostsByInstance: map[string]Host{}}
+	b := &balance{Input: input, hostsByInstance: map[string]Host{}, isDrained: map[string]bool{}}
+	b.indexDisks()
 	b.plan.Statuses, b.plan.SurplusSince = map[string]hostpool.Status{}, map[string]time.Time{}
 	pools := make([]*pool, len(input.Specs))
 	for index, spec := range input.Specs {
@@ -82,21 +93,22 @@ func (b *balance) newPool(spec hostpool.Spec) *pool {
 	p := &pool{balance: b, spec: spec, instances: b.Records.ListInstances(spec.Name), launches: b.Records.ListLaunches(spec.Name), zoneCounts: map[string]int{}}
 	p.comparePlatforms()
 	if offerings := p.listOfferings(spec.Lifecycles[0], p.isIncompatible); len(offerings) > 0 {
-		p.unit = p.getOfferedSupply(offerings[0])
+		capacity := p.getOfferedCapacity(offerings[0])
+		p.unit, p.unitDiskBytes = p.getUsable(capacity), capacity.DiskBytes
 	}
 	return p
 }
 
-// getOfferedSupply prefers the capacity that a host of the same type has reported to the provider's estimate.
-func (p *pool) getOfferedSupply(offering hostpool.Offering) Resources {
+// getOfferedCapacity prefers the capacity that a host of the same type has reported to the provider's estimate.
+func (p *pool) getOfferedCapacity(offering hostpool.Offering) Resources {
 	for _, host := range p.Hosts {
 		if instance := p.Records.Instances[host.Instance]; instance.Pool == p.spec.Name && instance.Offering.InstanceType == offering.InstanceType {
-			return p.Demand.getUsable(host.Capacity)
+			return host.Capacity
 		}
 	}
 	for _, offered := range p.Offerings[p.spec.Name] {
 		if offered.InstanceType == offering.InstanceType {
-			return p.Demand.getUsable(Resources{offered.MemoryBytes, offered.DiskBytes})
+			return Resources{offered.MemoryBytes, offered.DiskBytes}
 		}
 	}
 	return Resources{}
@@ -106,7 +118,7 @@ func (p *pool) getOfferedSupply(offering hostpool.Offering) Resources {
 func (b *balance) getSupply(host Host) Resources {
 	switch host.Condition {
 	case Ready, Recommended:
-		return b.Demand.getUsable(host.Capacity)
+		return b.getUsable(host.Capacity)
 	case Cordoned:
 		return host.Used
 	}
@@ -137,8 +149,8 @@ func (b *balance) addJoined(host Host, factor int) {
 // addHosts leaves the supply of the pools' hosts to addInstances.
 func (b *balance) addHosts() {
 	for _, host := range b.Hosts {
-		if _, hasRecord := b.Records.Instances[host.Instance]; hasRecord {
-			b.hostsByInstance[host.Instance] = host
+		if instance, hasRecord := b.Records.Instances[host.Instance]; hasRecord {
+			b.hostsByInstance[host.Instance], b.isDrained[host.Instance] = host, instance.State == hostpool.StateDraining
 		} else {
 			b.addJoined(host, 1)
 		}
@@ -151,7 +163,7 @@ func (b *balance) computeRequirement(pools []*pool) {
 	var wave, largestUnit, used Resources
 	for _, p := range pools {
 		if !p.spec.IsDeleting {
-			wave, largestUnit = wave.selectLarger(Resources{}.Add(p.unit, p.spec.WaveHostCount)), largestUnit.selectLarger(p.unit)
+			wave, largestUnit = wave.selectLarger(Resources{}.Add(p.unit, p.spec.WaveHostCount)), largestUnit.selectLarger(Resources{p.unit.MemoryBytes, p.unitDiskBytes})
 		}
 	}
 	var capacityBytes, reserveBytes int64
@@ -174,7 +186,9 @@ func (b *balance) computeRequirement(pools []*pool) {
 }
 
 func (p *pool) addPending(offering hostpool.Offering, count int) {
-	supply := p.getOfferedSupply(offering)
+	capacity := p.getOfferedCapacity(offering)
+	supply := p.getUsable(capacity)
+	p.pendingDiskBytes = append(p.pendingDiskBytes, slices.Repeat([]int64{capacity.DiskBytes}, count)...)
 	p.pending, p.recent = p.pending.Add(supply, count), p.recent.Add(supply, count)
 	p.pendingCount, p.pendingHolderCount = p.pendingCount+count, p.pendingHolderCount+count*p.countHolders(supply)
 	p.zoneCounts[offering.Zone] += count
@@ -206,8 +220,13 @@ func (p *pool) addInstances() {
 }
 
 func (p *pool) addUnheardInstance(instance hostpool.Instance) {
-	switch {
-	case instance.State == hostpool.StateLaunched && p.Now.Sub(instance.LaunchTime) >= p.spec.Timing.JoinTimeout:
+	isOverdue := instance.State == hostpool.StateLaunched && p.Now.Sub(instance.LaunchTime) >= p.spec.Timing.JoinTimeout
+	switch hasNode := p.NodeAddresses[instance.Address]; {
+	case isOverdue && hasNode:
+		p.addTransition(hostpool.Transition{Instance: instance.ID, State: hostpool.StateUnknown})
+		p.explainAction("Keep %s, which has not joined the pool, but runs a node of the cluster.", instance.ID)
+	case instance.State == hostpool.StateUnknown && hasNode: // An operator who took it for silent might terminate it.
+	case isOverdue:
 		p.addTransition(hostpool.Transition{Instance: instance.ID, State: hostpool.StateAbandoned})
 		p.explainAction("Abandon %s, which has not joined within %v.", instance.ID, p.spec.Timing.JoinTimeout)
 	case instance.State == hostpool.StateLaunched, p.isStarting(instance):
@@ -264,7 +283,11 @@ func (p *pool) countMissingHosts(excluded []hostpool.Instance) int {
 	if p.shortage != (Resources{}) {
 		deficit = deficit.selectLarger(p.shortage.Add(p.recent, -1))
 	}
-	return max(count, deficit.countUnits(p.unit))
+	count = max(count, deficit.countUnits(p.unit))
+	if copyHostCount := p.countHostsForCopies(excluded); copyHostCount > 0 { // A negative count is a surplus.
+		return max(count, copyHostCount)
+	}
+	return count
 }
 
 func (p *pool) finishStatus() hostpool.Status {

@@ -1,0 +1,154 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/cluster/placement/copyrank"
+	"evac/internal/cluster/placement/diskrisk"
+)
+
+// This file finds a host for each copy that a disk lacks on the hosts that stay. Sums cannot do that: a copy needs its
+// whole size on one host, which has no other copy of its disk.
+
+// Disk is one that is not lost.
+type Disk struct {
+	ID        ids.VMID
+	SizeBytes int64
+}
+
+// diskLayout is the placement of the copies on the hosts that stay, after the missing ones have been made.
+type diskLayout struct {
+	// disks is in descending order of size. holders has the indexes in hosts for each of them.
+	disks   []Disk
+	holders [][]int
+	// hosts counts each copy as a third one.
+	hosts []diskrisk.Space
+}
+
+func (l *diskLayout) addHost(capacityBytes, availableBytes int64) (hostIndex int) {
+	l.hosts = append(l.hosts, diskrisk.Space{CapacityBytes: capacityBytes, FreeBytes: availableBytes})
+	return len(l.hosts) - 1
+}
+
+func (l *diskLayout) addCopy(diskIndex, hostIndex int) {
+	l.holders[diskIndex] = append(l.holders[diskIndex], hostIndex)
+	l.hosts[hostIndex].ThirdCopyBytes += l.disks[diskIndex].SizeBytes
+}
+
+// findTarget returns the emptiest host that can take a copy of the disk, or -1.
+func (l *diskLayout) findTarget(diskIndex int) int {
+	target, requiredBytes := -1, l.disks[diskIndex].SizeBytes
+	for index, host := range l.hosts {
+		if host.FreeBytes >= requiredBytes && !slices.Contains(l.holders[diskIndex], index) {
+			target, requiredBytes = index, host.FreeBytes+1
+		}
+	}
+	return target
+}
+
+// placeMissingCopies adds empty hosts of newHostBytes as needed. unplacedCount counts the copies that fit on none either.
+func (l *diskLayout) placeMissingCopies(newHostBytes int64) (addedHostCount, unplacedCount int) {
+	for index, disk := range l.disks {
+		for range copyrank.FullStrengthCount - len(l.holders[index]) {
+			target := l.findTarget(index)
+			if target < 0 && disk.SizeBytes > newHostBytes {
+				unplacedCount++
+				continue
+			} else if target < 0 {
+				target, addedHostCount = l.addHost(newHostBytes, newHostBytes), addedHostCount+1
+			}
+			l.addCopy(index, target)
+			l.hosts[target].FreeBytes -= disk.SizeBytes
+		}
+	}
+	return addedHostCount, unplacedCount
+}
+
+// hasDiskShortOfSpace applies the rule by which disks are admitted.
+func (l *diskLayout) hasDiskShortOfSpace() bool {
+	var others []diskrisk.Space
+	for index, disk := range l.disks {
+		var revokedBytes int64
+		for _, holder := range l.holders[index] {
+			revokedBytes += l.hosts[holder].ThirdCopyBytes
+		}
+		var assessment diskrisk.SpaceAssessment
+		others = others[:0]
+		for hostIndex := 0; hostIndex < len(l.hosts) && !assessment.IsFinal(); hostIndex++ {
+			if !slices.Contains(l.holders[index], hostIndex) {
+				others = append(others, l.hosts[hostIndex])
+				assessment = diskrisk.AssessSpace(disk.SizeBytes, revokedBytes, others)
+			}
+		}
+		if assessment.IsShort {
+			return true
+		}
+	}
+	return false
+}
+
+// indexDisks prepares buildLayout.
+func (b *balance) indexDisks() {
+	b.Disks = slices.SortedFunc(slices.Values(b.Disks), func(x, y Disk) int { return cmp.Or(cmp.Compare(y.SizeBytes, x.SizeBytes), cmp.Compare(x.ID, y.ID)) })
+	b.diskIndexes = make(map[ids.VMID]int, len(b.Disks))
+	for index, disk := range b.Disks {
+		b.diskIndexes[disk.ID], b.totalDiskBytes = index, b.totalDiskBytes+disk.SizeBytes
+	}
+}
+
+// getUsable is Demand.getUsable, and applies its rule to the disk space too.
+func (b *balance) getUsable(capacity Resources) Resources {
+	usable := b.Demand.getUsable(capacity)
+	if count := len(b.Disks); count > 0 && capacity.DiskBytes >= b.Disks[count-1].SizeBytes {
+		largestBytes := b.Disks[0].SizeBytes
+		usable.DiskBytes = subtractRemainder(capacity.DiskBytes, b.Disks[count-1].SizeBytes, largestBytes, b.totalDiskBytes/int64(count))
+		if capacity.DiskBytes >= largestBytes {
+			usable.DiskBytes = max(usable.DiskBytes, largestBytes)
+		}
+	}
+	return usable
+}
+
+// buildLayout has the existing copies on the hosts that stay, without those of excluded.
+func (b *balance) buildLayout(excluded []hostpool.Instance) *diskLayout {
+	layout := &diskLayout{disks: b.Disks, holders: make([][]int, len(b.Disks))}
+	for _, host := range b.Hosts {
+		isDrained := b.isDrained[host.Instance] || slices.ContainsFunc(excluded, func(instance hostpool.Instance) bool { return instance.ID == host.Instance })
+		if isDrained || host.Condition > Cordoned {
+			continue
+		}
+		hostIndex := layout.addHost(host.Capacity.DiskBytes, host.AvailableDiskBytes)
+		for _, disk := range host.Replicas {
+			if diskIndex, exists := b.diskIndexes[disk]; exists {
+				layout.addCopy(diskIndex, hostIndex)
+			}
+		}
+	}
+	return layout
+}
+
+// countHostsForCopies returns how many hosts the pool must add to its launches, so that the disks are at full strength
+// without the hosts in excluded.
+func (p *pool) countHostsForCopies(excluded []hostpool.Instance) int {
+	layout := p.buildLayout(excluded)
+	for _, capacityBytes := range p.pendingDiskBytes {
+		layout.addHost(capacityBytes, capacityBytes)
+	}
+	hostCount, _ := layout.placeMissingCopies(p.unitDiskBytes)
+	return hostCount
+}
+
+// canMoveCopies reports whether the joined hosts can take the copies of instance, and all that they can take now. A mere
+// surplus must also leave the space that the admission of each disk requires.
+func (p *pool) canMoveCopies(instance hostpool.Instance) bool {
+	layout := p.buildLayout([]hostpool.Instance{instance})
+	if _, unplacedCount := layout.placeMissingCopies(0); unplacedCount > 0 {
+		if _, currentCount := p.buildLayout(nil).placeMissingCopies(0); unplacedCount > currentCount {
+			return false
+		}
+	}
+	return p.spec.IsDeleting || p.getReplacementReason(instance) != "" || !layout.hasDiskShortOfSpace()
+}
