@@ -17,7 +17,7 @@ func TestPoolKeepsAHostForEachCopyOfALargeDisk(t *testing.T) {
 	spec.MinHosts = new(int32(copyCount + 3))
 	runPoolCluster(t, 1, spec, func(t *testing.T, p *poolCluster) {
 		for index := range diskCount {
-			vm := &evacv1.VMSpec{Name: fmt.Sprint("vm-", index), DiskBytes: p.options.DiskBytes/2 + 1<<20}
+			vm := &evacv1.VMSpec{Name: fmt.Sprint("vm-", index), DiskBytes: p.options.DiskBytes/2 + DefaultDiskBytes}
 			p.WaitUntil(time.Minute, func() error { return p.getController().CreateVM(vm) })
 		}
 		listHolders := func() (instanceIDs []string) {

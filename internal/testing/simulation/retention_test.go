@@ -197,15 +197,10 @@ func TestSnapshotThatSharesADamagedObjectIsNeverRestored(t *testing.T) {
 		const unverified, verified, damaged = evacv1.SnapshotState_SNAPSHOT_STATE_UNVERIFIED, evacv1.SnapshotState_SNAPSHOT_STATE_VERIFIED, evacv1.SnapshotState_SNAPSHOT_STATE_DAMAGED
 		b.damageSharedObject()
 		// The disk is written before the verification, so no replica has the snapshot's content any more.
-		sharedNames := listObjectNames(b.Cluster, ".blocks")
-		b.setHook(func(operation objectstore.Operation, name string) error {
-			if operation == objectstore.OperationGet && slices.Contains(sharedNames, name) {
-				return objectstore.ErrUnavailable
-			}
-			return nil
-		})
+		b.failRequests(objectstore.OperationPut, ".head", objectstore.ErrUnavailable)
 		request := &evacv1.CreateSnapshotRequest{Name: subjectVM, Snapshot: "damaged"}
 		requireErrorCode(b.Cluster, connect.CodeUnavailable, getError(b.api.CreateSnapshot(b.t.Context(), request)))
+		b.failRequests(objectstore.OperationGet, ".copy.manifest", objectstore.ErrUnavailable)
 		waitUntilSnapshotStates(b.Cluster, verified, unverified)
 		b.RequireNoError(b.sendImage(2, filledDiskBytes)())
 		b.clearHook()
