@@ -33,4 +33,15 @@ The scenarios `EarlierRevokedHostStillSendsAfterAnotherNoticeAndACrash`, `Leavin
 
 ## Cost
 
-A release now waits for the third copy of each disk, where it waited for 1.5 s.
+A release now waits for the third copy of each disk. These times are from real agents on a machine with a load average of 180 to 400, with both versions under the same load.
+
+| Case | cee779b5 | With the fix |
+|---|---|---|
+| Drain of one of six hosts, with 208 MiB of disks and links of 100 Mbit/s, three runs | 1.3 to 2.4 s | 20.3 to 20.8 s, which is the link time of the copies |
+| The same with a notice of 120 s, three runs | 46.5 to 48.3 s | 40.5 to 46.6 s |
+| The drill `demo`, one run | 25.6 s | 25.7 s |
+
+The last two rows show no difference, probably because replacements yield to a CPU shortage for up to 40% of a notice. Under that load, neither version released its hosts within the 20 s that
+`filled-disks-short-notice` expects.
+
+The oracle's first version also required three copies of a pending entry. A takeover can discard one whose write is then repeated, and a new write has two.
