@@ -165,6 +165,9 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 	}
 	desired := parsed.ResolveMembers(existing.Vms, options.pruneLabels, func(vms []*evacv1.VM) map[string]int { return s.countClients(ctx, vms) })
 	changes, unchangedCount := parsed.ListChanges(desired, existing.Vms, options.pruneLabels)
+	if err := s.validateImageContents(ctx, desired, existing.Vms, changes); err != nil {
+		return err
+	}
 	for _, warning := range manifest.ListWarnings(desired, existing.Vms, options.pruneLabels) {
 		printLine(s.messages, "Warning: %s", warning)
 	}

@@ -856,7 +856,9 @@ type VM struct {
 	// Set while the guest drains. The VM stops at this time at the latest.
 	DrainEndTime *timestamppb.Timestamp `protobuf:"bytes,460,opt,name=drain_end_time,json=drainEndTime,proto3" json:"drain_end_time,omitempty"`
 	// The latest rollout, if there has been one.
-	Rollout       *Rollout `protobuf:"bytes,461,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Rollout *Rollout `protobuf:"bytes,461,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The Image.id from which the disk last got its whole content. It is empty without one, and after another import or a restore.
+	ImageId       string `protobuf:"bytes,540,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1066,13 @@ func (x *VM) GetRollout() *Rollout {
 		return x.Rollout
 	}
 	return nil
+}
+
+func (x *VM) GetImageId() string {
+	if x != nil {
+		return x.ImageId
+	}
+	return ""
 }
 
 type Rollout struct {
@@ -11481,7 +11490,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\x8d\b\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xa9\b\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -11512,7 +11521,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\tendpoints\x18\xa7\x03 \x03(\v2\x11.evac.v1.EndpointR\tendpoints\x120\n" +
 	"\bactivity\x18\xc2\x03 \x01(\v2\x13.evac.v1.VMActivityR\bactivity\x12A\n" +
 	"\x0edrain_end_time\x18\xcc\x03 \x01(\v2\x1a.google.protobuf.TimestampR\fdrainEndTime\x12+\n" +
-	"\arollout\x18\xcd\x03 \x01(\v2\x10.evac.v1.RolloutR\arollout\"\x84\x02\n" +
+	"\arollout\x18\xcd\x03 \x01(\v2\x10.evac.v1.RolloutR\arollout\x12\x1a\n" +
+	"\bimage_id\x18\x9c\x04 \x01(\tR\aimageId\"\x84\x02\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12+\n" +

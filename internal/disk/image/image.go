@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"evac/internal/base/ids"
@@ -53,6 +55,18 @@ func (i Image) IsDeleted() bool { return i.Name == "" }
 
 // GetPrefix returns the common beginning of the names of the image's objects.
 func (i Image) GetPrefix() string { return fmt.Sprintf("%s%016x/", Prefix, uint64(i.ID)) }
+
+// GetOriginID returns the image from which the disk of record has last got its whole content, or zero if that was no image.
+func GetOriginID(record vmrecord.Record) vmrecord.ImageID {
+	if record.ImportID == 0 {
+		return record.ImageID
+	}
+	directory, isImage := strings.CutPrefix(path.Dir(record.ImportSource), Prefix)
+	if id, err := ids.Parse[vmrecord.ImageID](directory); err == nil && isImage && !record.HasUnfinishedImport() {
+		return id
+	}
+	return 0
+}
 
 // Registry has no state of its own.
 type Registry struct {

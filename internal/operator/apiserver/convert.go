@@ -14,6 +14,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
+	"evac/internal/disk/image"
 	"evac/internal/network/linksched"
 	"evac/internal/operator/clusterstate"
 )
@@ -56,6 +57,9 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 	owner, _ := s.Members.GetMember(record.Owner.Host)
 	vm.Restarting, vm.HostZone, vm.HomeZone = record.IsRestarting, owner.Zone, s.Catalog.GetAddressPools().GetHomeZone(record.Address)
 	vm.DrainEndTime, vm.Rollout = convertOptionalTime(record.Drain.EndTime), convertRollout(record.Rollout)
+	if id := image.GetOriginID(record); id != 0 {
+		vm.ImageId = formatImageID(id)
+	}
 	s.addEndpoints(vm, record)
 	if record.NextSpec != nil {
 		vm.ActiveSpec = convertSpec(record.Spec)

@@ -18,9 +18,11 @@ import (
 	"evac/internal/disk/objectstore"
 )
 
+func formatImageID(id vmrecord.ImageID) string { return fmt.Sprintf("%016x", uint64(id)) }
+
 func convertImage(stored image.Image) *evacv1.Image {
 	return &evacv1.Image{
-		Id: fmt.Sprintf("%016x", uint64(stored.ID)), Name: stored.Name, SizeBytes: stored.SizeBytes,
+		Id: formatImageID(stored.ID), Name: stored.Name, SizeBytes: stored.SizeBytes,
 		CreateTime: timestamppb.New(stored.CreateTime), Complete: stored.Manifest != "",
 	}
 }
