@@ -106,13 +106,16 @@ func (t *term) callProvider(ctx context.Context, spec hostpool.Spec, records hos
 			t.terminateInstance(ctx, spec, instance)
 		}
 	}
-	if key := fmt.Sprint(spec.InstanceTypes, spec.Options); key != view.offeringKey || time.Since(view.offeringTime) >= offeringInterval {
+	if key := getOfferingKey(spec); key != view.offeringKey || time.Since(view.offeringTime) >= offeringInterval {
 		t.refreshOfferings(ctx, spec, key)
 	}
 	if isListingUrgent || time.Since(view.listTime) >= listInterval {
 		t.listInstances(ctx, spec, records)
 	}
 }
+
+// getOfferingKey differs between two specs for which a provider may list different offerings.
+func getOfferingKey(spec hostpool.Spec) string { return fmt.Sprint(spec.InstanceTypes, spec.Options) }
 
 func (t *term) refreshOfferings(ctx context.Context, spec hostpool.Spec, key string) {
 	t.startProviderCall(ctx, spec, callKey{provider.MethodListOfferings, spec.Name}, func(ctx context.Context, target provider.Provider, pool provider.Pool) (*hostpool.Change, error) {

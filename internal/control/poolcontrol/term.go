@@ -152,8 +152,10 @@ func (t *term) buildInput(state catalog.PoolState) (input planner.Input, isCompl
 	for _, member := range t.Members.ListMembers() {
 		input.NodeAddresses[member.Address.Addr().Unmap()] = member.Address.IsValid()
 	}
-	for name, view := range t.pools {
-		input.Offerings[name] = view.offerings
+	input.HasOutdatedOfferings = map[string]bool{}
+	for _, spec := range state.Specs {
+		view := t.getViewLocked(spec.Name)
+		input.Offerings[spec.Name], input.HasOutdatedOfferings[spec.Name] = view.offerings, view.offeringKey != getOfferingKey(spec)
 	}
 	input.HasLateReports = reports == reportLate
 	return input, reports != reportAwaited && (input.IsDemandComplete || time.Since(t.startTime) >= firstReportTimeout)

@@ -155,6 +155,8 @@ type Input struct {
 	Records hostpool.Records
 	// Offerings is keyed by pool.
 	Offerings map[string][]provider.Offering
+	// HasOutdatedOfferings has the pools whose Offerings are those of a former spec. They still size the headroom, and permit no launch.
+	HasOutdatedOfferings map[string]bool
 	// Hosts holds the agents that answer.
 	Hosts  []Host
 	Demand Demand

@@ -74,6 +74,9 @@ func (p *pool) isFallbackDue() bool {
 // getRoom returns how many instances with lifecycle the plan may still launch, and what limits that number.
 func (p *pool) getRoom(lifecycle hostpool.Lifecycle) (room int, limit string) {
 	spec := p.spec
+	if p.HasOutdatedOfferings[spec.Name] {
+		return 0, "the provider has not accepted the current options and instance types"
+	}
 	// The launches of this plan count in each limit, as they will in the catalog.
 	spec.Limits.MaxHosts, spec.Limits.LaunchBurst = spec.Limits.MaxHosts-p.plannedCount, spec.Limits.LaunchBurst-p.plannedCount
 	spec.Limits.MaxOnDemandHosts -= p.plannedOnDemandCount

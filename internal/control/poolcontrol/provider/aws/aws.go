@@ -64,6 +64,8 @@ func (p *Provider) openClient(pool provider.Pool) (*ec2.Client, options, error) 
 	return ec2.New(ec2.Options{Region: parsed.region, Credentials: p.credentials, BaseEndpoint: p.endpoint, Retryer: sdk.NopRetryer{}}), parsed, err
 }
 
+var errInstanceProfile = errors.New("an instance profile, and the hosts of a pool must have no credentials")
+
 // validateTemplate refuses a template that would give hosts, and whoever escapes from a guest, credentials of the cloud.
 func validateTemplate(ctx context.Context, client *ec2.Client, parsed options) error {
 	output, err := client.DescribeLaunchTemplateVersions(ctx, &ec2.DescribeLaunchTemplateVersionsInput{LaunchTemplateId: &parsed.launchTemplate, Versions: []string{parsed.version}})
@@ -73,7 +75,7 @@ func validateTemplate(ctx context.Context, client *ec2.Client, parsed options) e
 	case len(output.LaunchTemplateVersions) != 1 || output.LaunchTemplateVersions[0].LaunchTemplateData == nil:
 		return fmt.Errorf("launch template %s has no version %s", parsed.launchTemplate, parsed.version)
 	case output.LaunchTemplateVersions[0].LaunchTemplateData.IamInstanceProfile != nil:
-		return fmt.Errorf("launch template %s has an instance profile, and the hosts of a pool must have no credentials", parsed.launchTemplate)
+		return fmt.Errorf("launch template %s has %w", parsed.launchTemplate, errInstanceProfile)
 	}
 	return nil
 }
@@ -188,7 +190,12 @@ func (p *Provider) LaunchInstances(ctx context.Context, pool provider.Pool, requ
 	if err != nil {
 		return provider.LaunchResult{Failures: []hostpool.Failure{{Kind: hostpool.FailureInvalid, Message: err.Error()}}}, nil
 	}
-	output, err := client.CreateFleet(ctx, input)
+	var output *ec2.CreateFleetOutput
+	if err = validateTemplate(ctx, client, parsed); errors.Is(err, errInstanceProfile) {
+		return provider.LaunchResult{Failures: []hostpool.Failure{{Kind: hostpool.FailureInvalid, Message: err.Error()}}}, nil
+	} else if err == nil {
+		output, err = client.CreateFleet(ctx, input)
+	}
 	if apiErr, _ := errors.AsType[smithy.APIError](err); isFinalRefusal(err) {
 		// An earlier attempt may have launched before the cause of the refusal arose.
 		result.Failures = []hostpool.Failure{newFailure(apiErr.ErrorCode(), apiErr.ErrorMessage())}

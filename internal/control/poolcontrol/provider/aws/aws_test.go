@@ -161,6 +161,10 @@ func TestMotoTemplateWithCredentialsIsRefused(t *testing.T) {
 	if _, err := subject.ListOfferings(t.Context(), subject.Pool); err == nil || !strings.Contains(err.Error(), "instance profile") {
 		t.Errorf("the error is %v, expected one about the instance profile", err)
 	}
+	result, err := subject.LaunchInstances(t.Context(), subject.Pool, newTestRequest())
+	if err != nil || len(result.Instances) > 0 || len(result.Failures) != 1 || !strings.Contains(result.Failures[0].Message, "instance profile") {
+		t.Errorf("the launch returned %+v and the error %v, expected only a failure about the instance profile", result, err)
+	}
 }
 
 func TestInvalidSettingsAreRefusedWithTheirCause(t *testing.T) {
