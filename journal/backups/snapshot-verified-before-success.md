@@ -16,4 +16,4 @@ A scheduled snapshot has no caller, and is still listed as `unverified` until th
 [snapshot's upload does](snapshot-behind-the-fetch-rate.md). If it takes over 2 s, the leader's background verification has begun too, so the disk is downloaded twice. A replaced VM is down for that much longer.
 An outage after the pin fails the command and leaves an `unverified` snapshot.
 
-**Tests.** `TestSnapshotOverADamagedObjectOutlastsAnImmediateReplacement`, `TestSnapshotOfABusyDiskOverADamagedObjectIsTakenAgain`.
+**Tests.** `TestSnapshotOverADamagedObjectOutlastsAnImmediateReplacement`, `TestSnapshotOverADamagedObjectIsTakenAgainAfterAWrite`. A first version of the latter, with a busy guest, also passed without the fix.

@@ -180,7 +180,7 @@ func TestReplacementIsRefusedWhileTheStoreCannotKeepTheSnapshots(t *testing.T) {
 }
 
 // damageSharedObject leaves a disk with bytes of 1, whose latest checkpoint has a damaged object that no confirmation reads.
-func (b *backupCluster) damageSharedObject() {
+func (b *backupCluster) damageSharedObject() (damagedNames []string) {
 	b.createFilledVM(1)
 	createSnapshot(b.Cluster, subjectVM, "first")
 	firstObjects := listObjectNames(b.Cluster, ".blocks")
@@ -188,6 +188,7 @@ func (b *backupCluster) damageSharedObject() {
 	b.RequireNoError(startImport(b.t.Context(), b.Cluster, b.api, len(part.Data), part)())
 	time.Sleep(publicationTime)
 	editObjects(b.bucket, ".blocks", firstObjects, flipFirstByte)
+	return slices.DeleteFunc(listObjectNames(b.Cluster, ".blocks"), func(name string) bool { return slices.Contains(firstObjects, name) })
 }
 
 func TestSnapshotThatSharesADamagedObjectIsRepairedFromAReplica(t *testing.T) {

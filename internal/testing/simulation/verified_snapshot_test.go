@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/disk/objectstore"
 )
 
 func TestSnapshotOverADamagedObjectOutlastsAnImmediateReplacement(t *testing.T) {
@@ -20,28 +22,28 @@ func TestSnapshotOverADamagedObjectOutlastsAnImmediateReplacement(t *testing.T) 
 	})
 }
 
-func TestSnapshotOfABusyDiskOverADamagedObjectIsTakenAgain(t *testing.T) {
+func TestSnapshotOverADamagedObjectIsTakenAgainAfterAWrite(t *testing.T) {
 	t.Parallel()
 	runBackupCluster(t, nil, func(b *backupCluster) {
-		b.RequireNoError(getAPIHost(b.Cluster).CreateVM(newSubjectSpec()))
-		time.Sleep(publicationTime)
-		setWorkload(b.Cluster, subjectVM, BusyWorkload)
-		time.Sleep(10 * time.Second)
-		createSnapshot(b.Cluster, subjectVM, "first")
-		time.Sleep(publicationTime)
-		editObjects(b.bucket, ".blocks", nil, flipFirstByte)
-		b.bucket.SetFaults(objectstoretest.Faults{Latency: 200 * time.Millisecond}) // The guest writes during the verification.
-		createSnapshot(b.Cluster, subjectVM, "second")
-		b.bucket.SetFaults(objectstoretest.Faults{})
-		time.Sleep(publicationTime)
-		if snapshot := listSnapshots(b.Cluster, subjectVM)[1]; snapshot.State != evacv1.SnapshotState_SNAPSHOT_STATE_VERIFIED {
-			b.t.Errorf("the snapshot is %v, expected it to be verified", snapshot)
+		damagedNames, written := b.damageSharedObject(), make(chan struct{})
+		b.setHook(func(operation objectstore.Operation, name string) error {
+			if operation == objectstore.OperationGet && slices.Contains(damagedNames, name) {
+				<-written
+			}
+			return nil
+		})
+		result := make(chan error, 1)
+		go func() {
+			result <- getError(b.api.CreateSnapshot(b.t.Context(), &evacv1.CreateSnapshotRequest{Name: subjectVM, Snapshot: "second"}))
+		}()
+		time.Sleep(time.Second)
+		snapshotCount, err := len(listSnapshots(b.Cluster, subjectVM)), b.sendImage(2, filledDiskBytes)()
+		close(written)
+		if b.RequireNoError(errors.Join(err, <-result)); snapshotCount != 2 {
+			b.t.Fatalf("the VM had %d snapshots before the write, expected 2", snapshotCount)
 		}
-		stream, err := b.api.ExportDisk(b.t.Context(), &evacv1.ExportDiskRequest{Name: subjectVM, Snapshot: "second"})
-		b.RequireNoError(err)
-		defer stream.Close()
-		for stream.Receive() {
-		}
-		b.RequireNoError(stream.Err())
+		b.fillDisk(3)
+		b.RequireNoError(b.restoreSnapshot("second"))
+		b.requireDisk(2)
 	})
 }
