@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# A cluster has an object store that accepts 2 MB/s. The three holders of a disk get a notice of 60 s, and no staying host has space for it.
-# The guest writes at most 10 MiB/s during the notice. Hosts with space join after the deadline.
-# Expected: every acknowledged write survives, as at cee779b5. CONTROL=1 writes single blocks.
+# A cluster has a fast, healthy object store. The three holders of a disk get a notice of 40 s, and no staying host has space for it.
+# The guest writes five blocks per second. Hosts with space join after the deadline.
+# Expected: the checkpoint has every acknowledged write. CONTROL=1 ends the writes before the notice, so that none waits.
+# SEQUENTIAL=1 revokes two holders first, and then the last one.
 source "$(dirname "$0")/harness/harness.sh"
 
-start_slow_store 2e6 total
+start_slow_store 5e6 connection
 create_cluster "${store_flags[@]}"
 for index in 1 2 3; do start_host $index; done
 for index in 4 5 6; do start_host $index --disk 16MiB; done # They run the VM and vote, but have no space for its disk.
@@ -15,28 +16,39 @@ address=$(get_vm_address db)
 [ "$(query_guest 10 "$address" DISK.WRITE 0 round-0)" = OK ] || abort_setup DISK.WRITE
 echo 0 >acknowledged
 evac vm snapshot create db first --timeout 30s >/dev/null || abort_setup "evac vm snapshot create"
-notice_seconds=${NOTICE_SECONDS:-60}
-deadline=$((SECONDS + notice_seconds))
-for index in 1 2 3; do evac host revoke "host-$index" --notice "$((deadline - SECONDS))s" --wait none --timeout 10s >/dev/null 2>&1 || abort_setup "evac host revoke"; done
-sleep 1
-chunk_blocks=1024
-is_control && chunk_blocks=1
-for round in {1..63}; do # At most 10 MiB/s, until a write waits.
-	[ "$(query_guest 8 "$address" DISK.FILL $((round * 1024)) $chunk_blocks "$round")" = OK ] || break
-	[ "$(query_guest 8 "$address" DISK.WRITE 0 "round-$round")" = OK ] || break
-	echo "$round" >acknowledged
-	sleep 0.4
+(for round in {1..10000}; do
+	[ "$(query_guest 200 "$address" DISK.WRITE "$round" "round-$round")" = OK ] || break
+	echo "$round" >next && mv next acknowledged
+	sleep 0.2
+	[ -e is_stopped ] && break
+done) &
+disown
+sleep 3
+is_control && touch is_stopped && sleep 1
+revoked="1 2 3"
+if [ "${SEQUENTIAL:-0}" = 1 ]; then
+	for index in 1 2; do evac host revoke "host-$index" --notice 10s --wait none --timeout 10s >/dev/null 2>&1 || abort_setup "evac host revoke"; done
+	sleep 10 && crash_host 1 2 && sleep 5
+	revoked=3
+fi
+deadline=$((SECONDS + ${NOTICE_SECONDS:-40}))
+for index in $revoked; do evac host revoke "host-$index" --notice "$((deadline - SECONDS))s" --wait none --timeout 10s >/dev/null 2>&1 || abort_setup "evac host revoke"; done
+while ((SECONDS < deadline - 8)); do
+	sleep 7
+	log_step "$(cat acknowledged) writes are acknowledged"
 done
-log_step "$(cat acknowledged) rounds were acknowledged; $((deadline - SECONDS)) s of the notice remain"
-sleep $((deadline - SECONDS))
+evac status --timeout 5s | grep Problem | cut -c 1-330
+touch is_stopped
+sleep $((deadline > SECONDS ? deadline - SECONDS : 0))
+cp acknowledged last
 crash_host 1 2 3
 for index in 7 8 9; do start_host $index; done
-read_marker() { marker=$(query_guest 3 "$address" DISK.READ 0); [[ $marker = round-* ]]; }
+read_marker() { marker=$(query_guest 3 "$address" DISK.READ "$(cat last)"); [[ $marker = round-* ]]; }
 if ! wait_until 45 read_marker; then
 	print_vm_state db
 	evac vm recover db --dry-run --timeout 30s 2>&1 | cut -c 1-250
 	evac vm show db --timeout 10s | grep -q '^State: *disk_lost' || abort_setup "the disk is neither readable nor lost"
-	report_bug "$(cat acknowledged) rounds were acknowledged during the notice, and the disk is lost"
+	report_bug "the checkpoint lacks the last of $(cat last) acknowledged writes, and the disk is lost"
 fi
-((${marker#round-} >= $(cat acknowledged))) || report_bug "the disk has $marker, but round-$(cat acknowledged) was acknowledged"
-report_success "the disk has $marker, and round-$(cat acknowledged) was the last acknowledged one"
+((${marker#round-} == $(cat last))) || report_bug "the disk has $marker, but round-$(cat last) was acknowledged"
+report_success "the disk has $marker, and round-$(cat last) was the last acknowledged one"

@@ -27,7 +27,9 @@ cluster.start_agent(survivor)
 time.sleep(40)
 result = cluster.run_evac("recover", "--accept-data-loss", is_logged=True)
 if result.returncode != 0:
-    finish_test(2 if IS_CONTROL else 0, "the recovery requires a decision")
+    if not IS_CONTROL:
+        report_success("the recovery requires a decision")
+    result = cluster.run_setup("vm", "recover", "db", "--accept-data-loss", f"--source=host-{survivor}")  # A lone restarted replica must be named.
 value = cluster.connect_guest("db").read_block(1)
 if value != "new-49" and not re.search(r"VM db: .*(lacks|bypassed|rolled back)", result.output):
     report_bug(f"evac recover exited with 0 without --source, and block 1 has {value!r} instead of 'new-49'")

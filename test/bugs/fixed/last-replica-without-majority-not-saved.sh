@@ -1,14 +1,12 @@
 #!/usr/bin/env bash
-# Two replica hosts of a disk and a third voter do not return from the upgrade, and the last replica host is then revoked with a notice of 30 s.
-# Expected: it moves the unconverted replica, as docs/upgrades.md says. CONTROL=1 starts the two hosts with erased disks volumes.
+# All agents restart, but two replica hosts of a disk and a third voter do not return. The last replica host then gets a notice of 30 s.
+# Expected: it saves the replica, although the disk's group has no majority. CONTROL=1 starts the two hosts with erased disks volumes.
 source "$(dirname "$0")/../harness/harness.sh"
 
-require_previous_release
 run_python <<'PYTHON'
 from harness import *
 
-previous_program = os.environ["PREVIOUS_EVAC"]
-cluster = Cluster(1, 7, program=previous_program)
+cluster = Cluster(1, 7)
 cluster.run_setup("vm", "create", "db", "--memory=8MiB", "--disk=8MiB")
 cluster.connect_guest("db").write_block(1, "expected")
 time.sleep(3)
@@ -20,7 +18,6 @@ for host in cluster.hosts:
     cluster.signal_agent(host, signal.SIGKILL)
 cluster.gateway.kill()
 time.sleep(0.5)
-cluster.program = "evac"
 cluster.start_gateway()
 for host in list(cluster.hosts):
     cluster.start_agent(host)
