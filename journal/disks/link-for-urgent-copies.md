@@ -13,8 +13,8 @@ Admission counts on 90% of a link. Guests left only 25% to a first copy, and not
 
 ## Fix
 
-`copyrank.ComputeLinkDemand` turns a receiver's first and second copies, running or queued, into one rate: twice their bytes by 5 s before their deadlines, and at least
-25% of the link. The factor lets a copy start over on another receiver. The receiver reserves that rate on its downlink, and each request carries the share that its source reserves
+`copyrank.ComputeLinkDemand` turns a receiver's first and second copies, running or queued, into one rate: twice their bytes by 5 s before their deadlines.
+The factor lets a copy start over on another receiver. The receiver reserves that rate on its downlink, and each request carries the share that its source reserves
 on its uplink, as if one source were to fail. The guests get the rest, but at least 5%.
 
 A receiver used to slow a remote guest by acknowledging late. At 5% of a link that looks like a lagging member, which the writer removes and the leader replaces, so

@@ -16,7 +16,7 @@
 // floorInterval, and short writes such as acknowledgments bypass the queue within a small budget.
 // Both also apply to the flows that PreemptForPeer suspends.
 //
-// Guests share their class fairly, and leave a part of the link while migrations or urgent repairs need it.
+// Guests share their class fairly, and leave a part of the link while migrations or repairs need it.
 // A copy of a disk with a deadline takes more with a Reservation, which can also suspend the effect of the estimate below.
 // Bulk transfers announce themselves to their receiver with a Lease.
 //

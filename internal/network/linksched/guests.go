@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MinBulkFraction is the part of the link that guests leave while migrations or urgent repairs use it.
+	// MinBulkFraction is the part of the link that guests leave while migrations, repairs or checkpoints use it.
 	MinBulkFraction = 0.25
 	// minGuestFraction is the part of the link that no deadline takes from the guests.
 	minGuestFraction = 0.05
@@ -230,14 +230,14 @@ func (s *Scheduler) limitGuestsLocked(now time.Time, direction Direction, reserv
 	q.limit, q.limitExpiry = max(budget.PeakCapacity-reservedRate, budget.PeakCapacity*minGuestFraction), now.Add(LeaseLifetime)
 }
 
-// IsGuestSlowed reports whether vm has yielded to a migration or an urgent repair within LeaseLifetime.
+// IsGuestSlowed reports whether vm has yielded to a migration or a repair within LeaseLifetime.
 func (s *Scheduler) IsGuestSlowed(vm ids.VMID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Now().Before(s.slowedGuests[vm])
 }
 
-// AreGuestsYielding reports whether a migration or an urgent repair has lowered the guests' rate in direction.
+// AreGuestsYielding reports whether a migration or a repair has lowered the guests' rate in direction.
 func (s *Scheduler) AreGuestsYielding(direction Direction) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -90,3 +90,16 @@ func TestCriticalCopyHidesNoSlowLinkAndKeepsItsQueueShort(t *testing.T) {
 		}
 	})
 }
+
+func TestGuestsLeaveAShareToEveryClassButStandby(t *testing.T) {
+	for class, expected := range map[Class]bool{ClassUrgentRepair: true, ClassMigration: true, ClassRepair: true, ClassStandby: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(testRate)
+			defer s.Close()
+			s.NewFlow(Ingress, 1, class).RecordTransfer(minQuantumBytes, minQuantumBytes)
+			if delay := s.ChargeDiskShare(Ingress, 1, testRate); (delay > time.Second) != expected {
+				t.Errorf("beside class %v, a second of writes has a delay of %v; expected more than a second: %t", class, delay, expected)
+			}
+		})
+	}
+}

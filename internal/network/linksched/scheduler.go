@@ -115,7 +115,7 @@ func (s *Scheduler) recordTransferLocked(direction Direction, class, accountingC
 	if class.IsPaced() {
 		s.estimator.pacedByteCount += wireBytes
 		s.startProbingLocked(now)
-		if class <= ClassMigration && wireBytes > maxBypassBytes {
+		if class <= ClassRepair && wireBytes > maxBypassBytes {
 			s.guests[direction].bulkExpiry = now.Add(LeaseLifetime)
 		}
 	}

@@ -11,20 +11,17 @@ import (
 const attemptCount = 2
 
 // ComputeLinkDemand returns what the guests must leave of a receiver's link, which carries linkRate wire bytes per second. First and second
-// copies get the rate that meets their deadlines, and together at least linksched.MinBulkFraction of the link. Later copies get nothing.
+// copies get the rate that meets their deadlines. Every copy gets linksched.MinBulkFraction of the link without a demand.
 func ComputeLinkDemand(copies []Copy, linkRate int64) linksched.Demand {
-	var requiredRate, minRate float64
+	var requiredRate float64
 	for _, c := range copies {
-		if !c.Rank.IsUrgent() {
-			continue
-		}
-		if minRate = linksched.MinBulkFraction * float64(linkRate); c.TimeToDeadline >= hoststate.DrainLifetime {
+		if !c.Rank.IsUrgent() || c.TimeToDeadline >= hoststate.DrainLifetime {
 			continue
 		}
 		availableTime := max(c.TimeToDeadline-DeadlineMargin, time.Millisecond)
 		requiredRate += attemptCount * float64(linksched.EstimateWireBytes(int(c.RemainingBytes))) / availableTime.Seconds()
 	}
-	return linksched.Demand{Rate: int64(min(max(requiredRate, minRate), float64(linkRate))), IsCritical: linkRate > 0 && requiredRate >= float64(linkRate)}
+	return linksched.Demand{Rate: int64(min(requiredRate, float64(linkRate))), IsCritical: linkRate > 0 && requiredRate >= float64(linkRate)}
 }
 
 // DivideLinkDemand returns the part of a receiver's demand that each of sourceCount senders must be able to supply, although one of them fails.

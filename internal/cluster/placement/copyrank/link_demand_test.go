@@ -22,13 +22,13 @@ func TestUrgentCopiesDemandTheRateOfTheirDeadlines(t *testing.T) {
 	}{
 		"no copy":             {nil, 0, false},
 		"third copy":          {[]Copy{buildCopy(Third, 90, notice)}, 0, false},
-		"small first copy":    {[]Copy{buildCopy(First, 1, notice)}, 0.25, false},
+		"small first copy":    {[]Copy{buildCopy(First, 1, notice)}, 0.02, false},
 		"first copy":          {[]Copy{buildCopy(First, 20, notice)}, 0.42, false},
 		"queue":               {[]Copy{buildCopy(First, 20, notice), buildCopy(Second, 20, notice)}, 0.84, false},
 		"no time to restart":  {[]Copy{buildCopy(Second, 60, notice)}, 1, true},
 		"deadline has passed": {[]Copy{buildCopy(First, 1, 0)}, 1, true},
-		"drain":               {[]Copy{buildCopy(First, 900, hoststate.DrainLifetime)}, 0.25, false},
-		"no deadline":         {[]Copy{buildCopy(Second, 900, hoststate.UnlimitedLifetime)}, 0.25, false},
+		"drain":               {[]Copy{buildCopy(First, 900, hoststate.DrainLifetime)}, 0, false},
+		"no deadline":         {[]Copy{buildCopy(Second, 900, hoststate.UnlimitedLifetime)}, 0, false},
 	} {
 		demand := ComputeLinkDemand(test.copies, linkRate)
 		if fraction := float64(demand.Rate) / linkRate; math.Abs(fraction-test.expectedFraction) > 0.01 || demand.IsCritical != test.isCritical {
