@@ -14,7 +14,7 @@ The link scheduler took the latency for a queue, lowered its rate and paused. Th
 | A critical stream gets its whole window at once. Doubling it from 4 KiB took six round trips. | 10 of 15 |
 | An urgent fill dials its streams during the poll of its sources, and the poll also returns the size of the job. | 15 of 20 |
 | An idle source repeats another's request only if no answer has arrived lately. The threshold used to shrink as the last requests ended, so up to two extents crossed a full link twice. | 27 of 30 |
-| A leader publishes the record after its pass. It used to wait for the next pass, which never came if the notice had moved the leadership. | 30 of 30 |
+| A leader sends the record to the added replicas at once. It used to wait for the next pass, which never came if the notice had moved the leadership. | 30 of 30 |
 
 The test sees both disks complete after 4.4 to 5.0 s. About 0.3 s of that is the report and the test's own reads, which follow the last byte.
 

@@ -109,7 +109,6 @@ func (c *controller) followRecord(record diskrecord.Record, voters []ids.HostID)
 	if record.Deleted {
 		return nil
 	}
-	defer c.publishLocalRecord()
 	hosts := record.ListHosts()
 	if record.Log.IsOpen() && record.Owner != 0 {
 		hosts = append(hosts, record.Owner)
@@ -272,24 +271,20 @@ func (c *controller) computeSignature(hosts []ids.HostID) (signature []hostSigna
 	return signature
 }
 
-// publishLocalRecord follows a pass, because no further one does if the leadership has moved meanwhile, as it does at a notice.
-func (c *controller) publishLocalRecord() {
-	if record, _, exists := diskrecord.Type.GetLocal(c.node.Groups, c.disk); exists && record.GetVersion() != c.published.GetVersion() && record.IsLaterThan(c.published) {
-		c.passDelay, c.settledSignature = 0, nil
-		c.publishRecord(record)
-	}
-}
-
 // publishRecord sends record to the hosts that it concerns, which need not be members of the group.
 func (c *controller) publishRecord(record diskrecord.Record) {
 	hosts := slices.Concat(record.ListHosts(), c.published.ListHosts(), c.published.FormerHosts, []ids.HostID{record.Owner, c.published.Owner})
-	payload := wire.Encode(diskprotocol.RecordMessage{Disk: c.disk, Record: record})
+	sendRecord(c.node, c.disk, record, hosts)
+	c.published = record
+}
+
+func sendRecord(node diskpeers.Node, disk ids.VMID, record diskrecord.Record, hosts []ids.HostID) {
+	payload := wire.Encode(diskprotocol.RecordMessage{Disk: disk, Record: record})
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
-		if host != 0 && host != c.node.Transport.GetHost() && !c.node.Hosts.GetState(host).IsFailed() {
-			c.node.Transport.Send(host, diskprotocol.RecordMessageName, payload)
+		if host != 0 && host != node.Transport.GetHost() && !node.Hosts.GetState(host).IsFailed() {
+			node.Transport.Send(host, diskprotocol.RecordMessageName, payload)
 		}
 	}
-	c.published = record
 }
 
 func (c *controller) observeReplicas(record diskrecord.Record, statuses diskpeers.Statuses, errs map[ids.HostID]error) observation {

@@ -222,12 +222,14 @@ func (p *replicaPlacer) commitAdditions(ctx context.Context, o observation, host
 	// A fill gets a later rank for each earlier replica that answers its host.
 	cut := listHosts(o.selectReplicas(func(r replicaObservation) bool { return r.isCutFromSources }))
 	others := listHosts(o.selectReplicas(func(r replicaObservation) bool { return !r.isCutFromSources }))
-	if _, err := p.Node.ProposeCommand(ctx, p.disk, diskrecord.OrderReplicas(o.record.GetVersion(), slices.Concat(others, hosts, cut))); err != nil {
+	record, err := p.Node.ProposeCommand(ctx, p.disk, diskrecord.OrderReplicas(o.record.GetVersion(), slices.Concat(others, hosts, cut)))
+	if err != nil {
 		for _, host := range hosts {
 			delete(p.backoffs, host)
 		}
 		return false
 	}
+	sendRecord(p.Node, p.disk, record, hosts) // No next pass publishes it if the notice has moved the leadership meanwhile.
 	p.Node.Logger.Info("added disk replicas", "disk", p.disk, "hosts", hosts)
 	return true
 }
