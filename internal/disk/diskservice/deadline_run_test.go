@@ -41,6 +41,8 @@ type deadlineRun struct {
 	guests    sync.WaitGroup
 	stopLoad  context.CancelFunc
 	ended     map[*scenarioHost]bool
+	// hasLostAllHosts means that at some time every storage host had ended.
+	hasLostAllHosts bool
 
 	// mu guards the values of the disk and the following fields.
 	mu                sync.Mutex
@@ -245,6 +247,7 @@ func (r *deadlineRun) runOnHost(host *scenarioHost, command ...string) {
 func (r *deadlineRun) endHost(host *scenarioHost) {
 	r.ended[host] = true
 	r.runOnHost(host, "crash")
+	r.hasLostAllHosts = r.hasLostAllHosts || len(r.ended) == len(r.listStorageHosts())
 }
 
 func (r *deadlineRun) scheduleReplacement() {

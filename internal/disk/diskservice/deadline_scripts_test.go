@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// scriptProfiles draw the steps of a deadlineRun. The first three stay within the guarantees, so every failure is a bug. The others may
-// exceed them, so only a wrong value or a difference between two commits is one.
+// scriptProfiles draw the steps of a deadlineRun. The profiles damage, store and open-log may destroy more than one copy, so there only a
+// wrong value or a difference between two commits is a bug. In the others every failure is one.
 var scriptProfiles = map[string]func(scriptGenerator) []string{
 	"notices":      func(g scriptGenerator) []string { return g.drawNoticeScript(onlyNotices) },
 	"short-faults": func(g scriptGenerator) []string { return g.drawNoticeScript(withShortFaults) },

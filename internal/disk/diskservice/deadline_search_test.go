@@ -15,8 +15,8 @@ import (
 
 var (
 	searchFirstSeed = flag.Uint64("search-first-seed", 1, "first seed of TestDiskOutlastsEnforcedDeadlines")
-	searchSeedCount = flag.Uint64("search-seed-count", 2, "number of seeds of TestDiskOutlastsEnforcedDeadlines")
-	searchProfile   = flag.String("search-profile", "partitions", "the key of scriptProfiles that draws the steps of each seed")
+	searchSeedCount = flag.Uint64("search-seed-count", 2, "number of seeds of each profile of TestDiskOutlastsEnforcedDeadlines")
+	searchProfile   = flag.String("search-profile", "", "the key of scriptProfiles that draws the steps of each seed; empty for all")
 	searchScript    = flag.String("search-script", "", "steps, separated by semicolons, that each seed runs in place of drawn ones")
 )
 
@@ -24,24 +24,43 @@ var (
 // repair that is late loses the disk. journal/disks/second-check-of-the-gate.md has the results of the profiles.
 func TestDiskOutlastsEnforcedDeadlines(t *testing.T) {
 	t.Parallel()
-	drawScript := scriptProfiles[*searchProfile]
-	if drawScript == nil {
-		t.Fatalf("-search-profile is %q, expected one of %v", *searchProfile, slices.Sorted(maps.Keys(scriptProfiles)))
+	profiles := slices.Sorted(maps.Keys(scriptProfiles))
+	switch {
+	case slices.Contains(profiles, *searchProfile):
+		profiles = []string{*searchProfile}
+	case *searchProfile != "":
+		t.Fatalf("-search-profile is %q, expected one of %v", *searchProfile, profiles)
+	case *searchScript != "":
+		profiles = profiles[:1]
 	}
-	for seed := *searchFirstSeed; seed < *searchFirstSeed+*searchSeedCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			steps := drawScript(scriptGenerator{rand.New(rand.NewPCG(seed, 3))})
+	for _, profile := range profiles {
+		for seed := *searchFirstSeed; seed < *searchFirstSeed+*searchSeedCount; seed++ {
+			steps := scriptProfiles[profile](scriptGenerator{rand.New(rand.NewPCG(seed, 3))})
 			if *searchScript != "" {
 				steps = strings.Split(*searchScript, ";")
 			}
-			t.Log("script:", strings.Join(steps, "; "))
-			synctest.Test(t, func(t *testing.T) {
-				r := newDeadlineRun(t)
-				r.requireSuccess(r.runSteps(steps))
-			})
-		})
+			t.Run(fmt.Sprintf("%s-%d", profile, seed), func(t *testing.T) { requireDiskSurvives(t, steps) })
+		}
 	}
+}
+
+func requireDiskSurvives(t *testing.T, steps []string) {
+	t.Parallel()
+	t.Log("script:", strings.Join(steps, "; "))
+	synctest.Test(t, func(t *testing.T) {
+		r := newDeadlineRun(t)
+		if err := r.runSteps(steps); err != nil && r.hasLostAllHosts {
+			t.Log("no host was left to keep the disk:", err)
+		} else {
+			r.requireSuccess(err)
+		}
+	})
+}
+
+// Each receiver is revoked before three answers that share its link would have arrived. Only their partial copies together save the disk.
+func TestReceiversThatAreRevokedInTurnKeepTheirBlocks(t *testing.T) {
+	requireDiskSurvives(t, strings.Split("cluster 9 witness extents=10 kib-per-second=80; latency 100us 1ms; attach 1; write 0-1023 9m; close; revoke 2m r0 r1 r2; "+
+		"run 23s; revoke 2m n0 n1 n2; run 23s; revoke 2m n0 n1 n2; run 23s; revoke 2m n0 n1 n2", ";"))
 }
 
 // The guest's later writes must not hide that the receivers have copied nothing.

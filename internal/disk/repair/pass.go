@@ -133,6 +133,8 @@ type runningJob struct {
 	remainingBytes atomic.Int64
 	// fill is the last result of describeFill.
 	fill atomic.Pointer[copyrank.Copy]
+	// transfer is set before the first source connects.
+	transfer *transfer
 }
 
 // runJob reports whether the copy has gained anything.
@@ -151,9 +153,12 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 	})}
 	for _, other := range p.situation.peers {
 		if !planned.usesOnlyStore {
+			index := len(sources)
 			sources = append(sources, source{
 				covered: other.covered, preferred: p.situation.selectEndangered(planned.needed, other.lifetime),
-				streamCount: streamCount, connect: func(ctx context.Context) (fetchFunc, error) { return r.connectPeer(ctx, other.host, streamCount) },
+				streamCount: streamCount, connect: func(ctx context.Context) (fetchFunc, error) {
+					return r.connectPeer(ctx, other.host, index, streamCount)
+				},
 			})
 		}
 	}
@@ -175,6 +180,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		}
 		r.remainingBytes.Add(-sumDataBytes(offer))
 	}}
+	r.transfer = t
 	t.isSparse, t.isUrgent = !planned.needed.GetBounds().After.IsZero(), planned.rank == copyrank.First
 	// The commit of a pending entry closes the holes of its blocks without a source, so they go last.
 	overwritten := planned.needed.Intersect(p.target.ListPendingBlocks())
@@ -287,10 +293,10 @@ func selectStreamCount(jobBytes, linkRate int64) int {
 }
 
 // connectPeer spreads the requests over streamCount streams. The first one holds the source's slot, and its failure ends ctx.
-func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID, streamCount int) (_ fetchFunc, err error) {
+func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID, sourceIndex, streamCount int) (_ fetchFunc, err error) {
 	streams := make([]fetchFunc, streamCount)
 	for index := range streams {
-		if streams[index], err = r.openStream(ctx, host, index == 0, streamCount); err != nil {
+		if streams[index], err = r.openStream(ctx, host, index == 0, sourceIndex, streamCount); err != nil {
 			return nil, err
 		}
 	}
@@ -301,7 +307,7 @@ func (r *runningJob) connectPeer(ctx context.Context, host ids.HostID, streamCou
 }
 
 // openStream opens a stream that ends with ctx, or when host becomes suspect.
-func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bool, streamCount int) (_ fetchFunc, err error) {
+func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bool, sourceIndex, streamCount int) (_ fetchFunc, err error) {
 	node, fill := r.receiver.node, *r.fill.Load()
 	describeFailure := func(err error) error {
 		if err == nil {
@@ -321,6 +327,9 @@ func (r *runningJob) openStream(ctx context.Context, host ids.HostID, isFirst bo
 		for workqueue.SleepWhileActive(ctx, refreshInterval) && !node.Hosts.GetState(host).IsSuspect() {
 			priority := r.getPriority(node.Hosts.GetState(host))
 			stream.SetClass(priority.Class)
+			if r.rank.IsUrgent() {
+				priority.Order += r.transfer.getQueuePosition(sourceIndex)
+			}
 			stream.SetRank(priority.Order)
 		}
 	}()

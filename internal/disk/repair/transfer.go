@@ -23,6 +23,8 @@ const (
 	maxWindowExtentCount = replicastore.MaxSizeBytes / replicastore.ExtentBytes
 	// sourceRetryInterval is the delay before a source that was busy or has failed rejoins the others.
 	sourceRetryInterval = time.Second
+	// minSequentialLinkTime is the link time of an answer from which the refresh of the streams' ranks is quick enough to order the answers.
+	minSequentialLinkTime = 10 * refreshInterval
 	// maxRequestRegionCount bounds the size of a request.
 	maxRequestRegionCount = 4096
 )
@@ -211,6 +213,25 @@ func (t *transfer) isOverdueLocked(claimed *claim) bool {
 	linkTime := time.Duration(len(t.claims)) * t.requestLinkTime
 	isLinkBusy := t.hasAnswered[claimed.owner] && time.Since(t.answerTime) < linkTime+t.requestLinkTime
 	return time.Since(claimed.startTime) >= minHedgeDelay+linkTime && !isLinkBusy
+}
+
+// getQueuePosition returns the number of sources that go before that of index on the local link. Answers that share a slow link all
+// end late, and a new plan or a notice discards those in flight. So they arrive there one after another, the oldest request first.
+func (t *transfer) getQueuePosition(index int) int {
+	if t.requestLinkTime < minSequentialLinkTime {
+		return 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	claims := slices.SortedStableFunc(slices.Values(t.claims), func(a, b *claim) int { return a.startTime.Compare(b.startTime) })
+	precedingOwners := map[int]bool{}
+	for _, other := range claims {
+		if other.owner == index {
+			break
+		}
+		precedingOwners[other.owner] = true
+	}
+	return len(precedingOwners)
 }
 
 func (t *transfer) hasClaimLocked(owner int) bool {
