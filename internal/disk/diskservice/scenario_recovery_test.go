@@ -2,7 +2,6 @@ package diskservice_test
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -28,12 +27,14 @@ func (r *scenarioRun) runRecoveryCommand(name string, arguments []string) bool {
 	switch name {
 	case "recover": // [SOURCE...]; as evac vm recover, with --source for each
 		r.requireSuccess(r.recoverDisk(arguments))
-	case "advised-recover": // as recover, and then with the copy that a refusal advises
+	case "advised-recover": // requires a refusal without a source, and names the copy that it advises
 		err := r.recoverDisk(nil)
-		if advice := bestCopyPattern.FindStringSubmatch(fmt.Sprint(err)); advice != nil {
-			err = r.recoverDisk(advice[1:])
+		r.requireError(err, recovery.ErrNoSource)
+		advice := bestCopyPattern.FindStringSubmatch(err.Error())
+		if advice == nil {
+			r.failf("the refusal advises no copy: %v", err)
 		}
-		r.requireSuccess(err)
+		r.requireSuccess(r.recoverDisk(advice[1:]))
 	case "failed-recover":
 		r.requireFailure(r.recoverDisk(arguments))
 	case "damaged-recover": // SOURCE

@@ -22,9 +22,7 @@ func (b *backupCluster) recoverFromOutdatedVoter(change func()) *evacv1.VM {
 	startWithOnlyDisks(b.Cluster, others)
 	time.Sleep(time.Minute)
 	b.AllowLostChanges()
-	if response := recoverAll(b.Cluster); len(response.Failures) > 0 { // The voter's record knows nothing of a later writer.
-		followSourceAdvice(b.Cluster, response)
-	}
+	followSourceAdvice(b.Cluster, recoverAll(b.Cluster)) // The voter's record knows nothing of the writer in change.
 	vm, err := voter.GetVM(subjectVM)
 	b.RequireNoError(err)
 	return vm
