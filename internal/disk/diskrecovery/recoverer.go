@@ -207,6 +207,9 @@ func (r *Recoverer) RestoreReplica(ctx context.Context, disk ids.VMID, selection
 			return fmt.Errorf("none of the hosts %v has a current replica of disk %s: %w", record.ListHosts(), disk, diskprotocol.ErrDiskLost)
 		}
 		if err := workqueue.Sleep(ctx, pollInterval); err != nil {
+			if len(record.ForkedHosts) > 0 {
+				err = fmt.Errorf("the hosts %v accept none until evac vm disk delete-fork: %w", record.ForkedHosts, err)
+			}
 			return fmt.Errorf("disk %s is not usable until its replicas on the hosts %v can write, or other hosts have accepted one; "+
 				"that continues in the background: %w", disk, record.ListHosts(), err)
 		}
@@ -225,7 +228,8 @@ func (r *Recoverer) ResumeDisk(ctx context.Context, disk ids.VMID, acceptsRecord
 	return nil
 }
 
-// DeleteFork implements recovery.Disks. It returns diskprotocol.ErrNoFork unless the copy is forked, and the disk has a whole replica.
+// DeleteFork implements recovery.Disks. It returns diskprotocol.ErrNoFork unless the copy is forked, and the disk has a whole replica
+// or continues from a checkpoint.
 func (r *Recoverer) DeleteFork(ctx context.Context, disk ids.VMID, host ids.HostID) error {
 	return repeatOnMismatch(func() error {
 		_, err := diskprotocol.DeleteForkMethod.Call(ctx, r.node.Transport, host, disk)

@@ -159,13 +159,20 @@ func (r *replicaSet) handleDeleteFork(ctx context.Context, _ ids.HostID, disk id
 		return struct{}{}, err
 	} else if !slices.Contains(record.ForkedHosts, r.host) || record.HasReplica(r.host) {
 		return struct{}{}, fmt.Errorf("%w: the host has no forked copy of the disk", diskprotocol.ErrNoFork)
-	} else if evidence, _ := r.confirmRedundancy(ctx, disk, record, coverage.MaxStamp, 1); record.Lost || len(evidence.VerifiedHosts) == 0 {
+	} else if evidence, _ := r.confirmRedundancy(ctx, disk, record, coverage.MaxStamp, 1); len(evidence.VerifiedHosts) == 0 && !isWholeInCheckpoint(record) || record.Lost {
 		return struct{}{}, fmt.Errorf("%w: the disk has no current replica, so it may be the last one", diskprotocol.ErrNoFork)
 	}
 	if err = r.deleteFork(ctx, removal.DiscardedFork{Disk: disk, ForkedHosts: record.ForkedHosts}); err == nil || errors.Is(err, replicastore.ErrNotFound) {
 		_, err = r.config.Node.ProposeCommand(ctx, disk, diskrecord.SetForked(record.GetVersion(), r.host, false))
 	}
 	return struct{}{}, err
+}
+
+// isWholeInCheckpoint reports whether a recovery has continued the disk from a checkpoint, and nothing has been written since.
+// The hosts with forks may then be the only ones that have space for its first replica.
+func isWholeInCheckpoint(record diskrecord.Record) bool {
+	stamp := record.Checkpoints.GetUsableStamp()
+	return !record.Log.IsOpen() && !stamp.IsZero() && stamp == record.Log.Start && stamp == record.Recovery.End
 }
 
 func (r *replicaSet) deleteFork(ctx context.Context, evidence removal.DiscardedFork) error {
