@@ -46,6 +46,7 @@ The gateway was the second bottleneck. It renewed each of 1,788 routes for each 
 
 - The nudges seemed to cause the gateway's load, because a benchmark put a round at 2.5 ms. With cold caches it takes ten times as long. Limiting the nudges changed its profile from 66 to 50 ms per second.
 - Steps without work are timely, and at first raised the limit as fast as late ones lowered it. That is inferred; only the run after the change logged the limit.
+- Rebalancing at first stopped altogether under overload. After the simulated wave, whose links stay limited, the disks then needed 94 s to over 2 minutes to reach three zones, instead of 59 s. It now only takes a slot.
 
 ## Tests
 
@@ -71,4 +72,3 @@ Without overload the limit costs nothing measurable. Twelve agents had 296 VMs, 
 
 - On an overloaded host, a crashed host's replicas are replaced after up to 30 s instead of 4, and after up to 2 minutes if the leader is slow and has not witnessed the silence. Failovers do not wait.
 - Raft elections take four times as long on an overloaded host with more than 48 awake replicas.
-- After the simulated wave under overload, the disks needed 94 to 117 s to reach their best hosts instead of 59 s. The revoked hosts were released in time.

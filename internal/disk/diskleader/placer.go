@@ -61,7 +61,7 @@ func (p *replicaPlacer) replaceReplicas(ctx context.Context, o observation, vote
 
 // addReplicas reports whether it has changed the record.
 func (p *replicaPlacer) addReplicas(ctx context.Context, o observation, voters []ids.HostID) bool {
-	if p.mustAwaitLateReplicas(o, voters) || o.lacksOnlyFastReplica() && (p.Node.IsCongested() || !p.replacements.TrySpend()) {
+	if p.mustAwaitLateReplicas(o, voters) || o.lacksOnlyFastReplica() && (p.Node.Groups.GetWorkLimit().IsOverloaded() || !p.replacements.TrySpend()) {
 		return false
 	}
 	kept, added := o.listKeptHosts(), additions{}

@@ -38,10 +38,8 @@ type Node struct {
 	Logger    *slog.Logger
 }
 
-// IsCongested reports whether most round trips are long, or the host is overloaded. Work that no loss or notice requires then waits.
-func (n Node) IsCongested() bool {
-	return n.Transport.GetCongestion().IsDelayed() || n.Groups.GetWorkLimit().IsOverloaded()
-}
+// IsCongested reports whether most round trips are long. Work that no loss or notice requires then waits.
+func (n Node) IsCongested() bool { return n.Transport.GetCongestion().IsDelayed() }
 
 // IsInOtherZone reports whether traffic to host crosses zones.
 func (n Node) IsInOtherZone(host ids.HostID) bool {

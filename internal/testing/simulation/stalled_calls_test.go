@@ -45,9 +45,10 @@ func TestRolloutContinuesBesideAFrozenCopyHost(t *testing.T) {
 		freezeAgent(copyHost)
 		waitUntilBootCount(r.Cluster, subjectVM, 2, 30*time.Second)
 		copyHost.Crash()
-		r.Heal()
-		copyHost.Start()
-		r.requireImages("v2")
+		restoreCluster(r.Cluster)
+		if updated, err := getAPIHost(r.Cluster).GetVM(subjectVM); err != nil || updated.Spec.Image != "v2" {
+			t.Errorf("the VM is %v with error %v, expected the image v2", updated, err)
+		}
 	})
 }
 
