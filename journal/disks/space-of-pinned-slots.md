@@ -11,11 +11,12 @@ A pin kept every slot that an overwrite replaced until the upload ended, even af
 
 - A pin gives up a slot as soon as it has read the extent, and the space returns to the file system.
 - A pin ends once it keeps more than the replica's limit of replaced slots, a sixteenth of the disk, *and* the replica uses more than its disk's size plus that limit.
-  The unwritten part of a disk is already charged to `--disk`, so a pin may use it. An ended pin makes the uploader take another pass, as it does for overwritten single blocks.
+  The unwritten part of a disk is already charged to `--disk`, so a pin may use it, and also a quarter of the host's free capacity. The first version lacked that quarter: an independent test (a model) then measured
+  75 s instead of 40 s for the snapshot of a busy QEMU guest on nearly empty hosts, in one run each. An ended pin makes the uploader take another pass, as it does for overwritten single blocks.
 
 ## Cost
 
-A guest that overwrites a sixteenth of a full disk ahead of every pass delays its checkpoint, where it used to fill the volume.
+On a full host, a guest that overwrites a sixteenth of a full disk ahead of every pass delays its checkpoint, where it used to fill the volume.
 
 ## Not done
 

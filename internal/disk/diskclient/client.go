@@ -67,6 +67,7 @@ func New(node diskpeers.Node, failpoints *failpoint.Set) *Client {
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.unsubscribe = node.Hosts.Liveness.Subscribe(c.handleHostChange)
 	diskprotocol.WriterMethod.Handle(node.Transport, c.handleWriterQuery)
+	diskprotocol.CommitPointMethod.Handle(node.Transport, c.handleCommitPointQuery)
 	return c
 }
 
@@ -147,4 +148,13 @@ func (c *Client) handleHostChange(host ids.HostID) {
 func (c *Client) handleWriterQuery(_ context.Context, _ ids.HostID, request diskprotocol.WriterRequest) (bool, error) {
 	c.ObserveRecord(request.Disk, request.Record)
 	return slices.ContainsFunc(c.listDevices(), func(d *Device) bool { return d.disk == request.Disk && d.attachID == request.AttachID }), nil
+}
+
+func (c *Client) handleCommitPointQuery(_ context.Context, _ ids.HostID, request diskprotocol.WriterRequest) (diskprotocol.CommitPointResponse, error) {
+	for _, d := range c.listDevices() {
+		if progress := d.getProgress(); d.disk == request.Disk && d.attachID == request.AttachID && progress.Writer == request.Record.Log.Writer {
+			return diskprotocol.CommitPointResponse{CommitPoint: progress.Final, IsKnown: true}, nil
+		}
+	}
+	return diskprotocol.CommitPointResponse{}, nil
 }

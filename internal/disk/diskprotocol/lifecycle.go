@@ -34,6 +34,16 @@ var (
 // WriterMethod reports whether a device with the given attach ID runs on the called host.
 var WriterMethod = transport.Method[WriterRequest, bool]{Name: "disk.v4.writer", Class: linksched.ClassControl}
 
+// CommitPointMethod returns the commit point of the open log of the request's record, which includes every write that its writer has
+// acknowledged. It is unknown unless that writer runs on the called host.
+var CommitPointMethod = transport.Method[WriterRequest, CommitPointResponse]{Name: "disk.v5.commit_point", Class: linksched.ClassControl}
+
+// CommitPointResponse has a CommitPoint if IsKnown.
+type CommitPointResponse struct {
+	CommitPoint diskrecord.Stamp `cbor:"1,keyasint,omitzero"`
+	IsKnown     bool             `cbor:"2,keyasint,omitempty"`
+}
+
 // RecordMessage is a committed, possibly outdated record. The leader sends it to the owner and the replicas after each change.
 type RecordMessage struct {
 	Disk   ids.VMID          `cbor:"1,keyasint"`

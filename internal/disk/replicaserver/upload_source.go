@@ -10,6 +10,8 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/coverage"
+	"evac/internal/disk/diskpeers"
+	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
 )
 
@@ -25,7 +27,8 @@ const (
 // checkpoint. Three conditions make a pinned copy a state with every acknowledged write:
 //
 //  1. A linearizable read of the record shows a closed log, or the copy as a member in its incarnation. The copy then
-//     has every acknowledged entry after Log.Start, and the upload waits until those that were pending are decided.
+//     has every acknowledged entry after Log.Start, and applies them up to the writer's commit point. If the writer does not
+//     answer, the upload waits until those that were pending are decided.
 //  2. The copy has no hole after the stamp from which the upload takes blocks. Earlier holes are in the previous checkpoint.
 //     A block that no source has is uploaded as corrupt.
 //  3. No fill has brought a block from after the copy's applied stamp.
@@ -82,6 +85,13 @@ func (s *uploadSource) waitForAcknowledgedWrites(ctx context.Context) error {
 		return err
 	}
 	status, err := s.applyRecord(ctx, record)
+	if err == nil && len(status.Pending) > 0 && record.IsLogWritable() {
+		// An entry that waits for a second copy stays pending, and the checkpoint may be that copy.
+		request := diskprotocol.WriterRequest{Disk: s.tracker.disk, AttachID: record.AttachID, Record: record}
+		if response, err := diskpeers.CallHost(ctx, s.tracker.config.Node, diskprotocol.CommitPointMethod, record.Owner, request); err == nil && response.IsKnown {
+			return s.local.Commit(ctx, response.CommitPoint)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, decisionTimeout)
 	defer cancel()
 	for awaited := status.Pending; err == nil; status, err = s.local.GetStatus() {

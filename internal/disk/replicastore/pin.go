@@ -11,6 +11,9 @@ import (
 // maxSavedBlockCount bounds the overwritten blocks and entry pages that a pin keeps in memory.
 const maxSavedBlockCount = (64 << 20) / BlockSize
 
+// freeCapacityDivisor is the ratio of the free capacity to what one pin may use. It exceeds the number of concurrent uploads.
+const freeCapacityDivisor = 4
+
 // minRetainedSlotLimit is the number of replaced slots that a pin may keep however small and full the disk is.
 const minRetainedSlotLimit = 8
 
@@ -154,13 +157,19 @@ func (p *Pin) retireSlot(extent int64) {
 	}
 }
 
-// enforceSpaceLimit ends the pin if its retained slots take more than the replica's spare slots and the unwritten part of its disk.
+// enforceSpaceLimit ends the pin if its retained slots take more than the replica's spare slots, the unwritten part of its disk
+// and its share of the host's free capacity.
 func (p *Pin) enforceSpaceLimit() {
 	if p == nil {
 		return
 	}
 	r := p.replica
-	if limit := r.getRetiredSlotLimit(); len(p.retainedSlots) > max(limit, minRetainedSlotLimit) && r.slots.countUsedSlots() > r.GetExtentCount()+int64(limit) {
+	limit := r.getRetiredSlotLimit()
+	if len(p.retainedSlots) <= max(limit, minRetainedSlotLimit) {
+		return
+	}
+	freeSlotCount := max(r.engine.config.CapacityBytes-r.engine.GetUsedBytes(), 0) / slotBytes
+	if r.slots.countUsedSlots() > r.GetExtentCount()+int64(limit)+freeSlotCount/freeCapacityDivisor {
 		p.endPin()
 	}
 }

@@ -67,16 +67,18 @@ func TestPinKeepsChangedBlocksWhileWritesContinue(t *testing.T) {
 func TestPinKeepsTheReplicaWithinItsSpareSlots(t *testing.T) {
 	const extentCount = 160
 	for name, test := range map[string]struct {
-		writtenCount           int64
-		readsAhead, staysExact bool
+		writtenCount, freeCount int64
+		readsAhead, staysExact  bool
 	}{
-		"full disk":              {extentCount, false, false},
-		"upload ahead of writes": {extentCount, true, true},
-		"mostly unwritten disk":  {extentCount / 4, false, true},
+		"full disk":              {extentCount, 0, false, false},
+		"upload ahead of writes": {extentCount, 0, true, true},
+		"mostly unwritten disk":  {extentCount / 4, 0, false, true},
+		"mostly empty host":      {extentCount, 5 * extentCount, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				config := newCopyConfig(vfs.NewMem())
+				config.CapacityBytes = (extentCount + test.freeCount) * ExtentBytes
 				c, head := openCopyWithConfig(t, config, extentCount*ExtentBytes), uint64(0)
 				writeExtent := func(extent int64) {
 					head++
@@ -93,7 +95,7 @@ func TestPinKeepsTheReplicaWithinItsSpareSlots(t *testing.T) {
 						_, err = pin.ReadExtent(extent)
 						requireNoError(t, err)
 					}
-					if count, limit := c.replica.slots.countUsedSlots(), int64(extentCount+extentCount/8+1); count > limit {
+					if count, limit := c.replica.slots.countUsedSlots(), extentCount+extentCount/8+1+test.freeCount/freeCapacityDivisor; count > limit {
 						t.Fatalf("the replica uses %d slots, expected at most %d", count, limit)
 					}
 				}
