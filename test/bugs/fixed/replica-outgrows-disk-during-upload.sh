@@ -4,7 +4,7 @@
 # Expected: the replicas stay within the volume, and the imports complete. CONTROL=1 has no object store.
 source "$(dirname "$0")/../harness/harness.sh"
 
-start_slow_store 5e6 connection
+start_slow_store 5e6
 
 if is_control; then create_cluster; else create_cluster "${store_flags[@]}"; fi
 for index in 1 2 3; do

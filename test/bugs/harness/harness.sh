@@ -101,7 +101,7 @@ wait_for_store() {
 	wait_until 10 bash -c ": </dev/tcp/$store_address/9000" || abort_setup "the object store has not started"
 }
 start_store() { evac drill object-store --listen "$store_address:9000" --data-dir store >>store.log 2>&1 & wait_for_store; }
-start_slow_store() { python3 "$harness_directory/s3_mock.py" "$store_address" "$@" >/dev/null 2>&1 & wait_for_store; } # PUT_BYTES_PER_SECOND connection|total
+start_slow_store() { python3 "$harness_directory/s3_mock.py" "$store_address" "$1" >/dev/null 2>&1 & wait_for_store; } # PUT_BYTES_PER_SECOND
 start_cluster_with_store() { # AGENT_COUNT
 	start_store
 	start_single_zone_cluster "$1" "${store_flags[@]}"

@@ -1,10 +1,10 @@
 """A path-style S3 server on port 9000 for one bucket in memory, with ranges and conditional writes.
 
-Arguments: ADDRESS PUT_BYTES_PER_SECOND SCOPE. The rate applies to each put with the scope "connection", and to all puts over 64 KiB together with "total".
+Arguments: ADDRESS PUT_BYTES_PER_SECOND, which applies to each put.
 """
 import email.utils, hashlib, http.server, re, sys, threading, time, urllib.parse
-objects, lock, upload_lock = {}, threading.Lock(), threading.Lock()
-address, bytes_per_second, scope = sys.argv[1], float(sys.argv[2]), sys.argv[3]
+objects, lock = {}, threading.Lock()
+address, bytes_per_second = sys.argv[1], float(sys.argv[2])
 class Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     def send_reply(self, status, body=b"", **headers):
@@ -27,9 +27,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if len(body) < length: return
         if not key: return self.list_objects(dict(urllib.parse.parse_qsl(url.query)))
         if self.command == "PUT":
-            if scope == "connection": time.sleep(length / bytes_per_second)
-            elif length > 65536:
-                with upload_lock: time.sleep(length / bytes_per_second)
+            time.sleep(length / bytes_per_second)
             tag = f'"{hashlib.md5(body).hexdigest()}"'
             with lock:
                 current_tag = objects.get(key, (0, None))[1]

@@ -5,7 +5,7 @@
 # SEQUENTIAL=1 revokes two holders first, and then the last one.
 source "$(dirname "$0")/harness/harness.sh"
 
-start_slow_store 5e6 connection
+start_store
 create_cluster "${store_flags[@]}"
 for index in 1 2 3; do start_host $index; done
 for index in 4 5 6; do start_host $index --disk 16MiB; done # They run the VM and vote, but have no space for its disk.
