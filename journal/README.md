@@ -90,10 +90,12 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A restore took an earlier snapshot for a lost later one](backups/snapshot-for-a-lost-snapshot.md)
 - [A VM with 512 snapshots that could not be restored](backups/snapshot-limit.md)
 - [Verifying a new snapshot](backups/snapshot-verification.md)
+- [A successful snapshot could be unusable from the start](backups/snapshot-verified-before-success.md)
 - [Snapshots, images and the restore of a cluster](backups/snapshots-and-images.md)
 - [A deleted VM that came back on its first disk](backups/source-of-a-deleted-copy.md)
 - [A failure of checkpoints that outlasted its cause](backups/stale-checkpoint-failure.md)
 - [A download that small ones starved under the fetch rate](backups/starved-downloads.md)
+- [A store without conditional puts lost a VM's snapshots](backups/store-without-conditional-puts.md)
 - [Nearly empty snapshots that took minutes to read](backups/trimmed-snapshots.md)
 - [An undo that needed the lost object](backups/undo-with-a-shared-object.md)
 - [A spec that was overwritten after a failed read](backups/unread-spec-overwritten.md)
@@ -148,6 +150,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A resync from a backed source](disks/backed-resync.md)
 - [The gate of the new disk protocol](disks/before-the-gate.md)
 - [A checkpoint when writes are applied after their commit](disks/checkpoint-after-commit.md)
+- [A waiting write blocked every checkpoint](disks/checkpoint-beside-a-waiting-write.md)
 - [Guest writes delayed checkpoints without a bound](disks/checkpoints-behind-guest-writes.md)
 - [A leader may close the log of a writer that still runs](disks/closing-a-live-log.md)
 - [Converting the disks of the first protocol](disks/conversion.md)
@@ -201,6 +204,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A leader that reaches no spare host](disks/leader-without-spares.md)
 - [Writes beside two leaving holders](disks/leaving-holders.md)
 - [A busy guest lost its disk to notices alone](disks/link-for-urgent-copies.md)
+- [Busy disks never got their third copy back](disks/link-share-of-every-repair.md)
 - [The final stamp travels with a live migration](disks/live-handoff.md)
 - [When a writer removes a member from its log, and takes it back](disks/log-members.md)
 - [A lost disk was never reported while the network failed every 20 s](disks/loss-unreported-between-outages.md)
@@ -219,6 +223,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A promotion and an attachment that waited for each other](disks/promotion-during-attachment.md)
 - [One interface in front of both disk protocols](disks/protocol-switch.md)
 - [Replicas on a host that cannot write](disks/read-only-replicas.md)
+- [Receivers that were revoked in turn kept nothing](disks/receivers-revoked-in-turn.md)
 - [An update that was "not executed" had grown the disk](disks/refused-growth.md)
 - [A bad sector keeps its host from being released](disks/release-beside-an-unreadable-block.md)
 - [Disk faults that remain](disks/remaining-disk-limits.md)
@@ -327,6 +332,8 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Gossip: full exchanges while the cluster grows](hosts/gossip-convergence.md)
 - [Hosts that half fail](hosts/host-health.md)
 - [Host pools: a controller that can be wrong without harm](hosts/host-pools.md)
+- [A pool terminated a running host whose instance had copied tags](hosts/instance-with-copied-tags.md)
+- [A pool launched hosts with options that its provider had refused](hosts/launch-with-refused-options.md)
 - [Liveness: echoed timestamps on aligned ticks](hosts/liveness.md)
 - [A lost first request hid Azure's notices](hosts/lost-first-azure-request.md)
 - [A removal that left a host of that name valid](hosts/name-of-two-dead-hosts.md)
@@ -339,6 +346,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An owner without gateways that kept its VMs](hosts/owner-without-gateways.md)
 - [A rebalance recommendation withdrew a scheduled event](hosts/partly-read-notice.md)
 - [A plan that gave the same room to two VMs](hosts/plan-beside-leaving-hosts.md)
+- [A pool ignored where disk copies fit](hosts/pool-and-disk-copies.md)
 - [A pool launched hosts for its controller's own pause](hosts/pool-blames-hosts-for-its-pause.md)
 - [Timeouts that follow the round trip](hosts/recovery-from-delay.md)
 - [A released host was reported as down](hosts/release-across-a-postponement.md)
@@ -455,6 +463,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An event history without gaps](operations/event-history.md)
 - [An abandoned creation had no `deleted` event](operations/events-of-an-abandoned-creation.md)
 - [Input that was ignored without an error](operations/ignored-input.md)
+- [`evac apply` missed an image that was imported again under its name](operations/image-imported-again.md)
 - [The command line dropped or misread inputs](operations/inputs-that-were-dropped-silently.md)
 - [A replacement that left no VM](operations/interrupted-replacement.md)
 - [A pending replacement that no command saw](operations/invisible-replacement.md)
@@ -550,6 +559,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [The recovered entry of a deleted VM displaced its successor](recovery/entry-displaces-successor.md)
 - [A recovered catalog kept the entry of a deleted VM](recovery/entry-outlasts-its-groups.md)
 - [What `evac vm recover` refused or only claimed](recovery/forced-disk-recovery.md)
+- [A fork on the only host with space blocked the recovery from a checkpoint](recovery/fork-on-the-only-host.md)
 - [A recovery booted a VM on a truncated disk](recovery/growth-lost-in-a-recovery.md)
 - [Two violations in the record of d342cdc](recovery/last-record.md)
 - [A new VM that hid a lost one](recovery/lost-vm-behind-its-name.md)

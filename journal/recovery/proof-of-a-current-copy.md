@@ -27,6 +27,9 @@ the disk's record, and a later one, or a later start of the VM, shows that the s
 
 A wrong guess: I first kept the salvage inside the last stage. A named host then had only the empty copy that a leader had created beside its files, and was refused.
 
+A regression that CI caught: a copy with a write of a later log than the record's left the end unproven for good, so an undecided disk no longer came back when two of its replicas returned
+(`TestUndecidedDiskServesNothingUntilTwoReplicasReturn`). For such a disk, two intact listed copies of the latest log now count like two copies of a closed one.
+
 **Cost.** These recoveries now take a second command, `evac vm recover VM --source COPY`, for each VM: a lone restarted or salvaged replica, a later checkpoint, and a disk whose group has no survivor.
 The summary and the survey each have one more field. The write path is unchanged.
 

@@ -1,6 +1,7 @@
 package conversion_test
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/control/recovery"
 	"evac/internal/disk/replicastore"
 )
 
@@ -27,6 +29,14 @@ func (c *testCluster) startWithOneHolder() (r *conversionRun, holder *testHost, 
 	return r, holder, spares
 }
 
+// requireNamedRecovery requires that the recovery from the only replica needs source to be named, and then succeeds.
+func (c *testCluster) requireNamedRecovery(source *testHost) {
+	if err := c.recoverDisk(); !errors.Is(err, recovery.ErrNoSource) {
+		c.Fatalf("the recovery without a source returned %v, expected %v", err, recovery.ErrNoSource)
+	}
+	c.requireSuccess(c.recoverDisk(source))
+}
+
 func TestUndecidedDiskLeavesItsRevokedLastHolder(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		r, holder, spares := c.startWithOneHolder()
@@ -35,7 +45,7 @@ func TestUndecidedDiskLeavesItsRevokedLastHolder(t *testing.T) {
 		if record := c.readRecord(); record.Log.IsEnabled || !record.Lost {
 			c.Fatalf("the record is %+v, expected an unconverted and lost one", record)
 		}
-		c.requireSuccess(c.recoverDisk())
+		c.requireNamedRecovery(spares[0])
 		r.requireUniformValues(spares[0], 0, testBlockCount, 1)
 	})
 }
@@ -84,7 +94,7 @@ func TestInterruptedMoveLeavesNoReplicaAndIsRepeated(t *testing.T) {
 		if usage := spares[0].service.GetUsage(); usage.UsedBytes > 0 {
 			c.Errorf("the target of the interrupted move has the usage %+v", usage)
 		}
-		c.requireSuccess(c.recoverDisk())
+		c.requireNamedRecovery(spares[1])
 		r.requireUniformValues(spares[1], 0, testBlockCount, 1)
 	})
 }

@@ -26,7 +26,7 @@ func (e evidence) isEndProven(reports []diskcopy.Report) bool {
 	case !log.IsEnabled:
 		return e.isUnconvertedEndProven()
 	case e.isLogContradicted(reports):
-		return false
+		return log.History.IsUndecided && e.isLaterLogConfirmed(reports)
 	case !e.isRecordCurrent():
 		return e.isRecordConfirmed()
 	}
@@ -60,6 +60,18 @@ func (e evidence) isLogContradicted(reports []diskcopy.Report) bool {
 		order := report.Last.GetWriter().Compare(log.Writer)
 		return !report.IsForked && (order > 0 || order == 0 && end.IsBefore(report.Coverage.Applied))
 	})
+}
+
+// isLaterLogConfirmed takes an undecided record, which has waited for replicas and cannot know the members of a later log.
+// As for a closed log, it needs two intact listed copies, and both must have a write of the latest log among reports.
+func (e evidence) isLaterLogConfirmed(reports []diskcopy.Report) bool {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report diskcopy.Report) bool { return report.IsForked })
+	writer := slices.MaxFunc(reports, func(a, b diskcopy.Report) int { return a.Last.Compare(b.Last) }).Last.GetWriter()
+	intact := slices.DeleteFunc(reports, func(report diskcopy.Report) bool {
+		surveyed := e.answers[report.Host].Copy
+		return surveyed == nil || surveyed.MayLackEntries || !e.record.HasReplica(report.Host) || report.Last.GetWriter() != writer
+	})
+	return writer.Compare(e.record.Log.Writer) > 0 && len(intact) >= diskrecord.MinCopyCount
 }
 
 // isRecordConfirmed takes a record that may be outdated, so that its commit limit and its answers prove nothing. It needs one copy

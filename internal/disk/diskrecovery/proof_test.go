@@ -23,6 +23,7 @@ func TestProofOfTheLastWrite(t *testing.T) {
 	laterWriter.Coverage = coverage.Coverage{Applied: diskrecord.Stamp{Epoch: 2, Sequence: 1}}
 	keepRecord := func(*diskrecord.Record) {}
 	closeLog := func(r *diskrecord.Record) { r.Log.Members = nil }
+	suspendLog := func(r *diskrecord.Record) { r.Log.Members, r.Log.History.IsUndecided = nil, true }
 	limitCommits := func(r *diskrecord.Record) { r.Log.HasCommitLimit = true }
 	for name, test := range map[string]struct {
 		copies       copies
@@ -30,22 +31,26 @@ func TestProofOfTheLastWrite(t *testing.T) {
 		// expectedIfCommitted is for a record that a majority has, and expectedOtherwise for one that may be outdated.
 		expectedIfCommitted, expectedOtherwise bool
 	}{
-		"running member":                     {copies{1: running}, keepRecord, true, true},
-		"lone restarted member":              {copies{1: restarted}, keepRecord, false, false},
-		"two restarted members":              {copies{1: restarted, 2: otherRestarted}, keepRecord, true, true},
-		"member on a moved volume":           {copies{1: restarted, 9: otherRestarted}, keepRecord, true, true},
-		"two copies of one member's volume":  {copies{1: restarted, 9: restarted}, keepRecord, false, false},
-		"restarted member and a nonmember":   {copies{1: restarted, 3: makeCopy(2)}, keepRecord, false, false},
-		"salvaged and restarted member":      {copies{1: salvaged, 2: otherRestarted}, keepRecord, false, false},
-		"restarted member at a commit limit": {copies{1: restarted}, limitCommits, true, false},
-		"restarted sole member":              {copies{1: restarted}, func(r *diskrecord.Record) { r.Log.Members = r.Log.Members[:1] }, true, false},
-		"write that bypassed the member":     {copies{1: running, 9: makeCopy(3)}, keepRecord, false, false},
-		"write of a later log":               {copies{1: running, 9: laterWriter}, keepRecord, false, false},
-		"closed log and a restarted copy":    {copies{1: restarted}, closeLog, true, false},
-		"closed log and a running copy":      {copies{1: running}, closeLog, true, true},
-		"closed log and two copies":          {copies{1: restarted, 3: makeCopy(2)}, closeLog, true, true},
-		"undecided closed log":               {copies{1: restarted}, func(r *diskrecord.Record) { r.Log.Members, r.Log.History.IsUndecided = nil, true }, false, false},
-		"no record":                          {copies{1: running, 2: otherRestarted}, func(r *diskrecord.Record) { *r = diskrecord.Record{} }, false, false},
+		"running member":                       {copies{1: running}, keepRecord, true, true},
+		"lone restarted member":                {copies{1: restarted}, keepRecord, false, false},
+		"two restarted members":                {copies{1: restarted, 2: otherRestarted}, keepRecord, true, true},
+		"member on a moved volume":             {copies{1: restarted, 9: otherRestarted}, keepRecord, true, true},
+		"two copies of one member's volume":    {copies{1: restarted, 9: restarted}, keepRecord, false, false},
+		"restarted member and a nonmember":     {copies{1: restarted, 3: makeCopy(2)}, keepRecord, false, false},
+		"salvaged and restarted member":        {copies{1: salvaged, 2: otherRestarted}, keepRecord, false, false},
+		"restarted member at a commit limit":   {copies{1: restarted}, limitCommits, true, false},
+		"restarted sole member":                {copies{1: restarted}, func(r *diskrecord.Record) { r.Log.Members = r.Log.Members[:1] }, true, false},
+		"write that bypassed the member":       {copies{1: running, 9: makeCopy(3)}, keepRecord, false, false},
+		"write of a later log":                 {copies{1: running, 9: laterWriter}, keepRecord, false, false},
+		"closed log and a restarted copy":      {copies{1: restarted}, closeLog, true, false},
+		"closed log and a running copy":        {copies{1: running}, closeLog, true, true},
+		"closed log and two copies":            {copies{1: restarted, 3: makeCopy(2)}, closeLog, true, true},
+		"undecided closed log":                 {copies{1: restarted}, suspendLog, false, false},
+		"undecided, two copies of a later log": {copies{1: laterWriter, 2: laterWriter}, suspendLog, true, true},
+		"undecided, one copy of a later log":   {copies{1: laterWriter, 2: otherRestarted}, suspendLog, false, false},
+		"undecided, unlisted second copy":      {copies{1: laterWriter, 9: laterWriter}, suspendLog, false, false},
+		"two copies of a later log":            {copies{1: laterWriter, 2: laterWriter}, closeLog, false, false},
+		"no record":                            {copies{1: running, 2: otherRestarted}, func(r *diskrecord.Record) { *r = diskrecord.Record{} }, false, false},
 	} {
 		for isCommitted, expected := range map[bool]bool{true: test.expectedIfCommitted, false: test.expectedOtherwise} {
 			e := evidence{record: diskrecord.NewLogRecord(1<<20, []ids.HostID{1, 2, 3}), isCommitted: isCommitted, answers: map[ids.HostID]diskprotocol.HostSurvey{}}

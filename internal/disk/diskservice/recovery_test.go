@@ -368,7 +368,9 @@ func TestCopiesKeepTheMarkOfAnImportWithoutAnyRecord(t *testing.T) {
 				c.crashHosts(c.listRunningHosts()...)
 				c.controlHosts[0].groupFS, c.hosts[1].groupFS = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 				c.startHosts(c.controlHosts[0], c.hosts[1])
-				if plan := c.requireRecovery(); plan.Outcome.IsImporting != (expectedErr != nil) {
+				_, err := c.recoverDisk()
+				c.requireErrorClass(err, recovery.ErrNoSource)
+				if plan := c.requireRecovery(c.hosts[1]); plan.Outcome.IsImporting != (expectedErr != nil) {
 					c.Errorf("the outcome is %+v", plan.Outcome)
 				}
 				c.requireErrorClass(c.hosts[1].service.Attach(testDisk, testSizeBytes, c.epoch+1).WaitUntilReady(c.newContext()), expectedErr)
