@@ -13,7 +13,8 @@ for index in 4 5 6; do start_host $index --disk 16MiB; done # Voters without spa
 wait_for_cluster 6
 crashed=$(get_host_index db)
 read -r restarted revoked < <(list_holders db | grep -vx "$crashed" | xargs)
-evac host revoke "host-$revoked" --wait released --timeout 100s >/dev/null 2>&1 || abort_setup "evac host revoke"
+run_setup host revoke "host-$revoked" --notice 20s --wait none # Without a successor it keeps its copy until the deadline.
+sleep 20
 crash_host "$revoked"
 sleep 20
 [ "$(query_guest 10 "$address" DISK.WRITE 0 acknowledged)" = OK ] || abort_setup "DISK.WRITE"

@@ -31,7 +31,7 @@ if result.returncode != 0:
         report_success("the recovery requires a decision")
     result = cluster.run_setup("vm", "recover", "db", "--accept-data-loss", f"--source=host-{survivor}")  # A lone restarted replica must be named.
 value = cluster.connect_guest("db").read_block(1)
-if value != "new-49" and not re.search(r"VM db: .*(lacks|bypassed|rolled back)", result.output):
+if value != "new-49" and (IS_CONTROL or not re.search(r"VM db: .*(lacks|bypassed|rolled back)", result.output)):
     report_bug(f"evac recover exited with 0 without --source, and block 1 has {value!r} instead of 'new-49'")
 report_success(f"block 1 has {value!r}")
 PYTHON

@@ -170,6 +170,12 @@ read_metric() { # INDEX NAME
 drop_packets() { # INDEX NFT_MATCH; drops what the host receives
 	run_in "host-$1" nft "add table ip faults; add chain ip faults input { type filter hook input priority 0; }; add rule ip faults input $2 drop" || abort_setup "nft on host $1"
 }
+cut_off() { # INDEX PEER_INDEX...; drops both directions
+	local peers
+	peers=$(printf '10.99.0.%s, ' "${@:2}")
+	drop_packets "$1" "ip saddr { $peers }"
+	run_in "host-$1" nft "add chain ip faults output { type filter hook output priority 0; }; add rule ip faults output ip daddr { $peers } drop"
+}
 heal_network() { local index; for index in "${!host_names[@]}"; do run_in "host-$index" nft flush ruleset; done; }
 start_zone_host() { # INDEX ZONE [FLAG...]; the host is named ZONE-INDEX, and restarts its agent after 0.5 s, as the packaged unit does
 	local host_init_script='while :; do "$@"; echo "agent exited with $?"; sleep 0.5; done' node_flags=(--join 10.99.0.100:7400 --token-file join-token)
