@@ -25,7 +25,7 @@ throughput while the pacing ignores it. On such a link the wider windows build a
 
 **Cost.** A link that has really collapsed under a critical copy has a queue of over 200 ms once in 10 s.
 
-**What remains.** No priority creates CPU time: hosts that are starved for much of the notice still copy too slowly. The reproduction on real processes passed in about half of its runs at a
-load average of 140 to 340 on 32 cores, and in none above that. In the traced runs, a copy began up to 2.6 s after the notice, or ran at a sixth to two thirds of the link, whose estimate stayed at the full rate.
+**What remains.** No priority creates CPU time: hosts that are starved for much of the notice still copy too slowly. The reproduction on real processes passed in all four runs below a load average of 150, in a third of those at a
+load average of 150 to 340 on 32 cores, and in none above that. In the traced runs, a copy began up to 2.6 s after the notice, or ran at a sixth to two thirds of the link, whose estimate stayed at the full rate.
 
 **Tests.** `TestAdmittedDisksLeaveWithinAShortNoticeWhenTheLatencyRises`, `TestCriticalCopyKeepsItsRateWhenTheLatencyRises`, `TestCriticalCopyHidesNoSlowLinkAndKeepsItsQueueShort`.

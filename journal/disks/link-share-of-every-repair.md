@@ -9,6 +9,9 @@
 **Fix.** Guests leave that share to all repair traffic, on the links of both ends, while it flows. Only standby copies still get nothing. A reservation for as long as a fill exists was the first
 design, for second copies. It would have slowed guests beside a fill that is stuck, and added to what a migration takes.
 
-**Cost.** While a host repairs a disk or uploads a checkpoint, its guests get at most 75% of `--link`, and cannot burst beyond it.
+The first version also ended the guests' bursts beyond `--link`, as a migration does. Beside a long rebuild on a link that was much faster than configured, a guest then needed over 40 s to read 48 MiB.
+Guests now burst beside a repair, and their excess is not deducted from its share.
 
-**Test.** `TestGuestsLeaveAShareToEveryClassButStandby`.
+**Cost.** While a host repairs a disk or uploads a checkpoint, its guests get a quarter of `--link` less.
+
+**Tests.** `TestGuestsLeaveAShareToEveryClassButStandby`, `TestRepairKeepsItsShareBesideGuestsThatMayBurst`.

@@ -44,7 +44,9 @@ type guestQueue struct {
 	// limit is the rate of the last LimitGuests.
 	limit                   float64
 	limitExpiry, bulkExpiry time.Time
-	reserved                reservedDemand
+	// repairExpiry is like bulkExpiry for ClassRepair, beside which the guests may still exceed the configured rate.
+	repairExpiry time.Time
+	reserved     reservedDemand
 	// peakCapacity is Budget.PeakCapacity at the last change of reserved.
 	peakCapacity float64
 }
@@ -85,13 +87,27 @@ func (s *Scheduler) getGuestRateLocked(now time.Time, direction Direction) (rate
 		limit = max(min(limit, q.peakCapacity)-float64(q.reserved.rate), q.peakCapacity*minGuestFraction)
 	}
 	rate = min(rate, limit)
+	var repairRate float64
+	if now.Before(q.repairExpiry) {
+		repairRate = MinBulkFraction * capacity
+	}
 	if rate < capacity {
-		return rate, true
+		return min(rate, capacity-repairRate), true
 	}
 	if now.Sub(s.burst.waitTime) < estimateLifetime {
 		rate = max(rate, s.burst.rate)
 	}
-	return rate, false
+	return rate - repairRate, false
+}
+
+// discountBurstLocked returns the part of the guests' wireBytes that counts against the paced classes. Beside a repair, what the guests
+// send beyond the configured rate does not, so that the repair keeps its share.
+func (s *Scheduler) discountBurstLocked(now time.Time, direction Direction, wireBytes int) int {
+	if !now.Before(s.guests[direction].repairExpiry) {
+		return wireBytes
+	}
+	rate, _ := s.getGuestRateLocked(now, direction)
+	return int(float64(wireBytes) * min((1-MinBulkFraction)*s.estimator.configuredRate*targetUtilization/rate, 1))
 }
 
 // burstEstimator lets the guests exceed the configured rate while that causes no queue, as on the many cloud
@@ -230,7 +246,7 @@ func (s *Scheduler) limitGuestsLocked(now time.Time, direction Direction, reserv
 	q.limit, q.limitExpiry = max(budget.PeakCapacity-reservedRate, budget.PeakCapacity*minGuestFraction), now.Add(LeaseLifetime)
 }
 
-// IsGuestSlowed reports whether vm has yielded to a migration or a repair within LeaseLifetime.
+// IsGuestSlowed reports whether vm has yielded to a migration or an urgent repair within LeaseLifetime.
 func (s *Scheduler) IsGuestSlowed(vm ids.VMID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -241,6 +257,7 @@ func (s *Scheduler) IsGuestSlowed(vm ids.VMID) bool {
 func (s *Scheduler) AreGuestsYielding(direction Direction) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, isLowered := s.getGuestRateLocked(time.Now(), direction)
-	return isLowered
+	now := time.Now()
+	_, isLowered := s.getGuestRateLocked(now, direction)
+	return isLowered || now.Before(s.guests[direction].repairExpiry)
 }

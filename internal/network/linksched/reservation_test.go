@@ -103,3 +103,26 @@ func TestGuestsLeaveAShareToEveryClassButStandby(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairKeepsItsShareBesideGuestsThatMayBurst(t *testing.T) {
+	for _, linkFactor := range []float64{1, 4} {
+		runOnLink(t, time.Hour, func(t *testing.T, f *linkFixture) {
+			const writeBytes, seconds = 32 << 10, 8
+			f.link.setConditions(linkFactor*testRate, 0, 0)
+			f.startTraffic(ClassRepair, 1)
+			f.goroutines.Go(func() {
+				for f.ctx.Err() == nil {
+					_, _ = f.scheduler.WaitForDiskShare(f.ctx, Egress, 1, writeBytes)
+					f.scheduler.RecordSent(ClassGuestIO, 2, EstimateWireBytes(writeBytes))
+					time.Sleep(f.link.enqueueBytes(EstimateWireBytes(writeBytes)) - 50*time.Millisecond)
+				}
+			})
+			time.Sleep(seconds * time.Second)
+			getShare := func(class Class) float64 { return float64(f.scheduler.GetSentBytes(class)) / (seconds * testRate) }
+			if repairShare, guestShare := getShare(ClassRepair), getShare(ClassGuestIO); repairShare < 0.15 || guestShare < 0.6*linkFactor {
+				t.Errorf("on a link of %v times the configured rate, the repair got %.2f of that rate and the guest %.2f, expected 0.15 and %.2f",
+					linkFactor, repairShare, guestShare, 0.6*linkFactor)
+			}
+		})
+	}
+}

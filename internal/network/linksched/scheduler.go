@@ -106,6 +106,9 @@ func (s *Scheduler) recordTransferLocked(direction Direction, class, accountingC
 		return
 	}
 	now, ackBytes := time.Now(), estimateAckBytes(wireBytes)
+	if class == ClassGuestIO {
+		ungrantedBytes = s.discountBurstLocked(now, direction, ungrantedBytes)
+	}
 	s.buckets[direction].deductTokens(now, ungrantedBytes)
 	s.buckets[1-direction].deductTokens(now, ackBytes)
 	s.rateMeters[direction][accountingClass].addBytes(now, wireBytes)
@@ -115,8 +118,10 @@ func (s *Scheduler) recordTransferLocked(direction Direction, class, accountingC
 	if class.IsPaced() {
 		s.estimator.pacedByteCount += wireBytes
 		s.startProbingLocked(now)
-		if class <= ClassRepair && wireBytes > maxBypassBytes {
+		if class <= ClassMigration && wireBytes > maxBypassBytes {
 			s.guests[direction].bulkExpiry = now.Add(LeaseLifetime)
+		} else if class == ClassRepair && wireBytes > maxBypassBytes {
+			s.guests[direction].repairExpiry = now.Add(LeaseLifetime)
 		}
 	}
 	if peer != 0 && s.paths.claimBaselineProbe(now, peer) {
