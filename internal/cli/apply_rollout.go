@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
@@ -40,6 +41,9 @@ func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, rep
 			}
 		}
 	}
+	if err := cmp.Or(mapConcurrently(changes, maxConcurrentChanges, func(change manifest.Change) error { return s.addMemberLabel(ctx, change) })...); err != nil {
+		return err
+	}
 	id := rollout.ChooseID(s.listEntries(changes), time.Now())
 	for _, group := range groups {
 		var results map[string]error
@@ -52,6 +56,20 @@ func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, rep
 		if failure != nil {
 			return fmt.Errorf("the rollout of %s has not finished: %w", group.Spec.Name, failure)
 		}
+	}
+	return nil
+}
+
+// addMemberLabel precedes the rollout of change, because a rollback or an undo removes the labels that a rollout has added.
+func (s *applier) addMemberLabel(ctx context.Context, change manifest.Change) error {
+	vm, groupName := change.Existing, change.Spec.Labels[manifest.MemberLabel]
+	if !change.IsInPlace || groupName == "" || vm.Spec.Labels[manifest.MemberLabel] == groupName || rollout.IsActive(vm.Rollout) {
+		return nil
+	}
+	spec := proto.CloneOf(vm.Spec)
+	proto.Merge(spec, &evacv1.VMSpec{Labels: map[string]string{manifest.MemberLabel: groupName}})
+	if _, err := s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: spec, VmId: vm.Id, Revision: vm.Revision}); err != nil {
+		return fmt.Errorf("add the label %s to VM %s: %w", manifest.MemberLabel, spec.Name, err)
 	}
 	return nil
 }

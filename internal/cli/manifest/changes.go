@@ -227,7 +227,7 @@ func (c Change) SavesDisk() bool {
 	return (c.Spec.Image != "" || c.Existing.Spec.Image != "") && HasWholeDisk(c.Existing)
 }
 
-// ListRefusals returns, for each change, why the existing VMs or an earlier change make the cluster refuse it, or "".
+// ListRefusals returns, for each change, why the existing VMs or another change rule it out, or "".
 func ListRefusals(changes []Change, existing []*evacv1.VM) []string {
 	addressHolders := map[string]string{}
 	for _, vm := range existing {
@@ -235,7 +235,7 @@ func ListRefusals(changes []Change, existing []*evacv1.VM) []string {
 			addressHolders[vm.Address] = vm.Spec.Name
 		}
 	}
-	refusals := make([]string, len(changes))
+	refusals := listPruneRefusals(changes)
 	for index, change := range changes {
 		name, address := change.Spec.Name, change.Spec.Address
 		switch {

@@ -163,7 +163,7 @@ func (m Manifest) ResolveMembers(existing []*evacv1.VM, pruneLabels map[string]s
 }
 
 // listMembers returns the VMs that g may keep. owners has the group of each name within a count. A name such as db-16 alone makes no
-// member: beyond the count a VM needs MemberLabel, or must be a candidate for pruning with the image and the labels of a member.
+// member: beyond the count a VM needs MemberLabel, or must be a candidate for pruning with the image and the labels of g or of a member.
 func (g *Group) listMembers(existing []*evacv1.VM, owners map[string]*Group, pruneLabels map[string]string) []*evacv1.VM {
 	var members, candidates []*evacv1.VM
 	for _, vm := range existing {
@@ -176,12 +176,31 @@ func (g *Group) listMembers(existing []*evacv1.VM, owners map[string]*Group, pru
 		}
 	}
 	return append(members, slices.DeleteFunc(candidates, func(vm *evacv1.VM) bool {
-		return !slices.ContainsFunc(members, func(member *evacv1.VM) bool {
-			labels := maps.Clone(member.Spec.Labels)
+		matchesSpec := func(spec *evacv1.VMSpec) bool {
+			labels := maps.Clone(spec.Labels)
 			delete(labels, MemberLabel)
-			return vm.Spec.Image == member.Spec.Image && maps.Equal(vm.Spec.Labels, labels)
-		})
+			return vm.Spec.Image == spec.Image && maps.Equal(vm.Spec.Labels, labels)
+		}
+		return !matchesSpec(g.Spec) && !slices.ContainsFunc(members, func(member *evacv1.VM) bool { return matchesSpec(member.Spec) })
 	})...)
+}
+
+// listPruneRefusals refuses each deletion of a VM that has a member's name, if changes create another member of its group. A group
+// with a policy keeps its numbers, so that VM may be a member that listMembers has not recognized.
+func listPruneRefusals(changes []Change) []string {
+	refusals, createdNames := make([]string, len(changes)), map[*Group]string{}
+	for _, change := range changes {
+		if change.Action == ActionCreate && change.Group.HasPolicy() && !change.IsSurge {
+			createdNames[change.Group] = change.Spec.Name
+		}
+	}
+	for index, change := range changes {
+		if createdName := createdNames[change.Group]; createdName != "" && change.Action == ActionDelete && !change.IsSurge {
+			refusals[index] = fmt.Sprintf("it may be a member of %s, and the new VM %s would replace it; keep it with evac vm update %s --label %s=%[1]s, or delete it first",
+				change.Group.Spec.Name, createdName, change.Spec.Name, MemberLabel)
+		}
+	}
+	return refusals
 }
 
 func isSelected(vm *evacv1.VM, labels map[string]string) bool {

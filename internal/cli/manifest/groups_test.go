@@ -62,6 +62,10 @@ func TestChangesOfAGroup(t *testing.T) {
 		{unchanged + "count: 2, update: {}", true, func(vms []*evacv1.VM) { delete(vms[2].Spec.Labels, MemberLabel) }, "update a-5, drain a-2"},
 		{newImage + "count: 3, update: {}", false, func(vms []*evacv1.VM) { delete(vms[2].Spec.Labels, MemberLabel) }, "roll a-1, roll a-2, create a-3"},
 		{unchanged + "count: 2, update: {}", true, func(vms []*evacv1.VM) { vms[2].Spec.Image, vms[2].Spec.Labels = "other", vms[0].Spec.Labels }, "drain a-5"},
+		{unchanged + "count: 1, update: {}", true, func(vms []*evacv1.VM) {
+			vms[0].State, vms[2].State, vms[1].Spec.Labels = evacv1.VMState_VM_STATE_DELETING, evacv1.VMState_VM_STATE_DELETING, map[string]string{"app": "a"}
+			delete(vms[0].Spec.Labels, MemberLabel)
+		}, "update a-2"},
 		{keys: newImage + "count: 2, update: {}", expected: "roll a-1, roll a-2"},
 		{keys: newImage + "count: 1, update: {max_surge: 1}", expected: "create a-surge-1, roll a-1"},
 		{keys: newImage + "count: 1", expected: "replace in place a-1"},
