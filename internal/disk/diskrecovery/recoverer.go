@@ -71,7 +71,7 @@ func newEvidence(record diskrecord.Record, readErr error, answers map[ids.HostID
 	// An earlier record can have ends that the latest has trimmed, and that prove the pending entries of a copy committed.
 	ends := slices.Clone(e.record.Ends)
 	for _, answer := range answers {
-		if answer.Record.GetBranchID() == e.record.GetBranchID() && !answer.Record.IsLaterThan(e.record) {
+		if answer.Record.GetLogBranchID() == e.record.GetLogBranchID() && !answer.Record.IsLaterThan(e.record) {
 			ends = append(ends, answer.Record.Ends...)
 		}
 	}

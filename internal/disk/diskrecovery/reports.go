@@ -54,7 +54,7 @@ func describeCopy(surveyed diskprotocol.CopySurvey, record diskrecord.Record) di
 	status := replicastore.CopyStatus{Coverage: surveyed.Coverage, LastValue: surveyed.LastValue}
 	for _, pending := range surveyed.Pending {
 		outcome := diskrecord.EntryUndecided
-		if record.Log.IsEnabled && surveyed.Lineage.BranchID == record.GetBranchID() {
+		if record.Log.IsEnabled && surveyed.Lineage.BranchID == record.GetLogBranchID() {
 			outcome = record.GetEntryOutcome(pending.Through)
 		}
 		switch outcome {

@@ -58,6 +58,14 @@ type LogRecovery struct {
 // GetBranchID returns the branch that every request to a replica names.
 func (r Record) GetBranchID() uint64 { return r.Log.History.BranchID }
 
+// GetLogBranchID returns the branch whose entries Log and Ends describe. An undecided history keeps the log of its latest ancestor.
+func (r Record) GetLogBranchID() uint64 {
+	if history := r.Log.History; history.IsUndecided && len(history.Ancestors) > 0 {
+		return history.Ancestors[0].ID
+	}
+	return r.GetBranchID()
+}
+
 // HasHadData reports whether a writer or a forced recovery may have given the disk content.
 func (r Record) HasHadData() bool { return r.AttachCount > 0 || r.Recovery.Epoch > 0 }
 
