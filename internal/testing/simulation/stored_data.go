@@ -72,6 +72,8 @@ type storedCopy struct {
 	hasValue []bool
 	// hasAppliedValue omits the values of pending entries, which a takeover may have discarded before the guest's write was repeated.
 	hasAppliedValue []bool
+	// applied has the intact blocks by index, whether or not the model allows their values.
+	applied map[int]replicastore.Block
 }
 
 // readStoredCopies returns the host's copies of disks. The host may be down.
@@ -114,10 +116,10 @@ func compareCopy(local *replicastore.Copy, disk diskModel, readCheckpoint func()
 		applied, _ := local.ReadBlocks(diskrecord.Stamp{}, int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
 		blocks = append(blocks, applied...)
 	}
-	result.hasAppliedValue = make([]bool, len(disk.blocks))
+	result.hasAppliedValue, result.applied = make([]bool, len(disk.blocks)), map[int]replicastore.Block{}
 	for _, block := range blocks {
-		if block.Index < int64(len(disk.blocks)) {
-			result.hasAppliedValue[block.Index] = disk.allowsBlock(block)
+		if block.Index < int64(len(disk.blocks)) && block.IsIntact() {
+			result.hasAppliedValue[block.Index], result.applied[int(block.Index)] = disk.allowsBlock(block), block
 		}
 	}
 	for _, pending := range status.Pending {
@@ -167,6 +169,18 @@ func listStoredCopies(hosts []*Host, disks map[ids.VMID]diskModel) map[ids.VMID]
 func countCopiesOfBlock(copies []storedCopy, block int) (count int) {
 	for _, stored := range copies {
 		if stored.hasValue[block] {
+			count++
+		}
+	}
+	return count
+}
+
+// countReplacingCopies returns how many of copies replace the applied value of block in removed. Zeros do not show which discard has
+// left them, so a copy with a later write replaces those too, although the model's latest discard has not reached it.
+func countReplacingCopies(copies []storedCopy, removed storedCopy, block int) (count int) {
+	original := removed.applied[block]
+	for _, stored := range copies {
+		if stored.hasValue[block] || len(original.Data) == 0 && original.Stamp.IsBefore(stored.applied[block].Stamp) {
 			count++
 		}
 	}
@@ -248,11 +262,11 @@ func (p *process) checkRemainingCopies(disk ids.VMID, requiredCount int, isVolun
 	remaining := listStoredCopies(otherHosts, disks)[disk]
 	faultyCount := o.countFaultyHolders(disk, p.host)
 	for block, hasValue := range removed.hasValue {
-		value, expectedCount := disks[disk].blocks[block].current, max(1, requiredCount-faultyCount)
-		if removed.hasAppliedValue[block] {
-			expectedCount = max(1, appliedCount-faultyCount)
+		value, count, expectedCount := disks[disk].blocks[block].current, countCopiesOfBlock(remaining, block), max(1, requiredCount-faultyCount)
+		if count >= expectedCount && removed.hasAppliedValue[block] {
+			count, expectedCount = countReplacingCopies(remaining, removed, block), max(1, appliedCount-faultyCount)
 		}
-		if count := countCopiesOfBlock(remaining, block); hasValue && value != (blockValue{}) && count < expectedCount {
+		if hasValue && value != (blockValue{}) && count < expectedCount {
 			return fmt.Errorf("%d other hosts store the acknowledged value %v of block %d, expected at least %d", count, value, block, expectedCount)
 		}
 	}
