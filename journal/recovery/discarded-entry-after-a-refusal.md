@@ -13,4 +13,5 @@ operator, chose in the same way. Entries that only the record proves committed c
 
 **Cost.** None.
 
-**Tests.** `TestUndecidedRecordStillDecidesPendingEntries` and `TestEarlierRecordProvesAPendingEntryCommittedBesideAnUndecidedOne`. A build with more log statements did not repeat the seed in 13 schedules.
+**Tests.** `TestUndecidedRecordStillDecidesPendingEntries` and `TestEarlierRecordProvesAPendingEntryCommittedBesideAnUndecidedOne`. A build with more log statements did not repeat the failure in 13 schedules.
+A debugger that was attached to the failing binary showed the undecided record, whose log started one entry before the end that the recovery kept.
