@@ -180,7 +180,7 @@ func (a *aimedFaults) waitForMembership(host *Host, isMember bool, timeout time.
 // waitUntilDisksUsable fails the test fatally if a disk completes no request within ConvergenceTimeout, although the running
 // hosts together store every acknowledged block. An operator runs `evac recover` only if a group of the VM stays without a leader,
 // and `evac vm recover` only if every running member of the log has restarted, because any of them may have been
-// rolled back. Neither may lose a write.
+// rolled back, or if the former command refuses to rebuild the groups without a source. Neither may lose a write.
 func (e *episode) waitUntilDisksUsable() {
 	e.t.Helper()
 	start, recovered := time.Now(), map[ids.VMID]error{}
@@ -225,7 +225,7 @@ func (e *episode) hasRestarted(host *Host) bool {
 	return host.process.Load() != e.initialProcesses[host]
 }
 
-// recoverLeaderlessGroups runs `evac recover`.
+// recoverLeaderlessGroups runs `evac recover`, and follows the advice of each refusal that asks for a source.
 func (e *episode) recoverLeaderlessGroups() {
 	snapshot := e.takeSnapshot()
 	e.allowRecoveryOfVMs(func(vm ids.VMID) bool {
@@ -236,6 +236,11 @@ func (e *episode) recoverLeaderlessGroups() {
 	})
 	response, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
 	e.t.Logf("an operator recovers the groups without a leader: %v, error %v", response, err)
+	for _, plan := range response.GetPlans() {
+		if plan.Action == string(recovery.ActionRefuse) && hasFailure(response, "evac vm recover "+plan.Vm+" --source") {
+			e.t.Logf("the recovery of %s returned %v", plan.Vm, e.recoverDisk(parseVMID(&evacv1.VM{Id: plan.VmId})))
+		}
+	}
 }
 
 // recoverDisk runs `evac vm recover`, and then names the best copy if nothing proves one current.
