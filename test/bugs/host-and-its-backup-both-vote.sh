@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Host a-1 of three is cut off, and its backup starts on a new machine and is verified. The network then separates {copy, b-2} from
 # {a-1, c-3}, and the agent of c-3 crashes once. Expected: at most one instance of a VM serves.
-# CONTROL=1 does not kill the agent.
+# CONTROL=1 does not kill the agent. REBOOT=1 instead reboots c-3 before the partition.
 source "$(dirname "$0")/harness/harness.sh"
 
 query_second() { run_in host-9 timeout "$2" redis-cli -h "${vm_addresses[$1]}" "${@:3}" 2>/dev/null; } # VM TIMEOUT_SECONDS COMMAND...
@@ -20,10 +20,15 @@ sleep 6
 start_zone_host 4 a --name a-1 --join 10.99.0.2:7400
 sleep 5
 wait_until 60 env EVAC_SERVER=10.99.0.2 evac status --check --timeout 5s || print_status
+if [ "${REBOOT:-0}" = 1 ]; then
+	log_step "reboot c-3, and wait until it is verified"
+	power_off_host 3; sleep 1; start_zone_host 3 c --join 10.99.0.2:7400; sleep 8
+	wait_until 60 env EVAC_SERVER=10.99.0.2 evac status --check --timeout 5s || abort_setup "c-3 has not caught up"
+fi
 log_step "partition: {copy of a-1, b-2, gateway} | {a-1, c-3, gateway-2}"
 cut_off 3 2 4 100
 cut_off 9 2 4 100
-is_control || signal_agent 3 KILL
+is_control || [ "${REBOOT:-0}" = 1 ] || signal_agent 3 KILL
 sleep 2
 run_in host-1 nft flush ruleset
 cut_off 1 2 4 100
