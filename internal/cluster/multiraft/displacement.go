@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -14,7 +15,7 @@ import (
 // The restart rule assumes that earlier boots of a host have ended. That is false if a copy of its store
 // is started while the original is cut off: each then lacks what the other has acknowledged. A host that
 // helps to verify one boot therefore drops the batches of the others, and tells them to stop. Boots of one origin
-// continue each other, so in this file the origin stands for all of them.
+// continue each other, so in this file the origin stands for all of them. Like a vote, a displacement is a promise, and is stored.
 
 // displacementNoticeTimeout bounds a displacementNotice, and is the minimum time between two to one host.
 const displacementNoticeTimeout = time.Second
@@ -30,11 +31,21 @@ type displacementNotice struct {
 // was only delayed.
 var displacementMethod = transport.Method[displacementNotice, bool]{Name: "multiraft.report-displacement", Class: linksched.ClassControl}
 
-// displaceOtherBoots precedes a report that can verify the boot verified of p.
-func (p *peer) displaceOtherBoots(verified bootID) {
+// setDisplacer syncs the change before any message that follows a later write. A zero displacer admits boot.
+func (n *Node) setDisplacer(host ids.HostID, boot, displacer bootID) {
+	displacers := n.getPeer(host).displacers
+	if previous, isKnown := displacers[boot]; !isKnown || previous != displacer {
+		displacers[boot], n.pending.mustSync = displacer, true
+		n.pending.setValue(encodePeerKey(prefixDisplacers, host), wire.Encode(displacers))
+	}
+}
+
+// displaceOtherBoots precedes a report that can verify the current boot of host.
+func (n *Node) displaceOtherBoots(host ids.HostID) {
+	p := n.getPeer(host)
 	for boot, displacer := range p.displacers {
-		if boot != verified && displacer == 0 {
-			p.displacers[boot] = verified
+		if boot != p.origin && displacer == 0 {
+			n.setDisplacer(host, boot, p.origin)
 		}
 	}
 }
@@ -44,7 +55,7 @@ func (n *Node) admitBoot(host ids.HostID, boot bootID) bool {
 	p := n.getPeer(host)
 	notice := displacementNotice{Displaced: boot, Verified: p.displacers[boot]}
 	if notice.Verified == 0 {
-		p.displacers[boot] = 0
+		n.setDisplacer(host, boot, 0)
 		return true
 	}
 	if time.Since(p.displacementNoticeTime) >= displacementNoticeTimeout {
@@ -53,7 +64,7 @@ func (n *Node) admitBoot(host ids.HostID, boot bootID) bool {
 			ctx, cancel := context.WithTimeout(n.lifetime, displacementNoticeTimeout)
 			defer cancel()
 			if isSuccessor, err := displacementMethod.Call(ctx, n.config.Transport, host, notice); err == nil && isSuccessor {
-				n.postTask(func() { p.displacers[boot] = 0 })
+				n.postTask(func() { n.setDisplacer(host, boot, 0) })
 			}
 		})
 	}

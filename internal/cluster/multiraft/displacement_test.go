@@ -60,3 +60,27 @@ func TestDelayedVerificationOfEarlierBootDoesNotStopHost(t *testing.T) {
 		c.requireSuccess(c.getNode(1).Err())
 	})
 }
+
+// The copy and host 0 have a majority of their own, so the original and host 2 must not get one.
+func TestDisplacementOutlastsRestartOfItsWitness(t *testing.T) {
+	t.Parallel()
+	for name, stopWitness := range map[string]func(*testCluster, int){"kill": (*testCluster).killProcess, "reboot": (*testCluster).crashHost} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 1, func(c *testCluster) {
+				c.createRegister(0, 1, 2)
+				c.requireQuiescence()
+				original := c.getNode(1)
+				c.network.Isolate(c.hosts[1].id)
+				c.deliverFenceRequest(original.boot+1, 0, 2)
+				time.Sleep(time.Minute)
+				stopWitness(c, 2)
+				c.startHost(2)
+				time.Sleep(time.Minute)
+				c.crashHost(0)
+				c.network.Heal()
+				c.requireUnavailable(2)
+				c.waitUntil(requestTimeout, "the original has stopped", func() bool { return original.Err() != nil })
+			})
+		})
+	}
+}

@@ -129,7 +129,10 @@ func Open(config Config) (*Node, error) {
 	n.tombstones = contents.tombstones
 	for host, witnessed := range contents.watermarks {
 		p := n.getPeer(host)
-		p.watermark, p.displacers[contents.origins[host]] = witnessed, 0
+		p.watermark, p.displacers[witnessed.Boot] = witnessed, 0 // Up to version 4, the store names no other origin.
+	}
+	for host, displacers := range contents.displacers {
+		n.getPeer(host).displacers = displacers
 	}
 	for group, generation := range contents.fences {
 		n.fences.insertFence(fence{group, generation}, false)

@@ -18,7 +18,8 @@ import (
 //
 //	h                  hostRecord
 //	q                  sequence number of the last synced batch (8 bytes)
-//	w HOST             []watermark: the first names the origin of the last, which is the one witnessed of that peer
+//	w HOST             []watermark, of which the last is the one witnessed of that peer
+//	d HOST             peer.displacers
 //	f GROUP            Generation of a group that has been recovered
 //	t GROUP            tombstone
 //	g GROUP a          replicaRecord
@@ -27,12 +28,13 @@ import (
 const (
 	storeVersion = 2
 
-	prefixHost      = 'h'
-	prefixFence     = 'f'
-	prefixTombstone = 't'
-	prefixGroup     = 'g'
-	prefixSequence  = 'q'
-	prefixWatermark = 'w'
+	prefixHost       = 'h'
+	prefixFence      = 'f'
+	prefixTombstone  = 't'
+	prefixGroup      = 'g'
+	prefixSequence   = 'q'
+	prefixWatermark  = 'w'
+	prefixDisplacers = 'd'
 
 	suffixReplica = 'a'
 	suffixEntry   = 'e'
@@ -83,7 +85,7 @@ type storedReplica struct {
 type storeContents struct {
 	sequence   uint64
 	watermarks map[ids.HostID]watermark
-	origins    map[ids.HostID]bootID
+	displacers map[ids.HostID]map[bootID]bootID
 	fences     map[ids.GroupID]Generation
 	tombstones map[ids.GroupID]tombstone
 	replicas   map[ids.GroupID]*storedReplica
@@ -91,6 +93,10 @@ type storeContents struct {
 
 func encodeGroupKey(prefix byte, group ids.GroupID, suffix ...byte) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{prefix, byte(group.Kind)}, group.Key), suffix...)
+}
+
+func encodePeerKey(prefix byte, host ids.HostID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(host))
 }
 
 func encodeEntryKey(group ids.GroupID, index uint64) []byte {
@@ -140,7 +146,7 @@ func (w *writeBatch) setHostRecord(record hostRecord) {
 func (s *store) loadContents() (*storeContents, error) {
 	contents := &storeContents{
 		watermarks: map[ids.HostID]watermark{},
-		origins:    map[ids.HostID]bootID{},
+		displacers: map[ids.HostID]map[bootID]bootID{},
 		fences:     map[ids.GroupID]Generation{},
 		tombstones: map[ids.GroupID]tombstone{},
 		replicas:   map[ids.GroupID]*storedReplica{},
@@ -174,9 +180,10 @@ func (c *storeContents) addRecord(key, value []byte) (err error) {
 	case len(key) == 9 && key[0] == prefixWatermark:
 		var watermarks []watermark
 		if watermarks, err = wire.Decode[[]watermark](value); len(watermarks) > 0 {
-			host := ids.HostID(binary.BigEndian.Uint64(key[1:]))
-			c.watermarks[host], c.origins[host] = watermarks[len(watermarks)-1], watermarks[0].Boot
+			c.watermarks[ids.HostID(binary.BigEndian.Uint64(key[1:]))] = watermarks[len(watermarks)-1]
 		}
+	case len(key) == 9 && key[0] == prefixDisplacers:
+		c.displacers[ids.HostID(binary.BigEndian.Uint64(key[1:]))], err = wire.Decode[map[bootID]bootID](value)
 	case len(key) == groupKeyLength && key[0] == prefixFence:
 		c.fences[group], err = wire.Decode[Generation](value)
 	case len(key) == groupKeyLength && key[0] == prefixTombstone:

@@ -191,8 +191,7 @@ func (r *replica) canSupportCandidate(last logPosition) bool {
 // answerVerification syncs the requested term, and then reports to the given boot of host.
 func (n *Node) answerVerification(host ids.HostID, boot bootID, e *envelope) {
 	if e.verifyRequest.Term != 0 {
-		p := n.getPeer(host)
-		p.displaceOtherBoots(p.origin)
+		n.displaceOtherBoots(host)
 	}
 	reporter, syncedTerm := n.replicas[e.Group], uint64(0)
 	if reporter != nil {

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -162,11 +161,7 @@ func (n *Node) recordWitnessHeader(host ids.HostID, boot bootID, header witnessH
 	if updated != p.watermark {
 		// A new boot is synced, so that a power loss of the witness does not hide a later rollback.
 		n.pending.mustSync = n.pending.mustSync || updated.Boot != p.watermark.Boot
-		stored := []watermark{updated}
-		if updated.Boot == boot && p.origin != boot {
-			stored = []watermark{{Boot: p.origin}, updated}
-		}
-		n.pending.setValue(binary.BigEndian.AppendUint64([]byte{prefixWatermark}, uint64(host)), wire.Encode(stored))
+		n.pending.setValue(encodePeerKey(prefixWatermark, host), wire.Encode([]watermark{updated}))
 		p.watermark = updated
 	}
 }
