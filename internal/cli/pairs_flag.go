@@ -18,7 +18,13 @@ type pairsFlag struct {
 	hasCommaValues bool
 }
 
-var optionPrefixPattern = regexp.MustCompile(`^[a-z_]+=`)
+var (
+	optionPrefixPattern = regexp.MustCompile(`^[a-z_]+=`)
+	// quotedPairPattern matches a pair that is quoted as a whole.
+	quotedPairPattern = regexp.MustCompile(`(^|,)"[^"=]*=`)
+	// fieldPattern matches the text between two commas outside of quotes.
+	fieldPattern = regexp.MustCompile(`(?:"[^"]*"|[^,])*`)
+)
 
 func newPairsFlag(pairs *map[string]string) pairsFlag { return pairsFlag{pairs: pairs} }
 func newOptionsFlag(pairs *map[string]string) pairsFlag {
@@ -38,15 +44,22 @@ func (f pairsFlag) String() string {
 	return strings.Join(texts, ",")
 }
 
-// Set reads text as a CSV record if it starts with a quote or has several equals signs, and otherwise as one pair.
+// splitPairs reads text as CSV if it has a quoted pair. Any other quotes are a part of a value.
+func splitPairs(text string) ([]string, error) {
+	switch {
+	case strings.Count(text, "=") <= 1 && !strings.HasPrefix(text, `"`):
+		return []string{text}, nil
+	case !quotedPairPattern.MatchString(text):
+		return fieldPattern.FindAllString(text, -1), nil
+	}
+	records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+	return slices.Concat(records...), err
+}
+
 func (f pairsFlag) Set(text string) error {
-	fields := []string{text}
-	if strings.HasPrefix(text, `"`) || strings.Count(text, "=") > 1 {
-		records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
-		if err != nil {
-			return err
-		}
-		fields = slices.Concat(records...)
+	fields, err := splitPairs(text)
+	if err != nil {
+		return err
 	}
 	if *f.pairs == nil {
 		*f.pairs = map[string]string{}

@@ -49,3 +49,18 @@ func TestOptionValueKeepsItsCommas(t *testing.T) {
 		}
 	}
 }
+
+func TestOptionValueKeepsItsQuotes(t *testing.T) {
+	for text, expected := range map[string]map[string]string{
+		`append=console=ttyS0 acpi_osi="Windows 2020"`: {"append": `console=ttyS0 acpi_osi="Windows 2020"`},
+		`append=dyndbg="file a,module=b",cpus=2`:       {"append": `dyndbg="file a,module=b"`, "cpus": "2"},
+		`append=a=1,"b",,c`:                            {"append": `a=1,"b",,c`},
+		`append=size=5",cpus=2`:                        {"append": `size=5"`, "cpus": "2"},
+		`cpus=2,"append=a=b,c=""d"""`:                  {"append": `a=b,c="d"`, "cpus": "2"},
+	} {
+		var pairs map[string]string
+		if err := newOptionsFlag(&pairs).Set(text); err != nil || !maps.Equal(pairs, expected) {
+			t.Errorf("%q gives %v with error %v, expected %v", text, pairs, err, expected)
+		}
+	}
+}

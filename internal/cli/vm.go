@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
@@ -295,8 +296,9 @@ func newVMUpdateCommand() *cobra.Command {
 	flags.Var(newVMSizeFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")
 	flags.Var(newOptionsFlag(&changes.DriverOptions), "option", "driver option as `key=value`; repeatable")
 	flags.StringSliceVar(&removedOptions, "remove-option", nil, "`key` of a driver option to remove; repeatable")
-	command.MarkFlagsOneRequired("memory", "disk", "option", "remove-option", "priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address", "zone", "publish", "outbound",
-		"snapshot-interval", "snapshot-keep")
+	var flagNames []string
+	flags.VisitAll(func(flag *pflag.Flag) { flagNames = append(flagNames, flag.Name) })
+	command.MarkFlagsOneRequired(flagNames...)
 	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
 		response, err := s.ModifyVM(ctx, name, func(spec *evacv1.VMSpec) {
 			if flags.Changed("priority") {
