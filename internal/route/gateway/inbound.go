@@ -19,7 +19,7 @@ func (s *shard) handleDeviceBatch(packets [][]byte) {
 		// The kernel also sends IPv6 neighbor discovery to the device.
 		source, destination, isForVM := tunnel.ParseAddresses(packet)
 		if isForVM && !s.path.network.Contains(destination) {
-			destination, isForVM = s.path.public.admitInput(packet, source, destination, now)
+			destination, isForVM = s.path.public.admitInput(packet, destination, now)
 		}
 		if isForVM && s.path.recordInput(source, destination) {
 			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}}, now)

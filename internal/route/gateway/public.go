@@ -61,16 +61,16 @@ func (p *publicAddresses) setPools(pools catalog.PoolCopy) {
 }
 
 // admitInput returns the private address of the VM for a packet to a public address. A VM's replies to a private
-// network are not translated, so a packet from there is refused.
-func (p *publicAddresses) admitInput(data []byte, source, destination netip.Addr, now time.Time) (vmAddress netip.Addr, isAdmitted bool) {
+// network are not translated, so a flow from there is refused. The router that sends an ICMP error may be private.
+func (p *publicAddresses) admitInput(data []byte, destination netip.Addr, now time.Time) (vmAddress netip.Addr, isAdmitted bool) {
 	table := p.table.Load()
 	pool := table.byGatewayAddress[destination]
-	if pool == nil || table.PrivateNetworks.Contains(source) {
+	if pool == nil {
 		return vmAddress, false
 	}
 	packet, ok := nat.ParsePacket(data, nat.Destination)
 	vmAddress = pool.GetPortOwner(packet.Local.Port())
-	if block, _ := table.Pools.GetPortBlock(vmAddress); !ok || !packet.BelongsTo(block) {
+	if block, _ := table.Pools.GetPortBlock(vmAddress); !ok || !packet.BelongsTo(block) || table.PrivateNetworks.Contains(packet.Remote.Addr()) {
 		return vmAddress, false
 	}
 	if !pool.limiters[vmAddress.As4()[3]%addresspool.AddressCount].AllowN(now, 1) {

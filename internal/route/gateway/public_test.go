@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,7 +41,7 @@ func TestPublicPortBelongsToOneVM(t *testing.T) {
 	}{
 		{playerAddress, 17 * 1024, true}, {playerAddress, 18*1024 - 1, true}, {playerAddress, 18 * 1024, false}, {playerAddress, 443, false}, {clientAddress, 17 * 1024, false},
 	} {
-		receiver, isAdmitted := public.admitInput(buildPublicPacket(test.remote, publicAddress, test.port), test.remote, publicAddress, time.Now())
+		receiver, isAdmitted := public.admitInput(buildPublicPacket(test.remote, publicAddress, test.port), publicAddress, time.Now())
 		isOutput := public.isOutputOf(vmAddress, buildPublicPacket(publicAddress, test.remote, test.port), test.remote)
 		if isInput := isAdmitted && receiver == vmAddress; isInput != test.expected || isOutput != test.expected {
 			t.Errorf("port %d with %s is input of the VM: %t, and output: %t, expected %t", test.port, test.remote, isInput, isOutput, test.expected)
@@ -53,7 +54,7 @@ func TestFloodOfOneVMLeavesTheOthersTheirRate(t *testing.T) {
 		public, admittedCounts := newTestPublicAddresses(1000), map[uint16]int{}
 		for port, packetCount := range map[uint16]int{1024: 10000, 2048: 100} {
 			for range packetCount {
-				if _, isAdmitted := public.admitInput(buildPublicPacket(playerAddress, publicAddress, port), playerAddress, publicAddress, time.Now()); isAdmitted {
+				if _, isAdmitted := public.admitInput(buildPublicPacket(playerAddress, publicAddress, port), publicAddress, time.Now()); isAdmitted {
 					admittedCounts[port]++
 				}
 			}
@@ -62,4 +63,19 @@ func TestFloodOfOneVMLeavesTheOthersTheirRate(t *testing.T) {
 			t.Errorf("the admitted packets by port are %v, and %d were limited, expected one burst for each VM", admittedCounts, public.limitedCount.Load())
 		}
 	})
+}
+
+func TestICMPErrorIsJudgedByTheRemoteEndOfItsFlow(t *testing.T) {
+	public, privateRouter := newTestPublicAddresses(1000), netip.MustParseAddr("100.64.0.1")
+	for _, test := range []struct {
+		router, remote netip.Addr
+		expected       bool
+	}{{playerAddress, playerAddress, true}, {privateRouter, playerAddress, true}, {playerAddress, clientAddress, false}} {
+		fragmentationNeeded := []byte{3, 4, 0, 0, 0, 0, 5, 0}
+		packet := slices.Concat(buildPacket(test.router, publicAddress, 0)[:20], fragmentationNeeded, buildPublicPacket(publicAddress, test.remote, 1024))
+		packet[3], packet[9] = byte(len(packet)), unix.IPPROTO_ICMP
+		if _, isAdmitted := public.admitInput(packet, publicAddress, time.Now()); isAdmitted != test.expected {
+			t.Errorf("an error from %s about a packet to %s has isAdmitted=%t, expected %t", test.router, test.remote, isAdmitted, test.expected)
+		}
+	}
 }
