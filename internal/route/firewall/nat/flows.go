@@ -16,6 +16,8 @@ const (
 	udpLifetime         = 5 * 60
 	transitoryLifetime  = 4 * 60
 	establishedLifetime = 124 * 60
+	// A flow that has never been answered gives up its port or slot after unansweredTimeout seconds without a packet.
+	unansweredTimeout = 5
 
 	tcpFlagFIN, tcpFlagSYN, tcpFlagRST, tcpFlagACK = 0x01, 0x02, 0x04, 0x10
 )
@@ -25,9 +27,12 @@ type flowFlags uint8
 // The values are part of the table's format.
 const (
 	flagUDP flowFlags = 1 << iota
+	// flagEstablished follows the guest's first ACK, or the first datagram from the remote end.
 	flagEstablished
 	flagGuestClosed
 	flagRemoteClosed
+	// flagReset lasts until the guest shows with an ACK that it has ignored the RST (RFC 7857, section 2).
+	flagReset
 
 	flagsClosed = flagGuestClosed | flagRemoteClosed
 )
@@ -73,29 +78,41 @@ func decodeFlow(first, second uint64) flow {
 	return flow{flowKey{uint32(first >> 32), uint16(first >> 16), uint16(first), flags&flagUDP != 0}, uint16(second), flags &^ flagUDP, int64(second >> 24)}
 }
 
-func (f flow) isLive(now int64) bool { return f.expiry > now && f.flags&flagsClosed != flagsClosed }
+func (f flow) isClosed() bool { return f.flags&flagReset != 0 || f.flags&flagsClosed == flagsClosed }
+
+func (f flow) getLifetime() int64 {
+	switch {
+	case f.key.isUDP:
+		return udpLifetime
+	case f.flags&flagEstablished != 0 && !f.isClosed():
+		return establishedLifetime
+	}
+	return transitoryLifetime
+}
+
+// isLive is false for a flow whose port and slot a new one may take.
+func (f flow) isLive(now int64) bool {
+	lastPacketTime := f.expiry - f.getLifetime()
+	return f.expiry > now && !f.isClosed() && (f.flags&flagEstablished != 0 || now < lastPacketTime+unansweredTimeout)
+}
 
 // recordPacket returns the flow after a packet with tcpFlags. closedFlag is that of its sender.
 func (f flow) recordPacket(tcpFlags byte, closedFlag flowFlags, now int64) flow {
-	switch {
+	switch isInput := closedFlag == flagRemoteClosed; {
+	case f.key.isUDP && isInput:
+		f.flags |= flagEstablished
 	case tcpFlags&tcpFlagRST != 0:
-		f.flags |= flagsClosed
-	case tcpFlags&tcpFlagFIN != 0:
-		f.flags |= closedFlag
-	case closedFlag == flagRemoteClosed:
+		f.flags |= flagReset
+	case isInput:
 	case tcpFlags&(tcpFlagSYN|tcpFlagACK) == tcpFlagSYN:
 		f.flags = 0
 	case tcpFlags&tcpFlagACK != 0:
-		f.flags |= flagEstablished
+		f.flags = f.flags&^flagReset | flagEstablished
 	}
-	switch {
-	case f.key.isUDP:
-		f.expiry = now + udpLifetime
-	case f.flags&flagEstablished != 0 && f.flags&flagsClosed != flagsClosed:
-		f.expiry = now + establishedLifetime
-	default:
-		f.expiry = now + transitoryLifetime
+	if tcpFlags&tcpFlagFIN != 0 {
+		f.flags |= closedFlag
 	}
+	f.expiry = now + f.getLifetime()
 	return f
 }
 

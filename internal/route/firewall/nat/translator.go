@@ -7,7 +7,7 @@
 //   - A published port needs no state. Its public port is in the VM's spec.
 //   - Any other packet to a public network starts an outbound flow, if the VM may have those. Only the remote end of a
 //     flow can send to its port. The flows move with the VM and outlive its agent. A full table refuses new flows
-//     with an ICMP error, and never evicts a live one.
+//     with an ICMP error, and evicts only those that have ended or have never been answered.
 //   - An ICMP error follows the packet that it quotes, and changes no flow.
 //   - A later fragment has no port, so fragments pass only for a VM that has all ports of its address.
 //
