@@ -53,28 +53,28 @@ func (s *Server) listResolvers(client netip.Addr, protocol string) (resolvers []
 	if !s.Network.Contains(client) {
 		return nil
 	}
-	var servers []string
+	var endpoints []netip.AddrPort
 	if vm := s.Directory.findVM(client); vm != nil {
-		servers = vm.DNSServers
-	}
-	for _, server := range servers {
-		address, _ := netip.ParseAddr(server) // The spec is valid.
-		endpoint := netip.AddrPortFrom(address, guestfilter.DNSPort)
-		switch vm := s.Directory.findVM(address); {
-		case !s.Network.Contains(address):
-			if s.AllowsResolver(address) {
-				resolvers = append(resolvers, resolver{endpoint, protocol})
+		for _, server := range vm.DNSServers {
+			if address, _ := netip.ParseAddr(server); s.Network.Contains(address) || s.AllowsResolver(address) { // The spec is valid.
+				endpoints = append(endpoints, netip.AddrPortFrom(address, guestfilter.DNSPort))
 			}
-		case vm == nil || address == client:
+		}
+	}
+	if s.Upstream.IsValid() {
+		endpoints = append(endpoints, s.Upstream)
+	}
+	for _, endpoint := range endpoints {
+		switch vm := s.Directory.findVM(endpoint.Addr()); {
+		case !s.Network.Contains(endpoint.Addr()):
+			resolvers = append(resolvers, resolver{endpoint, protocol})
+		case vm == nil || endpoint.Addr() == client:
 		case vm.HasIngressRules:
 			return resolvers
 		default:
 			// Package guestfilter drops a VM's UDP reply to a gateway.
 			resolvers = append(resolvers, resolver{endpoint, "tcp"})
 		}
-	}
-	if s.Upstream.IsValid() {
-		resolvers = append(resolvers, resolver{s.Upstream, protocol})
 	}
 	return resolvers
 }

@@ -62,6 +62,19 @@ func TestResolversAreThoseThatTheGuestMayQuery(t *testing.T) {
 	}
 }
 
+func TestUpstreamThatIsAVMIsTreatedLikeADNSServer(t *testing.T) {
+	guest, openVM, restrictedVM := netip.MustParseAddr("10.9.0.16"), netip.MustParseAddr("10.9.0.53"), netip.MustParseAddr("10.9.0.54")
+	for upstream, expected := range map[netip.Addr][]resolver{openVM: {{netip.AddrPortFrom(openVM, 5353), "tcp"}}, restrictedVM: nil, guest: nil} {
+		server := &Server{Directory: &Directory{}, Network: testNetwork, Upstream: netip.AddrPortFrom(upstream, 5353)}
+		server.Directory.storeListing(0, catalog.Listing{Digest: 1, VMs: []catalog.ListedVM{
+			{Name: "guest", Address: guest}, {Name: "open", Address: openVM}, {Name: "restricted", Address: restrictedVM, HasIngressRules: true},
+		}})
+		if actual := server.listResolvers(guest, "udp"); !slices.Equal(actual, expected) {
+			t.Errorf("the resolvers with the upstream %s are %v, expected %v", upstream, actual, expected)
+		}
+	}
+}
+
 // noReply is the rcode of a resolver that is silent.
 const noReply = -1
 
