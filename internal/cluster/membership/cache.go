@@ -21,6 +21,8 @@ const cacheFileName = "members"
 type cacheFile struct {
 	Version int            `cbor:"1,keyasint" v1:"Version"`
 	Members []cachedMember `cbor:"2,keyasint" v1:"Members"`
+	// LocalGeneration is the writer's metadata.Generation. Peers ignore a later start unless it exceeds that.
+	LocalGeneration int64 `cbor:"3,keyasint,omitempty"`
 }
 
 type cachedMember struct {
@@ -45,6 +47,7 @@ func (t *table) loadCache(files vfs.FS, path string) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.local.Generation = max(t.local.Generation, file.LocalGeneration+1)
 	for _, cached := range file.Members {
 		if cached.Member.Alive {
 			cached.Member.Alive, cached.DeathTime = false, time.Now()
@@ -79,8 +82,8 @@ func ListCachedAddresses(files vfs.FS, dataDirectory string) (addresses []string
 }
 
 func (t *table) saveCache(files vfs.FS, path string) error {
-	file := cacheFile{Version: formatVersion}
 	t.mu.RLock()
+	file := cacheFile{Version: formatVersion, LocalGeneration: t.local.Generation}
 	for _, e := range t.entries {
 		if e != t.local {
 			file.Members = append(file.Members, cachedMember{e.Member, e.deathTime})

@@ -135,6 +135,8 @@ func New(config Config) (*Gossip, error) {
 
 // Join binds the gossip port and joins the cluster in the background.
 func (g *Gossip) Join() (err error) {
+	g.cacheDirty.Store(true) // The generation is stored before any peer learns it.
+	g.saveCacheIfDirty()
 	g.keyring, _ = memberlist.NewKeyring(nil, nil) // Only a key can be invalid.
 	g.updateKeys()
 	if g.list, err = g.createMemberlist(); err != nil {

@@ -168,6 +168,23 @@ func TestLocalGenerationExceedsPredecessorWithFasterClock(t *testing.T) {
 	}
 }
 
+func TestGenerationExceedsThatOfAnEarlierStartWithFasterClock(t *testing.T) {
+	t.Parallel()
+	c, directory := newTestCluster(t), t.TempDir()
+	earlier, err := New(Config{Local: Member{ID: 1, Address: c.getAddress(0)}, Authority: c.authority, DataDirectory: directory})
+	if err != nil {
+		t.Fatal(err)
+	}
+	earlier.table.local.Generation += int64(10 * time.Minute)
+	if err := earlier.Join(); err != nil {
+		t.Fatal(err)
+	}
+	defer earlier.Close() // The next start must not depend on a shutdown.
+	if generation := c.startNode(1, 1, directory).table.getLocal().Generation; generation <= earlier.table.getLocal().Generation {
+		t.Errorf("the generation is %d, expected more than %d", generation, earlier.table.getLocal().Generation)
+	}
+}
+
 func TestAliveMembersNeverShareNameOrAddress(t *testing.T) {
 	c := newTestCluster(t)
 	rapid.Check(t, func(t *rapid.T) {

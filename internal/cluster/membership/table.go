@@ -22,7 +22,7 @@ const (
 type metadata struct {
 	Member Member `cbor:"1,keyasint"`
 	// Generation is the process's start time in Unix nanoseconds, raised if the clock was
-	// behind that of a predecessor at the same address.
+	// behind that of a predecessor at the same address or with the same data directory.
 	Generation int64 `cbor:"2,keyasint"`
 }
 
