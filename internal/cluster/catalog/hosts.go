@@ -76,10 +76,10 @@ func (c *Client) describeSubject(event Event) *HostEntry {
 	return newHostEntry(member)
 }
 
-// RemoveHost adds a host_down event for a node that shard has recorded, unless it was released. It is
-// idempotent.
+// RemoveHost adds a host_down event for a node that shard has recorded, unless it was released, or is a gateway
+// that runs again under a new ID. It is idempotent.
 func (c *Client) RemoveHost(ctx context.Context, shard Shard, host ids.HostID) error {
-	return c.proposeCommand(ctx, shard, command{RemoveHost: host})
+	return c.proposeCommand(ctx, shard, command{RemoveHost: host, OmitsRestartedGateway: true})
 }
 
 // ListDownAgents returns each agent with name that has had a host_down event within downHostRetention, also
@@ -117,11 +117,10 @@ func (s shardState) listHosts(now time.Time) []HostEntry {
 	return append(live, slices.DeleteFunc(down, func(host HostEntry) bool { return host.hasExpired(now) })...)
 }
 
-// retainDownHost keeps host unless another node has taken its name, and drops the expired ones.
-func (s shardState) retainDownHost(host HostEntry) error {
-	live, liveErr := decodeValues[HostEntry](s.State, hostPrefix)
-	down, downErr := decodeValues[HostEntry](s.State, downHostPrefix)
-	if err := errors.Join(liveErr, downErr); err != nil {
+// retainDownHost keeps host unless isReplaced, and drops the expired ones.
+func (s shardState) retainDownHost(host HostEntry, isReplaced bool) error {
+	down, err := decodeValues[HostEntry](s.State, downHostPrefix)
+	if err != nil {
 		return err
 	}
 	for _, earlier := range down {
@@ -129,7 +128,7 @@ func (s shardState) retainDownHost(host HostEntry) error {
 			s.Delete(earlier.formatDownKey())
 		}
 	}
-	if !slices.ContainsFunc(live, func(other HostEntry) bool { return other.formatDownKey() == host.formatDownKey() }) {
+	if !isReplaced {
 		host.DownTime = s.commandTime
 		s.Put(host.formatDownKey(), wire.Encode(host))
 	}
@@ -159,15 +158,17 @@ func (s shardState) updateHost(event Event, subject *HostEntry) error {
 	return err
 }
 
-func (s shardState) removeHost(id ids.HostID) error {
+func (s shardState) removeHost(id ids.HostID, omitsRestartedGateway bool) error {
 	host, err := s.getHost(id)
 	if host.ID == 0 {
 		return err
 	}
 	s.Delete(hostPrefix + id.String())
+	live, liveErr := decodeValues[HostEntry](s.State, hostPrefix)
+	isReplaced := slices.ContainsFunc(live, func(other HostEntry) bool { return other.formatDownKey() == host.formatDownKey() })
 	event := vmrecord.Event{Time: s.commandTime, Type: vmrecord.EventHostDown, Host: host.Name}
 	switch {
-	case host.IsReleased:
+	case host.IsReleased, host.Role == membership.RoleGateway && isReplaced && omitsRestartedGateway:
 		return err
 	case host.Role == membership.RoleGateway:
 		event.Message = gatewayDownMessage
@@ -179,5 +180,5 @@ func (s shardState) removeHost(id ids.HostID) error {
 		event.Cause = vmrecord.CauseHostFailure
 	}
 	s.appendEvent(Event{ID: formatEventID(uint64(id) ^ uint64(s.commandTime.UnixNano())), HostID: id, Event: event})
-	return errors.Join(err, s.retainDownHost(host))
+	return errors.Join(err, liveErr, s.retainDownHost(host, isReplaced))
 }

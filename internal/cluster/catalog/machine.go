@@ -75,6 +75,8 @@ type command struct {
 	Generation *multiraft.Generation `cbor:"19,keyasint,omitempty"`
 	// EventSubject, unless nil, is the host that HostEvent is about. The shard records it before the event applies.
 	EventSubject *HostEntry `cbor:"430,keyasint,omitempty"`
+	// OmitsRestartedGateway makes RemoveHost add no event for a gateway whose name another live gateway has.
+	OmitsRestartedGateway bool `cbor:"431,keyasint,omitempty"`
 }
 
 // query has exactly one operation field set.
@@ -173,7 +175,7 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		shard.addHost(*request.AddHost)
 		return nil, nil
 	case request.RemoveHost != 0:
-		return nil, shard.removeHost(request.RemoveHost)
+		return nil, shard.removeHost(request.RemoveHost, request.OmitsRestartedGateway)
 	case request.HostEvent != nil:
 		return nil, shard.appendHostEvent(*request.HostEvent, request.EventSubject)
 	}
