@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/memory/standby"
@@ -45,7 +46,10 @@ func (e *Evacuator) reconcileSavedState(ctx context.Context, pinned standby.Pinn
 			return nil
 		}
 	}
-	if errors.Is(err, multiraft.ErrGroupNotFound) || err == nil && !record.MayNeedCopy(pinned.Copy) {
+	// A holder without a vote knows no host of the group after its agent's restart, and the catalog lists none of a deleted VM.
+	isDeleted := errors.Is(err, multiraft.ErrGroupNotFound) ||
+		errors.Is(err, multiraft.ErrGroupUnknown) && catalog.LocateVM(ctx, e.Transport, e.Placer.Members, pinned.VM).IsRemoved
+	if isDeleted || err == nil && !record.MayNeedCopy(pinned.Copy) {
 		e.Supervisor.Standby.ReleaseSavedCopy(pinned)
 		return nil
 	}

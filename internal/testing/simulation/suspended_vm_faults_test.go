@@ -133,3 +133,29 @@ func TestHolderEndsWhileItMovesASavedState(t *testing.T) {
 		})
 	}
 }
+
+func TestHolderWithoutAVoteReleasesTheStateOfAVMDeletedDuringItsRestart(t *testing.T) {
+	options := fullFleetOptions
+	options.HostCount = 12
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		createVMs(c, options.HostCount)
+		var name string
+		var holder *Host
+		for index := 0; holder == nil || slices.Contains(getVMHosts(c, name).voters, holder); index++ {
+			name = fmt.Sprint("vm-", index)
+			waitUntilStandbyFilled(c, name)
+			reclaimHosts(c, testNotice, getVMHosts(c, name).owner)
+			c.WaitUntilConverged()
+			holder = requireSoleHolder(c, name)
+		}
+		holder.KillAgent()
+		c.RequireNoError(getAPIHost(c).DeleteVM(name))
+		holder.Start()
+		c.WaitUntil(time.Minute, func() error {
+			if slices.ContainsFunc(holder.GetNode().Standby.ListPinnedCopies(), func(pinned standby.PinnedCopy) bool { return pinned.Name == name }) {
+				return fmt.Errorf("%s keeps the saved state of the deleted VM %s", holder.Name, name)
+			}
+			return nil
+		})
+	})
+}

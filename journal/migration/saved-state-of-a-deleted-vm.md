@@ -1,0 +1,11 @@
+# A host kept the saved state of a deleted VM
+
+**Found by** an independent test of suspension (a model). A VM was deleted while the agent of its holder restarted, and that host's drain never ended.
+
+**Cause.** The holder released a state only when a host of the VM's group said that the group was gone. After its restart, a holder without a vote knew no such host, and the catalog names none for a deleted VM.
+
+**Fix.** If no host of the group is known, the holder asks the catalog for the VM's tombstone.
+
+**What remains.** A recovery of the catalog can lose that tombstone.
+
+**Test.** `TestHolderWithoutAVoteReleasesTheStateOfAVMDeletedDuringItsRestart`.
