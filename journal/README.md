@@ -132,6 +132,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Detecting a rolled-back data directory](consensus/rollback-detection.md)
 - [A commit that outlasted its caller's timeout never returned](consensus/slow-commits.md)
 - [Elections did not finish under slow syncs](consensus/slow-elections.md)
+- [A restart erased a displacement, and two instances of a VM acted](consensus/stored-displacements.md)
 - [No rule expires a Raft tombstone](consensus/tombstone-expiry.md)
 - [A removal of voters committed after the remaining ones were lost](consensus/uncommitted-voter-removal.md)
 - [Hosts that send heartbeats but cannot serve as voters](consensus/unfit-voters.md)
@@ -318,6 +319,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 ## Hosts
 
 - [Calls without an end: a frozen copy host, a frozen recipient and a released holder](hosts/calls-to-frozen-hosts.md)
+- [A host stayed down after its clock was stepped back](hosts/clock-stepped-back.md)
 - [A restart ends the cloud's drain](hosts/cloud-drain-across-restart.md)
 - [Budgets per agent for the packets that follow a loss](hosts/control-traffic-budgets.md)
 - [Identity of data directories, and evidence for removals](hosts/data-directory-identity.md)
@@ -421,6 +423,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A requested move that did not know its deadline](migration/requested-move-under-notice.md)
 - [Resident standby copies](migration/resident-standby.md)
 - [A zone preference that prevented making room](migration/room-across-zones.md)
+- [A host kept the saved state of a deleted VM](migration/saved-state-of-a-deleted-vm.md)
 - [A second host without room stopped a fleet of one](migration/second-host-without-room.md)
 - [A stop that warned the other guests of a restart](migration/shortage-during-a-backoff.md)
 - [A running VM kept the reason "cannot leave host"](migration/shortage-of-a-former-agent.md)
@@ -462,6 +465,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [`host revoke` exited with 0 although a VM lost its memory](operations/evacuation-exit-status.md)
 - [An event history without gaps](operations/event-history.md)
 - [An abandoned creation had no `deleted` event](operations/events-of-an-abandoned-creation.md)
+- [Two flags refused valid arguments](operations/flags-of-vm-update.md)
 - [Input that was ignored without an error](operations/ignored-input.md)
 - [`evac apply` missed an image that was imported again under its name](operations/image-imported-again.md)
 - [The command line dropped or misread inputs](operations/inputs-that-were-dropped-silently.md)
@@ -476,12 +480,14 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [One list of problems](operations/problem-list.md)
 - [A proxy's 404 that counted as a lost object](operations/proxy-not-found.md)
 - [`apply --prune` deleted a VM that evac had renamed](operations/prune-after-conflict.md)
+- [A prune deleted the only member of an entry](operations/prune-of-the-only-member.md)
 - [Limits of requests, forecasts and events that remain](operations/remaining-command-limits.md)
 - [An isolated agent removed a healthy host](operations/removal-through-isolated-agent.md)
 - [A repeated apply that pruned the old VM](operations/repeated-apply.md)
 - [A replacement that was created twice](operations/replacement-created-twice.md)
 - [A replacement brought back a deleted VM](operations/replacement-during-deletion.md)
 - [A starting agent answered "unknown method"](operations/request-to-a-starting-agent.md)
+- [A restarted gateway was reported as down](operations/restarted-gateway-event.md)
 - [Revisions of hosts and settings](operations/revisions-of-hosts-and-settings.md)
 - [Rolling updates](operations/rolling-updates.md)
 - [An undo reverted the wrong VMs and the wrong settings](operations/scope-of-an-undo.md)
@@ -502,6 +508,8 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [400 hosts with version 2](packets/gateway-congestion.md)
 - [What a gateway sends and receives in a wave](packets/gateway-datagrams.md)
 - [Address pools and home zones](packets/home-zones.md)
+- [Gateways dropped ICMP errors from routers with private addresses](packets/icmp-from-private-routers.md)
+- [The NAT kept dead flows, and forgot live ones](packets/nat-timers.md)
 - [A VM received its peer's old packet after a new one](packets/old-packets-between-vms.md)
 - [A gateway's outdated claim kept a pool from failing over](packets/only-the-latest-claim-counts.md)
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
@@ -515,6 +523,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A pause repeated packets of a busy QEMU guest](packets/repeated-frames.md)
 - [Route leases: vouches as deltas on heartbeats](packets/route-leases.md)
 - [A gateway that stopped before its write passed an old packet](packets/stop-before-write.md)
+- [A VM as the gateways' upstream resolved nothing](packets/vm-as-dns-upstream.md)
 
 ## Performance
 
@@ -553,6 +562,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Recovery as collect, plan, apply](recovery/collect-plan-apply.md)
 - [A recovery brings back a deleted snapshot, which stops the collection of objects](recovery/deleted-snapshot-after-a-recovery.md)
 - [A replacement destroyed forked copies without consent](recovery/deletion-beside-a-fork.md)
+- [A second recovery revived a write that a takeover had discarded](recovery/discarded-entry-after-a-refusal.md)
 - [A recovery took discarded objects for a deleted VM](recovery/discarded-objects.md)
 - [DNS denies a VM after a recovery of the catalog](recovery/dns-after-catalog-recovery.md)
 - [A recovery advised an empty replica as the best copy](recovery/empty-best-copy.md)
@@ -628,6 +638,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [The drill on several machines](testing/multi-machine-drill.md)
 - [What a new reader could not follow in the manual](testing/newcomer-reading.md)
 - [The simulated operator accepted every loss](testing/operator-that-accepts-every-loss.md)
+- [The simulated operator ignored a refusal](testing/operator-that-ignores-a-refusal.md)
 - [Probing every cutover](testing/probing-every-cutover.md)
 - [Tests whose results depend only on the code](testing/replay-in-ci.md)
 - [Two tests that passed without their fixes](testing/replica-test-sensitivity.md)
@@ -647,6 +658,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A test of the Raft store depended on the machine's speed](testing/store-test-deadline.md)
 - [Valid specs were refused by an agent without QEMU](testing/validation-on-one-host.md)
 - [The replica store's tests ran against a real timeout](testing/virtual-clock-for-the-replica-store.md)
+- [The oracle took old zeros for the latest discard](testing/zeros-of-an-earlier-discard.md)
 
 ## Upgrades
 

@@ -4,7 +4,9 @@
 
 **Cause.** The holder released a state only when a host of the VM's group said that the group was gone. After its restart, a holder without a vote knew no such host, and the catalog names none for a deleted VM.
 
-**Fix.** If no host of the group is known, the holder asks the catalog for the VM's tombstone.
+**Fix.** If the read fails, the holder asks the catalog for the VM's tombstone.
+
+A failed attempt: asking only after `ErrGroupUnknown`. That error needs an answer from some host, so a read without any hint times out instead.
 
 **What remains.** A recovery of the catalog can lose that tombstone.
 

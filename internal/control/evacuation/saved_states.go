@@ -47,8 +47,7 @@ func (e *Evacuator) reconcileSavedState(ctx context.Context, pinned standby.Pinn
 		}
 	}
 	// A holder without a vote knows no host of the group after its agent's restart, and the catalog lists none of a deleted VM.
-	isDeleted := errors.Is(err, multiraft.ErrGroupNotFound) ||
-		errors.Is(err, multiraft.ErrGroupUnknown) && catalog.LocateVM(ctx, e.Transport, e.Placer.Members, pinned.VM).IsRemoved
+	isDeleted := errors.Is(err, multiraft.ErrGroupNotFound) || err != nil && catalog.LocateVM(ctx, e.Transport, e.Placer.Members, pinned.VM).IsRemoved
 	if isDeleted || err == nil && !record.MayNeedCopy(pinned.Copy) {
 		e.Supervisor.Standby.ReleaseSavedCopy(pinned)
 		return nil

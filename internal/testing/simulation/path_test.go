@@ -46,6 +46,18 @@ func TestEvacuationLeavesTargetWhosePathBreaksDuringPrecopy(t *testing.T) {
 	})
 }
 
+func TestEvacuationStaysLiveIfOnlyARelayPassesLargePacketsToTarget(t *testing.T) {
+	runParallelCluster(t, Options{ConfigureNode: disableStandby}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		source := getVMHosts(c, subjectVM).owner
+		c.RequireNoError(source.Revoke(time.Minute))
+		dropLargePackets(c, source, c.FindHost(waitUntilOutgoing(c, source, func(status *supervisor.MigrationStatus) bool { return status.SentBytes > 0 }).Target.Name))
+		waitUntilOnlyGuestIsOn(c, subjectVM, testNotice, listOtherHosts(c, source)...)
+		restoreCluster(c)
+		requireBootCount(c, subjectVM, 1)
+	})
+}
+
 func TestPostcopyIsRelayedWhileOnlyItsTwoHostsAreCut(t *testing.T) {
 	for name, breakPath := range map[string]func(*Cluster, *Host, *Host){"all packets": (*Cluster).BlockLink, "large packets": dropLargePackets} {
 		t.Run(name, func(t *testing.T) {
