@@ -5,6 +5,7 @@ source "$(dirname "$0")/harness/harness.sh"
 
 run_python <<'PYTHON'
 from harness import *
+import random
 
 def apply_manifest(*flags, is_required=True, **fields):
     entry = dict(name="db", memory="8MiB", disk="8MiB", driver="process", labels={"app": "db"}, update={"drain_timeout": "0s"}) | fields
