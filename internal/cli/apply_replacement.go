@@ -63,6 +63,9 @@ func (s *applier) replaceVM(ctx context.Context, change manifest.Change) error {
 	if s.hasReplacementFailed.Load() {
 		return newExitError(exitFailed, "it is unchanged, because another replacement is not ready")
 	}
+	if change.Existing = s.refreshState(ctx, change.Existing); !manifest.CompareVM(change.VM, change.Existing).DeletesExistingVM() {
+		return newExitError(exitConflict, "it is unchanged, because its disk works again and needs no replacement; repeat the command")
+	}
 	response, err := s.sendReplacement(ctx, change)
 	if s.printDeletion(change.Existing, response.GetDeletion()); err != nil || change.IsStopped {
 		return err
@@ -73,11 +76,21 @@ func (s *applier) replaceVM(ctx context.Context, change manifest.Change) error {
 	return nil
 }
 
+// refreshState returns the current state of vm, which the return of its disk or a boot changes without a new revision. After another
+// request's change or deletion it returns vm, for which the cluster refuses the next call.
+func (s *session) refreshState(ctx context.Context, vm *evacv1.VM) *evacv1.VM {
+	if current, err := s.refreshVM(ctx, vm); err == nil && current.Revision == vm.Revision {
+		return current
+	}
+	return vm
+}
+
 // sendReplacement stops a guest that drains or whose disk is saved, and deletes it only if it has not been started since. It
 // first checks that the new VM fits, so that a refusal costs the guest nothing.
 func (s *applier) sendReplacement(ctx context.Context, change manifest.Change) (*evacv1.ReplaceVMResponse, error) {
 	vm := change.Existing
 	request := &evacv1.ReplaceVMRequest{Spec: change.Spec, Stopped: change.IsStopped, VmId: vm.Id, Revision: vm.Revision, AcceptDataLoss: s.options.acceptsDataLoss}
+	request.RequireLostDisk = manifest.HasLostDisk(vm)
 	if !change.SavesDisk() && (!change.Group.HasPolicy() || !isRunning(vm)) {
 		return s.ReplaceVM(ctx, request)
 	}

@@ -175,6 +175,9 @@ func (s *applier) beginDrain(ctx context.Context, change manifest.Change) (manif
 	if change.Action != manifest.ActionDelete || !change.Group.HasPolicy() {
 		return change, nil
 	}
+	if !isRunning(change.Existing) { // It may have booted during the earlier changes.
+		change.Existing = s.refreshState(ctx, change.Existing)
+	}
 	vm := change.Existing
 	if rollout.IsActive(vm.Rollout) { // It may still have clients, and its rollout changes what the manifest was compared with.
 		return change, newExitError(exitConflict, "it is in a rollout; repeat the command after evac rollout status --wait %s", vm.Spec.Name)

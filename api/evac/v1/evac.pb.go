@@ -4499,11 +4499,13 @@ type ReplaceVMRequest struct {
 	// See DeleteVMRequest.
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Only allocates the new VM and releases it again. The response has the unchanged VM.
-	ValidateOnly  bool   `protobuf:"varint,4,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
-	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Revision      uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValidateOnly bool `protobuf:"varint,4,opt,name=validate_only,json=validateOnly,proto3" json:"validate_only,omitempty"`
+	// Refuses the request if the disk works. It is for a caller that has taken no snapshot, because the disk was lost.
+	RequireLostDisk bool   `protobuf:"varint,5,opt,name=require_lost_disk,json=requireLostDisk,proto3" json:"require_lost_disk,omitempty"`
+	VmId            string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision        uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplaceVMRequest) Reset() {
@@ -4560,6 +4562,13 @@ func (x *ReplaceVMRequest) GetAcceptDataLoss() bool {
 func (x *ReplaceVMRequest) GetValidateOnly() bool {
 	if x != nil {
 		return x.ValidateOnly
+	}
+	return false
+}
+
+func (x *ReplaceVMRequest) GetRequireLostDisk() bool {
+	if x != nil {
+		return x.RequireLostDisk
 	}
 	return false
 }
@@ -11816,12 +11825,13 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"/\n" +
 	"\x10UpdateVMResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xd1\x01\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xfd\x01\n" +
 	"\x10ReplaceVMRequest\x12#\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12#\n" +
-	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12\x13\n" +
+	"\rvalidate_only\x18\x04 \x01(\bR\fvalidateOnly\x12*\n" +
+	"\x11require_lost_disk\x18\x05 \x01(\bR\x0frequireLostDisk\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"f\n" +
 	"\x11ReplaceVMResponse\x12\x1b\n" +

@@ -181,11 +181,13 @@ func hasUnfinishedImport(vm *evacv1.VM) bool {
 	return isUnfinished && !rollout.IsActive(vm.Rollout)
 }
 
-// HasWholeDisk reports whether a snapshot of vm can be taken.
-func HasWholeDisk(vm *evacv1.VM) bool {
-	isBlocked := strings.HasPrefix(vm.StateReason, clusterstate.RecoveryBlockedPrefix)
-	return vm.State != evacv1.VMState_VM_STATE_DISK_LOST && !isBlocked && !hasUnfinishedImport(vm)
+// HasLostDisk includes a disk whose recovery is blocked.
+func HasLostDisk(vm *evacv1.VM) bool {
+	return vm.State == evacv1.VMState_VM_STATE_DISK_LOST || strings.HasPrefix(vm.StateReason, clusterstate.RecoveryBlockedPrefix)
 }
+
+// HasWholeDisk reports whether a snapshot of vm can be taken.
+func HasWholeDisk(vm *evacv1.VM) bool { return !HasLostDisk(vm) && !hasUnfinishedImport(vm) }
 
 // canTakeImage reports whether a rollout can save the disk of existing, and give it the image of spec.
 func canTakeImage(spec *evacv1.VMSpec, existing *evacv1.VM) bool {

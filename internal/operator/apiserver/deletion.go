@@ -87,8 +87,8 @@ func (s *Server) probeDiskCondition(ctx context.Context, vm *catalog.Summary) di
 }
 
 // protectLostDisk precedes the deletion of vm. A forked copy requires acceptsDataLoss. So does a disk that does not work, whose
-// objects it retains. retentionEnd is zero if it retains none.
-func (s *Server) protectLostDisk(ctx context.Context, vm catalog.Summary, acceptsDataLoss bool) (retentionEnd time.Time, _ error) {
+// objects it retains. retentionEnd is zero if it retains none. requiresLostDisk refuses a disk that works.
+func (s *Server) protectLostDisk(ctx context.Context, vm catalog.Summary, acceptsDataLoss, requiresLostDisk bool) (retentionEnd time.Time, _ error) {
 	name := vm.Record.Spec.Name
 	switch condition := s.probeDiskCondition(ctx, &vm); {
 	case vm.Record.Intent == vmrecord.IntentDeleted:
@@ -96,6 +96,8 @@ func (s *Server) protectLostDisk(ctx context.Context, vm catalog.Summary, accept
 	case len(vm.ForkedHosts) > 0 && !acceptsDataLoss:
 		return retentionEnd, newError(connect.CodeFailedPrecondition, "VM %s is unchanged, because %d forked copies of its disk have writes that no other copy has; "+
 			"see evac status and evac vm disk delete-fork, or add --accept-data-loss (accept_data_loss in the API)", name, len(vm.ForkedHosts))
+	case condition == diskWorking && requiresLostDisk:
+		return retentionEnd, newError(connect.CodeFailedPrecondition, "VM %s is unchanged, because its disk works, and require_lost_disk is set; repeat the command", name)
 	case condition == diskWorking:
 		return retentionEnd, nil
 	case condition == diskSilent && !acceptsDataLoss:
@@ -134,7 +136,7 @@ func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) 
 	} else if entry.IsPendingReplacement() {
 		return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteReplacement(ctx, entry, s.requireRevision(ctx, request.Revision))
 	}
-	retentionEnd, err := s.protectLostDisk(ctx, entry.Summary, request.AcceptDataLoss)
+	retentionEnd, err := s.protectLostDisk(ctx, entry.Summary, request.AcceptDataLoss, false)
 	if err == nil {
 		err = s.Provisioner.DeleteVM(ctx, entry.Record, s.requireRevision(ctx, request.Revision))
 	}
@@ -162,7 +164,7 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 	}
 	var retentionEnd time.Time
 	if !request.ValidateOnly || !request.AcceptDataLoss { // Only an accepted loss retains objects.
-		if retentionEnd, err = s.protectLostDisk(ctx, replaced.Summary, request.AcceptDataLoss); err != nil {
+		if retentionEnd, err = s.protectLostDisk(ctx, replaced.Summary, request.AcceptDataLoss, request.RequireLostDisk); err != nil {
 			return nil, err
 		}
 	}
