@@ -45,6 +45,11 @@ func (c *Client) BeginRollout(ctx context.Context, request *evacv1.BeginRolloutR
 	return sendChange(ctx, c, request, c.EvacServiceClient.BeginRollout)
 }
 
+// SetPendingUpdate is the API call with its preconditions filled in.
+func (c *Client) SetPendingUpdate(ctx context.Context, request *evacv1.SetPendingUpdateRequest) (*evacv1.SetPendingUpdateResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.SetPendingUpdate)
+}
+
 // UndoRollout is the API call with its preconditions filled in.
 func (c *Client) UndoRollout(ctx context.Context, request *evacv1.UndoRolloutRequest) (*evacv1.UndoRolloutResponse, error) {
 	return sendChange(ctx, c, request, c.EvacServiceClient.UndoRollout)

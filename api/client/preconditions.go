@@ -47,6 +47,8 @@ func getPreconditions(request any) preconditions {
 		return preconditions{name: r.Spec.GetName(), vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.UndoRolloutRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
+	case *evacv1.SetPendingUpdateRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId}
 	case *evacv1.StopVMRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.ImportDiskRequest:

@@ -263,9 +263,12 @@ func (s *applier) applyChanges(ctx context.Context, changes []manifest.Change, r
 	if err := s.requireStartedVMs(ctx, listReplacedVMs(startedVMs, groups, changes), func(*evacv1.VM) bool { return true }); err != nil {
 		return fmt.Errorf("no VM was changed, because one that already has the new spec is not ready: %w", err)
 	}
-	err := s.applyStage(ctx, changes[:keptCount], reports, len(changes))
-	if err == nil {
-		err = s.rollGroups(ctx, changes, reports)
+	updateID, err := s.recordUpdate(ctx, changes)
+	if err != nil {
+		return fmt.Errorf("no VM was changed: %w", err)
+	}
+	if err = s.applyStage(ctx, changes[:keptCount], reports, len(changes)); err == nil {
+		err = s.rollGroups(ctx, changes, reports, updateID)
 	}
 	if ctx.Err() == nil { // The next command continues with the surge VMs of an interrupted one.
 		err = errors.Join(err, s.deleteSurgeVMs(ctx, changes))

@@ -31,8 +31,45 @@ func (s *session) countClients(ctx context.Context, vms []*evacv1.VM) map[string
 	return counts
 }
 
+// recordUpdate precedes all changes, and returns the ID of their update. The cluster then knows the latest update even if it
+// fails before any rollout, and knows which earlier one the manifest has abandoned.
+func (s *applier) recordUpdate(ctx context.Context, changes []manifest.Change) (id string, _ error) {
+	entries, planned := s.listEntries(changes), map[string]manifest.Change{}
+	id = rollout.ChooseID(entries, time.Now())
+	for _, change := range changes {
+		planned[change.Spec.Name] = change
+	}
+	var requests []*evacv1.SetPendingUpdateRequest
+	for _, entry := range entries {
+		for _, vm := range entry.Members {
+			if request := newPendingUpdateRequest(vm, planned[vm.Spec.Name], id); request != nil {
+				requests = append(requests, request)
+			}
+		}
+	}
+	return id, cmp.Or(mapConcurrently(requests, maxConcurrentCalls, func(request *evacv1.SetPendingUpdateRequest) error {
+		// The change of a deleted VM reports that. An agent's release may lack the call.
+		if _, err := s.SetPendingUpdate(ctx, request); err != nil && !slices.Contains([]connect.Code{connect.CodeNotFound, connect.CodeUnimplemented}, connect.CodeOf(err)) {
+			return fmt.Errorf("record the update of VM %s: %w", request.Name, err)
+		}
+		return nil
+	})...)
+}
+
+// newPendingUpdateRequest returns nil if the update id has nothing to record for vm. change is zero for an unchanged VM.
+func newPendingUpdateRequest(vm *evacv1.VM, change manifest.Change, id string) *evacv1.SetPendingUpdateRequest {
+	switch unfinishedID := rollout.GetUnfinishedID(vm); {
+	case rollout.IsActive(vm.Rollout), manifest.HasLostDisk(vm): // An undo must still cancel the former. The groups of the latter may not answer.
+	case change.IsInPlace, change.DeletesExistingVM() && vm.Rollout != nil:
+		return &evacv1.SetPendingUpdateRequest{Name: vm.Spec.Name, VmId: vm.Id, RolloutId: id}
+	case unfinishedID != "":
+		return &evacv1.SetPendingUpdateRequest{Name: vm.Spec.Name, VmId: vm.Id, RolloutId: unfinishedID, Abandoned: true}
+	}
+	return nil
+}
+
 // rollGroups makes the changes that are in place, group by group, and sets their results in reports.
-func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, reports []changeReport) (failure error) {
+func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, reports []changeReport, id string) (failure error) {
 	var groups []*manifest.Group
 	for index, change := range changes {
 		if change.IsInPlace {
@@ -44,7 +81,6 @@ func (s *applier) rollGroups(ctx context.Context, changes []manifest.Change, rep
 	if err := cmp.Or(mapConcurrently(changes, maxConcurrentChanges, func(change manifest.Change) error { return s.addMemberLabel(ctx, change) })...); err != nil {
 		return err
 	}
-	id := rollout.ChooseID(s.listEntries(changes), time.Now())
 	for _, group := range groups {
 		var results map[string]error
 		results, failure = s.rollGroup(ctx, group, changes, id)

@@ -118,7 +118,10 @@ fails if a selected VM was created with the undone image. Repeat an interrupted 
 // undoUpdate reverts the members of group, and then deletes its surge VMs, which an interrupted update has left.
 func (s *session) undoUpdate(ctx context.Context, group vmGroup, policy rollout.Policy) error {
 	members, surge := slices.DeleteFunc(slices.Clone(group.vms), manifest.IsSurgeVM), slices.DeleteFunc(slices.Clone(group.vms), func(vm *evacv1.VM) bool { return !manifest.IsSurgeVM(vm) })
-	if rollout.FindLatest(members) == nil {
+	if id := rollout.FindSupersedingID(members); id != "" {
+		return errors.Join(newExitError(exitConflict, "no VM was reverted, because the latest update, %s, has no rollout among the selected VMs; "+
+			"to return to an earlier state, apply its manifest or restore a snapshot", id), cmp.Or(s.deleteUndoneSurgeVMs(ctx, surge, policy)...))
+	} else if rollout.FindLatest(members) == nil {
 		return newExitError(exitConflict, "nothing was changed, because there has been no rollout")
 	}
 	update, err := rollout.PrepareUndo(ctx, s.Client, members)
@@ -136,15 +139,20 @@ func (s *session) undoUpdate(ctx context.Context, group vmGroup, policy rollout.
 			errs[index] = errSkipped
 		}
 	}
-	deletions, surgeErrs := make([]manifest.Change, len(surge)), slices.Repeat([]error{errSkipped}, len(surge))
-	for index, vm := range surge {
-		deletions[index] = manifest.Change{VM: manifest.VM{Spec: vm.Spec, Group: &manifest.Group{Policy: &policy}}, Action: manifest.ActionDelete, Existing: vm}
-	}
+	surgeErrs := slices.Repeat([]error{errSkipped}, len(surge))
 	if isReverted {
-		surgeErrs = (&applier{session: s}).applyConcurrently(ctx, deletions)
+		surgeErrs = s.deleteUndoneSurgeVMs(ctx, surge, policy)
 	}
 	group.vms = append(members, surge...)
 	return cmp.Or(s.printGroupResults(group, append(errs, surgeErrs...)), err)
+}
+
+func (s *session) deleteUndoneSurgeVMs(ctx context.Context, surge []*evacv1.VM, policy rollout.Policy) []error {
+	deletions := make([]manifest.Change, len(surge))
+	for index, vm := range surge {
+		deletions[index] = manifest.Change{VM: manifest.VM{Spec: vm.Spec, Group: &manifest.Group{Policy: &policy}}, Action: manifest.ActionDelete, Existing: vm}
+	}
+	return (&applier{session: s}).applyConcurrently(ctx, deletions)
 }
 
 func newVMDrainCommand() *cobra.Command {

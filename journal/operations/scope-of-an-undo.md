@@ -13,7 +13,9 @@ Independent tests of fleets, of a user's tasks and of the operator's tools (mode
 
 ## When has an update left a VM behind?
 
-The records have only each VM's latest rollout, so the answer is inferred. The first rule tried on paper was "an outdated VM lacks this ID". It is wrong for a VM that the update had no reason to touch,
+[Pending updates](pending-updates.md) have replaced this inference, and ended its remaining case.
+
+The records had only each VM's latest rollout, so the answer was inferred. The first rule tried on paper was "an outdated VM lacks this ID". It is wrong for a VM that the update had no reason to touch,
 and that someone resizes later: its undo would again revert other VMs' disks. So a VM counts if it existed when the update began, and either lacks the update's image, or fewer VMs have completed the update than it had planned.
 That number is in the ID. An edit of the manifest between two attempts keeps the ID if the entry's image is the same. In doubt the ID is new, because an undo that reverts too little fails with the names, and one that reverts too much serves old data.
 

@@ -857,6 +857,8 @@ type VM struct {
 	DrainEndTime *timestamppb.Timestamp `protobuf:"bytes,460,opt,name=drain_end_time,json=drainEndTime,proto3" json:"drain_end_time,omitempty"`
 	// The latest rollout, if there has been one.
 	Rollout *Rollout `protobuf:"bytes,461,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// An update that has selected the VM since its latest rollout began.
+	PendingUpdate *PendingUpdate `protobuf:"bytes,462,opt,name=pending_update,json=pendingUpdate,proto3" json:"pending_update,omitempty"`
 	// The Image.id from which the disk last got its whole content. It is empty without one, and after another import or a restore.
 	ImageId       string `protobuf:"bytes,540,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1068,6 +1070,13 @@ func (x *VM) GetRollout() *Rollout {
 	return nil
 }
 
+func (x *VM) GetPendingUpdate() *PendingUpdate {
+	if x != nil {
+		return x.PendingUpdate
+	}
+	return nil
+}
+
 func (x *VM) GetImageId() string {
 	if x != nil {
 		return x.ImageId
@@ -1177,6 +1186,69 @@ func (x *Rollout) GetFailure() string {
 	return ""
 }
 
+type PendingUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Rollout.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// When it selected the VM. It is unset if only its abandonment was recorded.
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// A later manifest no longer has its change of the VM.
+	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingUpdate) Reset() {
+	*x = PendingUpdate{}
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingUpdate) ProtoMessage() {}
+
+func (x *PendingUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingUpdate.ProtoReflect.Descriptor instead.
+func (*PendingUpdate) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PendingUpdate) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PendingUpdate) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *PendingUpdate) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 type DrainVMRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1190,7 +1262,7 @@ type DrainVMRequest struct {
 
 func (x *DrainVMRequest) Reset() {
 	*x = DrainVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1274,7 @@ func (x *DrainVMRequest) String() string {
 func (*DrainVMRequest) ProtoMessage() {}
 
 func (x *DrainVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1287,7 @@ func (x *DrainVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainVMRequest.ProtoReflect.Descriptor instead.
 func (*DrainVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DrainVMRequest) GetName() string {
@@ -1255,7 +1327,7 @@ type DrainVMResponse struct {
 
 func (x *DrainVMResponse) Reset() {
 	*x = DrainVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1339,7 @@ func (x *DrainVMResponse) String() string {
 func (*DrainVMResponse) ProtoMessage() {}
 
 func (x *DrainVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1352,7 @@ func (x *DrainVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainVMResponse.ProtoReflect.Descriptor instead.
 func (*DrainVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainVMResponse) GetVm() *VM {
@@ -1310,7 +1382,7 @@ type BeginRolloutRequest struct {
 
 func (x *BeginRolloutRequest) Reset() {
 	*x = BeginRolloutRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1394,7 @@ func (x *BeginRolloutRequest) String() string {
 func (*BeginRolloutRequest) ProtoMessage() {}
 
 func (x *BeginRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1407,7 @@ func (x *BeginRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRolloutRequest.ProtoReflect.Descriptor instead.
 func (*BeginRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeginRolloutRequest) GetSpec() *VMSpec {
@@ -1396,7 +1468,7 @@ type BeginRolloutResponse struct {
 
 func (x *BeginRolloutResponse) Reset() {
 	*x = BeginRolloutResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1480,7 @@ func (x *BeginRolloutResponse) String() string {
 func (*BeginRolloutResponse) ProtoMessage() {}
 
 func (x *BeginRolloutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1493,7 @@ func (x *BeginRolloutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRolloutResponse.ProtoReflect.Descriptor instead.
 func (*BeginRolloutResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeginRolloutResponse) GetVm() *VM {
@@ -1444,7 +1516,7 @@ type UndoRolloutRequest struct {
 
 func (x *UndoRolloutRequest) Reset() {
 	*x = UndoRolloutRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1528,7 @@ func (x *UndoRolloutRequest) String() string {
 func (*UndoRolloutRequest) ProtoMessage() {}
 
 func (x *UndoRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1541,7 @@ func (x *UndoRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRolloutRequest.ProtoReflect.Descriptor instead.
 func (*UndoRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UndoRolloutRequest) GetName() string {
@@ -1509,7 +1581,7 @@ type UndoRolloutResponse struct {
 
 func (x *UndoRolloutResponse) Reset() {
 	*x = UndoRolloutResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1593,7 @@ func (x *UndoRolloutResponse) String() string {
 func (*UndoRolloutResponse) ProtoMessage() {}
 
 func (x *UndoRolloutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1606,7 @@ func (x *UndoRolloutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRolloutResponse.ProtoReflect.Descriptor instead.
 func (*UndoRolloutResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndoRolloutResponse) GetVm() *VM {
@@ -1542,6 +1614,112 @@ func (x *UndoRolloutResponse) GetVm() *VM {
 		return x.Vm
 	}
 	return nil
+}
+
+type SetPendingUpdateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in BeginRolloutRequest.
+	RolloutId string `protobuf:"bytes,2,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	// It has no effect unless rollout_id is that of the VM's pending update or, without one, of its rollout.
+	Abandoned     bool   `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPendingUpdateRequest) Reset() {
+	*x = SetPendingUpdateRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPendingUpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPendingUpdateRequest) ProtoMessage() {}
+
+func (x *SetPendingUpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPendingUpdateRequest.ProtoReflect.Descriptor instead.
+func (*SetPendingUpdateRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetPendingUpdateRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetPendingUpdateRequest) GetRolloutId() string {
+	if x != nil {
+		return x.RolloutId
+	}
+	return ""
+}
+
+func (x *SetPendingUpdateRequest) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
+func (x *SetPendingUpdateRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+type SetPendingUpdateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPendingUpdateResponse) Reset() {
+	*x = SetPendingUpdateResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPendingUpdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPendingUpdateResponse) ProtoMessage() {}
+
+func (x *SetPendingUpdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPendingUpdateResponse.ProtoReflect.Descriptor instead.
+func (*SetPendingUpdateResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
 }
 
 // Where clients on public networks reach a published port. It lasts until that port is removed from the spec.
@@ -1558,7 +1736,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1748,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1761,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Endpoint) GetProtocol() string {
@@ -1628,7 +1806,7 @@ type DiskReplica struct {
 
 func (x *DiskReplica) Reset() {
 	*x = DiskReplica{}
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1818,7 @@ func (x *DiskReplica) String() string {
 func (*DiskReplica) ProtoMessage() {}
 
 func (x *DiskReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1831,7 @@ func (x *DiskReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReplica.ProtoReflect.Descriptor instead.
 func (*DiskReplica) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiskReplica) GetHost() string {
@@ -1697,7 +1875,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1887,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1900,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Group) GetKind() string {
@@ -1767,7 +1945,7 @@ type HostCondition struct {
 
 func (x *HostCondition) Reset() {
 	*x = HostCondition{}
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1957,7 @@ func (x *HostCondition) String() string {
 func (*HostCondition) ProtoMessage() {}
 
 func (x *HostCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1970,7 @@ func (x *HostCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCondition.ProtoReflect.Descriptor instead.
 func (*HostCondition) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostCondition) GetHost() string {
@@ -1889,7 +2067,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2079,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2092,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Host) GetId() string {
@@ -2199,7 +2377,7 @@ type Platform struct {
 
 func (x *Platform) Reset() {
 	*x = Platform{}
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2389,7 @@ func (x *Platform) String() string {
 func (*Platform) ProtoMessage() {}
 
 func (x *Platform) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2402,7 @@ func (x *Platform) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Platform.ProtoReflect.Descriptor instead.
 func (*Platform) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Platform) GetAccelerator() string {
@@ -2287,7 +2465,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2477,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2490,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Migration) GetVm() string {
@@ -2415,7 +2593,7 @@ type HostDetail struct {
 
 func (x *HostDetail) Reset() {
 	*x = HostDetail{}
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2605,7 @@ func (x *HostDetail) String() string {
 func (*HostDetail) ProtoMessage() {}
 
 func (x *HostDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2618,7 @@ func (x *HostDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDetail.ProtoReflect.Descriptor instead.
 func (*HostDetail) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostDetail) GetInstances() []*Instance {
@@ -2614,7 +2792,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2804,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2817,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Instance) GetVm() string {
@@ -2752,7 +2930,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2942,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2955,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2900,7 +3078,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3090,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3103,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Token) GetId() string {
@@ -3011,7 +3189,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3201,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3214,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -3073,7 +3251,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3263,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3276,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTokenResponse) GetId() string {
@@ -3137,7 +3315,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3327,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3340,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
 }
 
 type ListTokensResponse struct {
@@ -3174,7 +3352,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3364,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3377,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3218,7 +3396,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3408,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3421,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3262,7 +3440,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3452,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3465,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeTokenResponse) GetToken() *Token {
@@ -3312,7 +3490,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3502,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3515,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Key) GetId() string {
@@ -3383,7 +3561,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3573,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3586,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
 }
 
 type ListKeysResponse struct {
@@ -3423,7 +3601,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3613,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3626,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3473,7 +3651,7 @@ type RotateKeysRequest struct {
 
 func (x *RotateKeysRequest) Reset() {
 	*x = RotateKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3663,7 @@ func (x *RotateKeysRequest) String() string {
 func (*RotateKeysRequest) ProtoMessage() {}
 
 func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3676,7 @@ func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
 }
 
 type RotateKeysResponse struct {
@@ -3510,7 +3688,7 @@ type RotateKeysResponse struct {
 
 func (x *RotateKeysResponse) Reset() {
 	*x = RotateKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3700,7 @@ func (x *RotateKeysResponse) String() string {
 func (*RotateKeysResponse) ProtoMessage() {}
 
 func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3713,7 @@ func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RotateKeysResponse) GetKeys() []*Key {
@@ -3553,7 +3731,7 @@ type RetireKeysRequest struct {
 
 func (x *RetireKeysRequest) Reset() {
 	*x = RetireKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3743,7 @@ func (x *RetireKeysRequest) String() string {
 func (*RetireKeysRequest) ProtoMessage() {}
 
 func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3756,7 @@ func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
 func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 type RetireKeysResponse struct {
@@ -3590,7 +3768,7 @@ type RetireKeysResponse struct {
 
 func (x *RetireKeysResponse) Reset() {
 	*x = RetireKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3780,7 @@ func (x *RetireKeysResponse) String() string {
 func (*RetireKeysResponse) ProtoMessage() {}
 
 func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3793,7 @@ func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysResponse.ProtoReflect.Descriptor instead.
 func (*RetireKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RetireKeysResponse) GetKeys() []*Key {
@@ -3637,7 +3815,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3827,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3840,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveHostRequest) GetHost() string {
@@ -3688,7 +3866,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3878,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3891,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveHostResponse) GetHostId() string {
@@ -3737,7 +3915,7 @@ type CreateVMRequest struct {
 
 func (x *CreateVMRequest) Reset() {
 	*x = CreateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3927,7 @@ func (x *CreateVMRequest) String() string {
 func (*CreateVMRequest) ProtoMessage() {}
 
 func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3940,7 @@ func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateVMRequest) GetSpec() *VMSpec {
@@ -3797,7 +3975,7 @@ type CreateVMResponse struct {
 
 func (x *CreateVMResponse) Reset() {
 	*x = CreateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3987,7 @@ func (x *CreateVMResponse) String() string {
 func (*CreateVMResponse) ProtoMessage() {}
 
 func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +4000,7 @@ func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateVMResponse) GetVm() *VM {
@@ -3853,7 +4031,7 @@ type ListVMActivityRequest struct {
 
 func (x *ListVMActivityRequest) Reset() {
 	*x = ListVMActivityRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +4043,7 @@ func (x *ListVMActivityRequest) String() string {
 func (*ListVMActivityRequest) ProtoMessage() {}
 
 func (x *ListVMActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4056,7 @@ func (x *ListVMActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMActivityRequest.ProtoReflect.Descriptor instead.
 func (*ListVMActivityRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListVMActivityRequest) GetName() string {
@@ -3921,7 +4099,7 @@ type ListVMActivityResponse struct {
 
 func (x *ListVMActivityResponse) Reset() {
 	*x = ListVMActivityResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4111,7 @@ func (x *ListVMActivityResponse) String() string {
 func (*ListVMActivityResponse) ProtoMessage() {}
 
 func (x *ListVMActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4124,7 @@ func (x *ListVMActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMActivityResponse.ProtoReflect.Descriptor instead.
 func (*ListVMActivityResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListVMActivityResponse) GetVms() []*VMActivity {
@@ -3979,7 +4157,7 @@ type VMActivity struct {
 
 func (x *VMActivity) Reset() {
 	*x = VMActivity{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4169,7 @@ func (x *VMActivity) String() string {
 func (*VMActivity) ProtoMessage() {}
 
 func (x *VMActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4182,7 @@ func (x *VMActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMActivity.ProtoReflect.Descriptor instead.
 func (*VMActivity) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VMActivity) GetName() string {
@@ -4069,7 +4247,7 @@ type VMCounters struct {
 
 func (x *VMCounters) Reset() {
 	*x = VMCounters{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4259,7 @@ func (x *VMCounters) String() string {
 func (*VMCounters) ProtoMessage() {}
 
 func (x *VMCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4272,7 @@ func (x *VMCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMCounters.ProtoReflect.Descriptor instead.
 func (*VMCounters) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VMCounters) GetCpuTime() *durationpb.Duration {
@@ -4170,7 +4348,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4360,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4373,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -4221,7 +4399,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4411,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4424,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -4272,7 +4450,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4462,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4475,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -4346,7 +4524,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4536,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4549,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -4399,7 +4577,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4411,7 +4589,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4424,7 +4602,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -4457,7 +4635,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4647,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4660,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -4510,7 +4688,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4700,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4713,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -4597,7 +4775,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4787,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4800,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -4650,7 +4828,7 @@ type ValidateVMSpecRequest struct {
 
 func (x *ValidateVMSpecRequest) Reset() {
 	*x = ValidateVMSpecRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +4840,7 @@ func (x *ValidateVMSpecRequest) String() string {
 func (*ValidateVMSpecRequest) ProtoMessage() {}
 
 func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4675,7 +4853,7 @@ func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecRequest.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ValidateVMSpecRequest) GetSpec() *VMSpec {
@@ -4700,7 +4878,7 @@ type ValidateVMSpecResponse struct {
 
 func (x *ValidateVMSpecResponse) Reset() {
 	*x = ValidateVMSpecResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4890,7 @@ func (x *ValidateVMSpecResponse) String() string {
 func (*ValidateVMSpecResponse) ProtoMessage() {}
 
 func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4903,7 @@ func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateVMSpecResponse.ProtoReflect.Descriptor instead.
 func (*ValidateVMSpecResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 type DeleteVMRequest struct {
@@ -4741,7 +4919,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4753,7 +4931,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4766,7 +4944,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -4806,7 +4984,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +4996,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +5009,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DeleteVMResponse) GetDeletion() *DeletionOutcome {
@@ -4854,7 +5032,7 @@ type DeletionOutcome struct {
 
 func (x *DeletionOutcome) Reset() {
 	*x = DeletionOutcome{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4866,7 +5044,7 @@ func (x *DeletionOutcome) String() string {
 func (*DeletionOutcome) ProtoMessage() {}
 
 func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4879,7 +5057,7 @@ func (x *DeletionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionOutcome.ProtoReflect.Descriptor instead.
 func (*DeletionOutcome) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DeletionOutcome) GetObjectStoreError() string {
@@ -4907,7 +5085,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +5097,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +5110,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -4965,7 +5143,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4977,7 +5155,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5168,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -5015,7 +5193,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +5205,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +5218,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -5091,7 +5269,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5103,7 +5281,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5116,7 +5294,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -5154,7 +5332,7 @@ type RestartVMRequest struct {
 
 func (x *RestartVMRequest) Reset() {
 	*x = RestartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5344,7 @@ func (x *RestartVMRequest) String() string {
 func (*RestartVMRequest) ProtoMessage() {}
 
 func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5357,7 @@ func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMRequest.ProtoReflect.Descriptor instead.
 func (*RestartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RestartVMRequest) GetName() string {
@@ -5229,7 +5407,7 @@ type RestartVMResponse struct {
 
 func (x *RestartVMResponse) Reset() {
 	*x = RestartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5419,7 @@ func (x *RestartVMResponse) String() string {
 func (*RestartVMResponse) ProtoMessage() {}
 
 func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5254,7 +5432,7 @@ func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMResponse.ProtoReflect.Descriptor instead.
 func (*RestartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RestartVMResponse) GetVm() *VM {
@@ -5291,7 +5469,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5303,7 +5481,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5316,7 +5494,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -5360,7 +5538,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5372,7 +5550,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5385,7 +5563,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -5427,7 +5605,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5439,7 +5617,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +5630,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -5484,7 +5662,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5674,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5687,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 type RecoverGroupsRequest struct {
@@ -5534,7 +5712,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5724,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,7 +5737,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -5633,7 +5811,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5645,7 +5823,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5836,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -5735,7 +5913,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5747,7 +5925,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5760,7 +5938,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RecoveryPlan) GetVm() string {
@@ -5816,7 +5994,7 @@ type RecoveryCopy struct {
 
 func (x *RecoveryCopy) Reset() {
 	*x = RecoveryCopy{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5828,7 +6006,7 @@ func (x *RecoveryCopy) String() string {
 func (*RecoveryCopy) ProtoMessage() {}
 
 func (x *RecoveryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5841,7 +6019,7 @@ func (x *RecoveryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCopy.ProtoReflect.Descriptor instead.
 func (*RecoveryCopy) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RecoveryCopy) GetName() string {
@@ -5868,7 +6046,7 @@ type DismissMissingVMRequest struct {
 
 func (x *DismissMissingVMRequest) Reset() {
 	*x = DismissMissingVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +6058,7 @@ func (x *DismissMissingVMRequest) String() string {
 func (*DismissMissingVMRequest) ProtoMessage() {}
 
 func (x *DismissMissingVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +6071,7 @@ func (x *DismissMissingVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMissingVMRequest.ProtoReflect.Descriptor instead.
 func (*DismissMissingVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DismissMissingVMRequest) GetName() string {
@@ -5912,7 +6090,7 @@ type DismissMissingVMResponse struct {
 
 func (x *DismissMissingVMResponse) Reset() {
 	*x = DismissMissingVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5924,7 +6102,7 @@ func (x *DismissMissingVMResponse) String() string {
 func (*DismissMissingVMResponse) ProtoMessage() {}
 
 func (x *DismissMissingVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5937,7 +6115,7 @@ func (x *DismissMissingVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissMissingVMResponse.ProtoReflect.Descriptor instead.
 func (*DismissMissingVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DismissMissingVMResponse) GetVmId() string {
@@ -5959,7 +6137,7 @@ type DeleteForkedCopyRequest struct {
 
 func (x *DeleteForkedCopyRequest) Reset() {
 	*x = DeleteForkedCopyRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5971,7 +6149,7 @@ func (x *DeleteForkedCopyRequest) String() string {
 func (*DeleteForkedCopyRequest) ProtoMessage() {}
 
 func (x *DeleteForkedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6162,7 @@ func (x *DeleteForkedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteForkedCopyRequest.ProtoReflect.Descriptor instead.
 func (*DeleteForkedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DeleteForkedCopyRequest) GetName() string {
@@ -6016,7 +6194,7 @@ type DeleteForkedCopyResponse struct {
 
 func (x *DeleteForkedCopyResponse) Reset() {
 	*x = DeleteForkedCopyResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6028,7 +6206,7 @@ func (x *DeleteForkedCopyResponse) String() string {
 func (*DeleteForkedCopyResponse) ProtoMessage() {}
 
 func (x *DeleteForkedCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6041,7 +6219,7 @@ func (x *DeleteForkedCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteForkedCopyResponse.ProtoReflect.Descriptor instead.
 func (*DeleteForkedCopyResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 type ImportDiskRequest struct {
@@ -6061,7 +6239,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6073,7 +6251,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6086,7 +6264,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -6139,7 +6317,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6151,7 +6329,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6164,7 +6342,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 type ExportDiskRequest struct {
@@ -6179,7 +6357,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6191,7 +6369,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6204,7 +6382,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -6239,7 +6417,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6251,7 +6429,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6264,7 +6442,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -6293,7 +6471,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6305,7 +6483,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6318,7 +6496,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -6354,7 +6532,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6366,7 +6544,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6379,7 +6557,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -6415,7 +6593,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6427,7 +6605,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6440,7 +6618,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -6472,7 +6650,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6484,7 +6662,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +6675,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 // A /26 or one address of the VM network, whose VMs prefer the hosts and the gateways of one zone.
@@ -6519,7 +6697,7 @@ type AddressPool struct {
 
 func (x *AddressPool) Reset() {
 	*x = AddressPool{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6531,7 +6709,7 @@ func (x *AddressPool) String() string {
 func (*AddressPool) ProtoMessage() {}
 
 func (x *AddressPool) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6544,7 +6722,7 @@ func (x *AddressPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPool.ProtoReflect.Descriptor instead.
 func (*AddressPool) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *AddressPool) GetPrefix() string {
@@ -6608,7 +6786,7 @@ type CreateAddressPoolsRequest struct {
 
 func (x *CreateAddressPoolsRequest) Reset() {
 	*x = CreateAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6620,7 +6798,7 @@ func (x *CreateAddressPoolsRequest) String() string {
 func (*CreateAddressPoolsRequest) ProtoMessage() {}
 
 func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6633,7 +6811,7 @@ func (x *CreateAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *CreateAddressPoolsRequest) GetPrefix() string {
@@ -6668,7 +6846,7 @@ type CreateAddressPoolsResponse struct {
 
 func (x *CreateAddressPoolsResponse) Reset() {
 	*x = CreateAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6680,7 +6858,7 @@ func (x *CreateAddressPoolsResponse) String() string {
 func (*CreateAddressPoolsResponse) ProtoMessage() {}
 
 func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6693,7 +6871,7 @@ func (x *CreateAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*CreateAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *CreateAddressPoolsResponse) GetPools() []*AddressPool {
@@ -6718,7 +6896,7 @@ type ListAddressPoolsRequest struct {
 
 func (x *ListAddressPoolsRequest) Reset() {
 	*x = ListAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6730,7 +6908,7 @@ func (x *ListAddressPoolsRequest) String() string {
 func (*ListAddressPoolsRequest) ProtoMessage() {}
 
 func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6743,7 +6921,7 @@ func (x *ListAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 type ListAddressPoolsResponse struct {
@@ -6755,7 +6933,7 @@ type ListAddressPoolsResponse struct {
 
 func (x *ListAddressPoolsResponse) Reset() {
 	*x = ListAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6767,7 +6945,7 @@ func (x *ListAddressPoolsResponse) String() string {
 func (*ListAddressPoolsResponse) ProtoMessage() {}
 
 func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6780,7 +6958,7 @@ func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListAddressPoolsResponse) GetPools() []*AddressPool {
@@ -6799,7 +6977,7 @@ type DeleteAddressPoolsRequest struct {
 
 func (x *DeleteAddressPoolsRequest) Reset() {
 	*x = DeleteAddressPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6811,7 +6989,7 @@ func (x *DeleteAddressPoolsRequest) String() string {
 func (*DeleteAddressPoolsRequest) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6824,7 +7002,7 @@ func (x *DeleteAddressPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *DeleteAddressPoolsRequest) GetPrefix() string {
@@ -6843,7 +7021,7 @@ type DeleteAddressPoolsResponse struct {
 
 func (x *DeleteAddressPoolsResponse) Reset() {
 	*x = DeleteAddressPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6855,7 +7033,7 @@ func (x *DeleteAddressPoolsResponse) String() string {
 func (*DeleteAddressPoolsResponse) ProtoMessage() {}
 
 func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6868,7 +7046,7 @@ func (x *DeleteAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *DeleteAddressPoolsResponse) GetPools() []*AddressPool {
@@ -6886,7 +7064,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6898,7 +7076,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6911,7 +7089,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 type ListHostsResponse struct {
@@ -6923,7 +7101,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6935,7 +7113,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6948,7 +7126,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -6968,7 +7146,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6980,7 +7158,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6993,7 +7171,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -7013,7 +7191,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7025,7 +7203,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7038,7 +7216,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -7069,7 +7247,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7081,7 +7259,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7094,7 +7272,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -7141,7 +7319,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7153,7 +7331,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7166,7 +7344,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -7187,7 +7365,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7199,7 +7377,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7212,7 +7390,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -7245,7 +7423,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7257,7 +7435,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7270,7 +7448,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -7292,7 +7470,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7304,7 +7482,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7317,7 +7495,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -7357,7 +7535,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7369,7 +7547,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7382,7 +7560,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -7404,7 +7582,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7416,7 +7594,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7429,7 +7607,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -7471,7 +7649,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7483,7 +7661,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7496,7 +7674,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -7558,7 +7736,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7570,7 +7748,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7583,7 +7761,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -7660,7 +7838,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7672,7 +7850,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7685,7 +7863,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -7761,7 +7939,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7773,7 +7951,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7786,7 +7964,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -7832,7 +8010,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7844,7 +8022,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7857,7 +8035,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 type GetSettingsResponse struct {
@@ -7869,7 +8047,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7881,7 +8059,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7894,7 +8072,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -7925,7 +8103,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7937,7 +8115,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7950,7 +8128,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -8018,7 +8196,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8030,7 +8208,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8043,7 +8221,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -8061,7 +8239,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8073,7 +8251,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8086,7 +8264,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
 }
 
 type GetStatusResponse struct {
@@ -8137,7 +8315,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8149,7 +8327,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8162,7 +8340,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -8352,7 +8530,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8364,7 +8542,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8377,7 +8555,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *Problem) GetKind() string {
@@ -8441,7 +8619,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8453,7 +8631,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8466,7 +8644,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -8524,7 +8702,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8536,7 +8714,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[111]
+	mi := &file_evac_v1_evac_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8549,7 +8727,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -8588,7 +8766,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8600,7 +8778,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[112]
+	mi := &file_evac_v1_evac_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8613,7 +8791,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -8665,7 +8843,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8677,7 +8855,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[113]
+	mi := &file_evac_v1_evac_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8690,7 +8868,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{113}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -8743,7 +8921,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8755,7 +8933,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[114]
+	mi := &file_evac_v1_evac_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8768,7 +8946,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{114}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -8784,7 +8962,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8796,7 +8974,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[115]
+	mi := &file_evac_v1_evac_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8809,7 +8987,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{115}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -8845,7 +9023,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8857,7 +9035,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[116]
+	mi := &file_evac_v1_evac_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8870,7 +9048,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{116}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *Snapshot) GetName() string {
@@ -8927,7 +9105,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8939,7 +9117,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[117]
+	mi := &file_evac_v1_evac_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8952,7 +9130,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{117}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -8985,7 +9163,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8997,7 +9175,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[118]
+	mi := &file_evac_v1_evac_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9010,7 +9188,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{118}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -9029,7 +9207,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9041,7 +9219,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[119]
+	mi := &file_evac_v1_evac_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9054,7 +9232,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{119}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -9075,7 +9253,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9087,7 +9265,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[120]
+	mi := &file_evac_v1_evac_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9100,7 +9278,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{120}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -9131,7 +9309,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9143,7 +9321,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[121]
+	mi := &file_evac_v1_evac_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9156,7 +9334,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{121}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -9203,7 +9381,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9215,7 +9393,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[122]
+	mi := &file_evac_v1_evac_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9228,7 +9406,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{122}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -9251,7 +9429,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9263,7 +9441,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[123]
+	mi := &file_evac_v1_evac_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9276,7 +9454,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{123}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -9315,7 +9493,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9327,7 +9505,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[124]
+	mi := &file_evac_v1_evac_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9340,7 +9518,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{124}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{127}
 }
 
 type Image struct {
@@ -9357,7 +9535,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9369,7 +9547,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[125]
+	mi := &file_evac_v1_evac_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9382,7 +9560,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{125}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *Image) GetId() string {
@@ -9436,7 +9614,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9448,7 +9626,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[126]
+	mi := &file_evac_v1_evac_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9461,7 +9639,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{126}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -9515,7 +9693,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[127]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9527,7 +9705,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[127]
+	mi := &file_evac_v1_evac_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9540,7 +9718,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{127}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -9558,7 +9736,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[128]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9570,7 +9748,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[128]
+	mi := &file_evac_v1_evac_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9583,7 +9761,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{128}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{131}
 }
 
 type ListImagesResponse struct {
@@ -9595,7 +9773,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[129]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9607,7 +9785,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[129]
+	mi := &file_evac_v1_evac_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9620,7 +9798,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{129}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -9641,7 +9819,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[130]
+	mi := &file_evac_v1_evac_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9653,7 +9831,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[130]
+	mi := &file_evac_v1_evac_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9666,7 +9844,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{130}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -9691,7 +9869,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[131]
+	mi := &file_evac_v1_evac_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9703,7 +9881,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[131]
+	mi := &file_evac_v1_evac_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9716,7 +9894,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{131}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{134}
 }
 
 type ListBackupsRequest struct {
@@ -9728,7 +9906,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[132]
+	mi := &file_evac_v1_evac_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9740,7 +9918,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[132]
+	mi := &file_evac_v1_evac_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9753,7 +9931,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{132}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -9784,7 +9962,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[133]
+	mi := &file_evac_v1_evac_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9796,7 +9974,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[133]
+	mi := &file_evac_v1_evac_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9809,7 +9987,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{133}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -9876,7 +10054,7 @@ type RetainedObjects struct {
 
 func (x *RetainedObjects) Reset() {
 	*x = RetainedObjects{}
-	mi := &file_evac_v1_evac_proto_msgTypes[134]
+	mi := &file_evac_v1_evac_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9888,7 +10066,7 @@ func (x *RetainedObjects) String() string {
 func (*RetainedObjects) ProtoMessage() {}
 
 func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[134]
+	mi := &file_evac_v1_evac_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9901,7 +10079,7 @@ func (x *RetainedObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedObjects.ProtoReflect.Descriptor instead.
 func (*RetainedObjects) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{134}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *RetainedObjects) GetVmId() string {
@@ -9947,7 +10125,7 @@ type ListRetainedObjectsRequest struct {
 
 func (x *ListRetainedObjectsRequest) Reset() {
 	*x = ListRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[135]
+	mi := &file_evac_v1_evac_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9959,7 +10137,7 @@ func (x *ListRetainedObjectsRequest) String() string {
 func (*ListRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[135]
+	mi := &file_evac_v1_evac_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9972,7 +10150,7 @@ func (x *ListRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{135}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{138}
 }
 
 type ListRetainedObjectsResponse struct {
@@ -9984,7 +10162,7 @@ type ListRetainedObjectsResponse struct {
 
 func (x *ListRetainedObjectsResponse) Reset() {
 	*x = ListRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[136]
+	mi := &file_evac_v1_evac_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9996,7 +10174,7 @@ func (x *ListRetainedObjectsResponse) String() string {
 func (*ListRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[136]
+	mi := &file_evac_v1_evac_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10009,7 +10187,7 @@ func (x *ListRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{136}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *ListRetainedObjectsResponse) GetRetained() []*RetainedObjects {
@@ -10030,7 +10208,7 @@ type DeleteRetainedObjectsRequest struct {
 
 func (x *DeleteRetainedObjectsRequest) Reset() {
 	*x = DeleteRetainedObjectsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[137]
+	mi := &file_evac_v1_evac_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10042,7 +10220,7 @@ func (x *DeleteRetainedObjectsRequest) String() string {
 func (*DeleteRetainedObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[137]
+	mi := &file_evac_v1_evac_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10055,7 +10233,7 @@ func (x *DeleteRetainedObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{137}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *DeleteRetainedObjectsRequest) GetVmId() string {
@@ -10080,7 +10258,7 @@ type DeleteRetainedObjectsResponse struct {
 
 func (x *DeleteRetainedObjectsResponse) Reset() {
 	*x = DeleteRetainedObjectsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[138]
+	mi := &file_evac_v1_evac_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10092,7 +10270,7 @@ func (x *DeleteRetainedObjectsResponse) String() string {
 func (*DeleteRetainedObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[138]
+	mi := &file_evac_v1_evac_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10105,7 +10283,7 @@ func (x *DeleteRetainedObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRetainedObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRetainedObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{138}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{141}
 }
 
 type RestoreBackupRequest struct {
@@ -10124,7 +10302,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[139]
+	mi := &file_evac_v1_evac_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10136,7 +10314,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[139]
+	mi := &file_evac_v1_evac_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10149,7 +10327,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{139}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -10203,7 +10381,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[140]
+	mi := &file_evac_v1_evac_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10215,7 +10393,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[140]
+	mi := &file_evac_v1_evac_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10228,7 +10406,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{140}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -10267,7 +10445,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[141]
+	mi := &file_evac_v1_evac_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10279,7 +10457,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[141]
+	mi := &file_evac_v1_evac_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10292,7 +10470,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{141}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{144}
 }
 
 type GetUsageResponse struct {
@@ -10313,7 +10491,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[142]
+	mi := &file_evac_v1_evac_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10325,7 +10503,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[142]
+	mi := &file_evac_v1_evac_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10338,7 +10516,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{142}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -10404,7 +10582,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[143]
+	mi := &file_evac_v1_evac_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10416,7 +10594,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[143]
+	mi := &file_evac_v1_evac_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10429,7 +10607,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{143}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -10486,7 +10664,7 @@ type HostPoolSpec struct {
 
 func (x *HostPoolSpec) Reset() {
 	*x = HostPoolSpec{}
-	mi := &file_evac_v1_evac_proto_msgTypes[144]
+	mi := &file_evac_v1_evac_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10498,7 +10676,7 @@ func (x *HostPoolSpec) String() string {
 func (*HostPoolSpec) ProtoMessage() {}
 
 func (x *HostPoolSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[144]
+	mi := &file_evac_v1_evac_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10511,7 +10689,7 @@ func (x *HostPoolSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPoolSpec.ProtoReflect.Descriptor instead.
 func (*HostPoolSpec) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{144}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *HostPoolSpec) GetName() string {
@@ -10651,7 +10829,7 @@ type InstancePrice struct {
 
 func (x *InstancePrice) Reset() {
 	*x = InstancePrice{}
-	mi := &file_evac_v1_evac_proto_msgTypes[145]
+	mi := &file_evac_v1_evac_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10663,7 +10841,7 @@ func (x *InstancePrice) String() string {
 func (*InstancePrice) ProtoMessage() {}
 
 func (x *InstancePrice) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[145]
+	mi := &file_evac_v1_evac_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10676,7 +10854,7 @@ func (x *InstancePrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstancePrice.ProtoReflect.Descriptor instead.
 func (*InstancePrice) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{145}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *InstancePrice) GetSpot() float64 {
@@ -10715,7 +10893,7 @@ type HostPool struct {
 
 func (x *HostPool) Reset() {
 	*x = HostPool{}
-	mi := &file_evac_v1_evac_proto_msgTypes[146]
+	mi := &file_evac_v1_evac_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10727,7 +10905,7 @@ func (x *HostPool) String() string {
 func (*HostPool) ProtoMessage() {}
 
 func (x *HostPool) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[146]
+	mi := &file_evac_v1_evac_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10740,7 +10918,7 @@ func (x *HostPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPool.ProtoReflect.Descriptor instead.
 func (*HostPool) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{146}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *HostPool) GetSpec() *HostPoolSpec {
@@ -10824,7 +11002,7 @@ type PoolInstance struct {
 
 func (x *PoolInstance) Reset() {
 	*x = PoolInstance{}
-	mi := &file_evac_v1_evac_proto_msgTypes[147]
+	mi := &file_evac_v1_evac_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10836,7 +11014,7 @@ func (x *PoolInstance) String() string {
 func (*PoolInstance) ProtoMessage() {}
 
 func (x *PoolInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[147]
+	mi := &file_evac_v1_evac_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10849,7 +11027,7 @@ func (x *PoolInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInstance.ProtoReflect.Descriptor instead.
 func (*PoolInstance) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{147}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *PoolInstance) GetId() string {
@@ -10927,7 +11105,7 @@ type PoolLaunch struct {
 
 func (x *PoolLaunch) Reset() {
 	*x = PoolLaunch{}
-	mi := &file_evac_v1_evac_proto_msgTypes[148]
+	mi := &file_evac_v1_evac_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10939,7 +11117,7 @@ func (x *PoolLaunch) String() string {
 func (*PoolLaunch) ProtoMessage() {}
 
 func (x *PoolLaunch) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[148]
+	mi := &file_evac_v1_evac_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10952,7 +11130,7 @@ func (x *PoolLaunch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolLaunch.ProtoReflect.Descriptor instead.
 func (*PoolLaunch) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{148}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *PoolLaunch) GetId() string {
@@ -11028,7 +11206,7 @@ type PutHostPoolRequest struct {
 
 func (x *PutHostPoolRequest) Reset() {
 	*x = PutHostPoolRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[149]
+	mi := &file_evac_v1_evac_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11040,7 +11218,7 @@ func (x *PutHostPoolRequest) String() string {
 func (*PutHostPoolRequest) ProtoMessage() {}
 
 func (x *PutHostPoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[149]
+	mi := &file_evac_v1_evac_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11053,7 +11231,7 @@ func (x *PutHostPoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostPoolRequest.ProtoReflect.Descriptor instead.
 func (*PutHostPoolRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{149}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *PutHostPoolRequest) GetPool() *HostPoolSpec {
@@ -11080,7 +11258,7 @@ type PutHostPoolResponse struct {
 
 func (x *PutHostPoolResponse) Reset() {
 	*x = PutHostPoolResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[150]
+	mi := &file_evac_v1_evac_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11092,7 +11270,7 @@ func (x *PutHostPoolResponse) String() string {
 func (*PutHostPoolResponse) ProtoMessage() {}
 
 func (x *PutHostPoolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[150]
+	mi := &file_evac_v1_evac_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11105,7 +11283,7 @@ func (x *PutHostPoolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutHostPoolResponse.ProtoReflect.Descriptor instead.
 func (*PutHostPoolResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{150}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *PutHostPoolResponse) GetAction() string {
@@ -11123,7 +11301,7 @@ type ListHostPoolsRequest struct {
 
 func (x *ListHostPoolsRequest) Reset() {
 	*x = ListHostPoolsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[151]
+	mi := &file_evac_v1_evac_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11135,7 +11313,7 @@ func (x *ListHostPoolsRequest) String() string {
 func (*ListHostPoolsRequest) ProtoMessage() {}
 
 func (x *ListHostPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[151]
+	mi := &file_evac_v1_evac_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11148,7 +11326,7 @@ func (x *ListHostPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{151}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{154}
 }
 
 type ListHostPoolsResponse struct {
@@ -11163,7 +11341,7 @@ type ListHostPoolsResponse struct {
 
 func (x *ListHostPoolsResponse) Reset() {
 	*x = ListHostPoolsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[152]
+	mi := &file_evac_v1_evac_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11175,7 +11353,7 @@ func (x *ListHostPoolsResponse) String() string {
 func (*ListHostPoolsResponse) ProtoMessage() {}
 
 func (x *ListHostPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[152]
+	mi := &file_evac_v1_evac_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11188,7 +11366,7 @@ func (x *ListHostPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{152}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *ListHostPoolsResponse) GetPools() []*HostPool {
@@ -11222,7 +11400,7 @@ type PauseHostPoolRequest struct {
 
 func (x *PauseHostPoolRequest) Reset() {
 	*x = PauseHostPoolRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[153]
+	mi := &file_evac_v1_evac_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11234,7 +11412,7 @@ func (x *PauseHostPoolRequest) String() string {
 func (*PauseHostPoolRequest) ProtoMessage() {}
 
 func (x *PauseHostPoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[153]
+	mi := &file_evac_v1_evac_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11247,7 +11425,7 @@ func (x *PauseHostPoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseHostPoolRequest.ProtoReflect.Descriptor instead.
 func (*PauseHostPoolRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{153}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *PauseHostPoolRequest) GetName() string {
@@ -11272,7 +11450,7 @@ type PauseHostPoolResponse struct {
 
 func (x *PauseHostPoolResponse) Reset() {
 	*x = PauseHostPoolResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[154]
+	mi := &file_evac_v1_evac_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11284,7 +11462,7 @@ func (x *PauseHostPoolResponse) String() string {
 func (*PauseHostPoolResponse) ProtoMessage() {}
 
 func (x *PauseHostPoolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[154]
+	mi := &file_evac_v1_evac_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11297,7 +11475,7 @@ func (x *PauseHostPoolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseHostPoolResponse.ProtoReflect.Descriptor instead.
 func (*PauseHostPoolResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{154}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{157}
 }
 
 type DeleteHostPoolRequest struct {
@@ -11309,7 +11487,7 @@ type DeleteHostPoolRequest struct {
 
 func (x *DeleteHostPoolRequest) Reset() {
 	*x = DeleteHostPoolRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[155]
+	mi := &file_evac_v1_evac_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11321,7 +11499,7 @@ func (x *DeleteHostPoolRequest) String() string {
 func (*DeleteHostPoolRequest) ProtoMessage() {}
 
 func (x *DeleteHostPoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[155]
+	mi := &file_evac_v1_evac_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11334,7 +11512,7 @@ func (x *DeleteHostPoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHostPoolRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHostPoolRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{155}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *DeleteHostPoolRequest) GetName() string {
@@ -11352,7 +11530,7 @@ type DeleteHostPoolResponse struct {
 
 func (x *DeleteHostPoolResponse) Reset() {
 	*x = DeleteHostPoolResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[156]
+	mi := &file_evac_v1_evac_proto_msgTypes[159]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11364,7 +11542,7 @@ func (x *DeleteHostPoolResponse) String() string {
 func (*DeleteHostPoolResponse) ProtoMessage() {}
 
 func (x *DeleteHostPoolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[156]
+	mi := &file_evac_v1_evac_proto_msgTypes[159]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11377,7 +11555,7 @@ func (x *DeleteHostPoolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHostPoolResponse.ProtoReflect.Descriptor instead.
 func (*DeleteHostPoolResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{156}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{159}
 }
 
 type TerminatePoolInstanceRequest struct {
@@ -11389,7 +11567,7 @@ type TerminatePoolInstanceRequest struct {
 
 func (x *TerminatePoolInstanceRequest) Reset() {
 	*x = TerminatePoolInstanceRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[157]
+	mi := &file_evac_v1_evac_proto_msgTypes[160]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11401,7 +11579,7 @@ func (x *TerminatePoolInstanceRequest) String() string {
 func (*TerminatePoolInstanceRequest) ProtoMessage() {}
 
 func (x *TerminatePoolInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[157]
+	mi := &file_evac_v1_evac_proto_msgTypes[160]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11414,7 +11592,7 @@ func (x *TerminatePoolInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminatePoolInstanceRequest.ProtoReflect.Descriptor instead.
 func (*TerminatePoolInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{157}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{160}
 }
 
 func (x *TerminatePoolInstanceRequest) GetId() string {
@@ -11432,7 +11610,7 @@ type TerminatePoolInstanceResponse struct {
 
 func (x *TerminatePoolInstanceResponse) Reset() {
 	*x = TerminatePoolInstanceResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[158]
+	mi := &file_evac_v1_evac_proto_msgTypes[161]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11444,7 +11622,7 @@ func (x *TerminatePoolInstanceResponse) String() string {
 func (*TerminatePoolInstanceResponse) ProtoMessage() {}
 
 func (x *TerminatePoolInstanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[158]
+	mi := &file_evac_v1_evac_proto_msgTypes[161]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11457,7 +11635,7 @@ func (x *TerminatePoolInstanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminatePoolInstanceResponse.ProtoReflect.Descriptor instead.
 func (*TerminatePoolInstanceResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{158}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{161}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -11499,7 +11677,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xa9\b\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xe9\b\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -11530,7 +11708,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\tendpoints\x18\xa7\x03 \x03(\v2\x11.evac.v1.EndpointR\tendpoints\x120\n" +
 	"\bactivity\x18\xc2\x03 \x01(\v2\x13.evac.v1.VMActivityR\bactivity\x12A\n" +
 	"\x0edrain_end_time\x18\xcc\x03 \x01(\v2\x1a.google.protobuf.TimestampR\fdrainEndTime\x12+\n" +
-	"\arollout\x18\xcd\x03 \x01(\v2\x10.evac.v1.RolloutR\arollout\x12\x1a\n" +
+	"\arollout\x18\xcd\x03 \x01(\v2\x10.evac.v1.RolloutR\arollout\x12>\n" +
+	"\x0epending_update\x18\xce\x03 \x01(\v2\x16.evac.v1.PendingUpdateR\rpendingUpdate\x12\x1a\n" +
 	"\bimage_id\x18\x9c\x04 \x01(\tR\aimageId\"\x84\x02\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -11541,7 +11720,12 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05image\x18\x05 \x01(\tR\x05image\x12!\n" +
 	"\fformer_image\x18\x06 \x01(\tR\vformerImage\x12\x1a\n" +
 	"\bsnapshot\x18\a \x01(\tR\bsnapshot\x12\x18\n" +
-	"\afailure\x18\b \x01(\tR\afailure\"\x8a\x01\n" +
+	"\afailure\x18\b \x01(\tR\afailure\"x\n" +
+	"\rPendingUpdate\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x1c\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\x8a\x01\n" +
 	"\x0eDrainVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x13\n" +
@@ -11567,7 +11751,14 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"2\n" +
 	"\x13UndoRolloutResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"s\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\x7f\n" +
+	"\x17SetPendingUpdateRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"rollout_id\x18\x02 \x01(\tR\trolloutId\x12\x1c\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\"\x1a\n" +
+	"\x18SetPendingUpdateResponse\"s\n" +
 	"\bEndpoint\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -12416,7 +12607,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	" RETENTION_REASON_BEFORE_RECOVERY\x10\x01\x12\x1e\n" +
 	"\x1aRETENTION_REASON_LOST_DISK\x10\x02\x12\x1e\n" +
 	"\x1aRETENTION_REASON_SNAPSHOTS\x10\x03\x12 \n" +
-	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xf8$\n" +
+	"\x1cRETENTION_REASON_UNLISTED_VM\x10\x042\xd1%\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -12431,7 +12622,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\tRestartVM\x12\x19.evac.v1.RestartVMRequest\x1a\x1a.evac.v1.RestartVMResponse\x12<\n" +
 	"\aDrainVM\x12\x17.evac.v1.DrainVMRequest\x1a\x18.evac.v1.DrainVMResponse\x12K\n" +
 	"\fBeginRollout\x12\x1c.evac.v1.BeginRolloutRequest\x1a\x1d.evac.v1.BeginRolloutResponse\x12H\n" +
-	"\vUndoRollout\x12\x1b.evac.v1.UndoRolloutRequest\x1a\x1c.evac.v1.UndoRolloutResponse\x12B\n" +
+	"\vUndoRollout\x12\x1b.evac.v1.UndoRolloutRequest\x1a\x1c.evac.v1.UndoRolloutResponse\x12W\n" +
+	"\x10SetPendingUpdate\x12 .evac.v1.SetPendingUpdateRequest\x1a!.evac.v1.SetPendingUpdateResponse\x12B\n" +
 	"\tMigrateVM\x12\x19.evac.v1.MigrateVMRequest\x1a\x1a.evac.v1.MigrateVMResponse\x12T\n" +
 	"\x0fCancelMigration\x12\x1f.evac.v1.CancelMigrationRequest\x1a .evac.v1.CancelMigrationResponse\x12N\n" +
 	"\rRecoverGroups\x12\x1d.evac.v1.RecoverGroupsRequest\x1a\x1e.evac.v1.RecoverGroupsResponse\x12W\n" +
@@ -12503,7 +12695,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 173)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 176)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                          // 0: evac.v1.VMState
 	(ImportState)(0),                      // 1: evac.v1.ImportState
@@ -12517,461 +12709,468 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*Probe)(nil),                         // 9: evac.v1.Probe
 	(*VM)(nil),                            // 10: evac.v1.VM
 	(*Rollout)(nil),                       // 11: evac.v1.Rollout
-	(*DrainVMRequest)(nil),                // 12: evac.v1.DrainVMRequest
-	(*DrainVMResponse)(nil),               // 13: evac.v1.DrainVMResponse
-	(*BeginRolloutRequest)(nil),           // 14: evac.v1.BeginRolloutRequest
-	(*BeginRolloutResponse)(nil),          // 15: evac.v1.BeginRolloutResponse
-	(*UndoRolloutRequest)(nil),            // 16: evac.v1.UndoRolloutRequest
-	(*UndoRolloutResponse)(nil),           // 17: evac.v1.UndoRolloutResponse
-	(*Endpoint)(nil),                      // 18: evac.v1.Endpoint
-	(*DiskReplica)(nil),                   // 19: evac.v1.DiskReplica
-	(*Group)(nil),                         // 20: evac.v1.Group
-	(*HostCondition)(nil),                 // 21: evac.v1.HostCondition
-	(*Host)(nil),                          // 22: evac.v1.Host
-	(*Platform)(nil),                      // 23: evac.v1.Platform
-	(*Migration)(nil),                     // 24: evac.v1.Migration
-	(*HostDetail)(nil),                    // 25: evac.v1.HostDetail
-	(*Instance)(nil),                      // 26: evac.v1.Instance
-	(*Event)(nil),                         // 27: evac.v1.Event
-	(*Token)(nil),                         // 28: evac.v1.Token
-	(*CreateTokenRequest)(nil),            // 29: evac.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),           // 30: evac.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),             // 31: evac.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),            // 32: evac.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),            // 33: evac.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),           // 34: evac.v1.RevokeTokenResponse
-	(*Key)(nil),                           // 35: evac.v1.Key
-	(*ListKeysRequest)(nil),               // 36: evac.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),              // 37: evac.v1.ListKeysResponse
-	(*RotateKeysRequest)(nil),             // 38: evac.v1.RotateKeysRequest
-	(*RotateKeysResponse)(nil),            // 39: evac.v1.RotateKeysResponse
-	(*RetireKeysRequest)(nil),             // 40: evac.v1.RetireKeysRequest
-	(*RetireKeysResponse)(nil),            // 41: evac.v1.RetireKeysResponse
-	(*RemoveHostRequest)(nil),             // 42: evac.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),            // 43: evac.v1.RemoveHostResponse
-	(*CreateVMRequest)(nil),               // 44: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),              // 45: evac.v1.CreateVMResponse
-	(*ListVMActivityRequest)(nil),         // 46: evac.v1.ListVMActivityRequest
-	(*ListVMActivityResponse)(nil),        // 47: evac.v1.ListVMActivityResponse
-	(*VMActivity)(nil),                    // 48: evac.v1.VMActivity
-	(*VMCounters)(nil),                    // 49: evac.v1.VMCounters
-	(*GetVMRequest)(nil),                  // 50: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),                 // 51: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),                // 52: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),               // 53: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),               // 54: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),              // 55: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),              // 56: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),             // 57: evac.v1.ReplaceVMResponse
-	(*ValidateVMSpecRequest)(nil),         // 58: evac.v1.ValidateVMSpecRequest
-	(*ValidateVMSpecResponse)(nil),        // 59: evac.v1.ValidateVMSpecResponse
-	(*DeleteVMRequest)(nil),               // 60: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),              // 61: evac.v1.DeleteVMResponse
-	(*DeletionOutcome)(nil),               // 62: evac.v1.DeletionOutcome
-	(*StartVMRequest)(nil),                // 63: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),               // 64: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),                 // 65: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),                // 66: evac.v1.StopVMResponse
-	(*RestartVMRequest)(nil),              // 67: evac.v1.RestartVMRequest
-	(*RestartVMResponse)(nil),             // 68: evac.v1.RestartVMResponse
-	(*MigrateVMRequest)(nil),              // 69: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),             // 70: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),        // 71: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil),       // 72: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),          // 73: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),         // 74: evac.v1.RecoverGroupsResponse
-	(*RecoveryPlan)(nil),                  // 75: evac.v1.RecoveryPlan
-	(*RecoveryCopy)(nil),                  // 76: evac.v1.RecoveryCopy
-	(*DismissMissingVMRequest)(nil),       // 77: evac.v1.DismissMissingVMRequest
-	(*DismissMissingVMResponse)(nil),      // 78: evac.v1.DismissMissingVMResponse
-	(*DeleteForkedCopyRequest)(nil),       // 79: evac.v1.DeleteForkedCopyRequest
-	(*DeleteForkedCopyResponse)(nil),      // 80: evac.v1.DeleteForkedCopyResponse
-	(*ImportDiskRequest)(nil),             // 81: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),            // 82: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),             // 83: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),            // 84: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),            // 85: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),           // 86: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),           // 87: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),          // 88: evac.v1.WriteConsoleResponse
-	(*AddressPool)(nil),                   // 89: evac.v1.AddressPool
-	(*CreateAddressPoolsRequest)(nil),     // 90: evac.v1.CreateAddressPoolsRequest
-	(*CreateAddressPoolsResponse)(nil),    // 91: evac.v1.CreateAddressPoolsResponse
-	(*ListAddressPoolsRequest)(nil),       // 92: evac.v1.ListAddressPoolsRequest
-	(*ListAddressPoolsResponse)(nil),      // 93: evac.v1.ListAddressPoolsResponse
-	(*DeleteAddressPoolsRequest)(nil),     // 94: evac.v1.DeleteAddressPoolsRequest
-	(*DeleteAddressPoolsResponse)(nil),    // 95: evac.v1.DeleteAddressPoolsResponse
-	(*ListHostsRequest)(nil),              // 96: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),             // 97: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),                // 98: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),               // 99: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),             // 100: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),            // 101: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),              // 102: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),             // 103: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),             // 104: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),            // 105: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),         // 106: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),        // 107: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                      // 108: evac.v1.HostPlan
-	(*Settings)(nil),                      // 109: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),             // 110: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),            // 111: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),           // 112: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),         // 113: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),        // 114: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),              // 115: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),             // 116: evac.v1.GetStatusResponse
-	(*Problem)(nil),                       // 117: evac.v1.Problem
-	(*VersionStatus)(nil),                 // 118: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),             // 119: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),            // 120: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),           // 121: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),          // 122: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),              // 123: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                      // 124: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),         // 125: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),        // 126: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),          // 127: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),         // 128: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),        // 129: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil),       // 130: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),         // 131: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),        // 132: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                         // 133: evac.v1.Image
-	(*ImportImageRequest)(nil),            // 134: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),           // 135: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),             // 136: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),            // 137: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),            // 138: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),           // 139: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),            // 140: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),           // 141: evac.v1.ListBackupsResponse
-	(*RetainedObjects)(nil),               // 142: evac.v1.RetainedObjects
-	(*ListRetainedObjectsRequest)(nil),    // 143: evac.v1.ListRetainedObjectsRequest
-	(*ListRetainedObjectsResponse)(nil),   // 144: evac.v1.ListRetainedObjectsResponse
-	(*DeleteRetainedObjectsRequest)(nil),  // 145: evac.v1.DeleteRetainedObjectsRequest
-	(*DeleteRetainedObjectsResponse)(nil), // 146: evac.v1.DeleteRetainedObjectsResponse
-	(*RestoreBackupRequest)(nil),          // 147: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),         // 148: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),               // 149: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),              // 150: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                       // 151: evac.v1.Traffic
-	(*HostPoolSpec)(nil),                  // 152: evac.v1.HostPoolSpec
-	(*InstancePrice)(nil),                 // 153: evac.v1.InstancePrice
-	(*HostPool)(nil),                      // 154: evac.v1.HostPool
-	(*PoolInstance)(nil),                  // 155: evac.v1.PoolInstance
-	(*PoolLaunch)(nil),                    // 156: evac.v1.PoolLaunch
-	(*PutHostPoolRequest)(nil),            // 157: evac.v1.PutHostPoolRequest
-	(*PutHostPoolResponse)(nil),           // 158: evac.v1.PutHostPoolResponse
-	(*ListHostPoolsRequest)(nil),          // 159: evac.v1.ListHostPoolsRequest
-	(*ListHostPoolsResponse)(nil),         // 160: evac.v1.ListHostPoolsResponse
-	(*PauseHostPoolRequest)(nil),          // 161: evac.v1.PauseHostPoolRequest
-	(*PauseHostPoolResponse)(nil),         // 162: evac.v1.PauseHostPoolResponse
-	(*DeleteHostPoolRequest)(nil),         // 163: evac.v1.DeleteHostPoolRequest
-	(*DeleteHostPoolResponse)(nil),        // 164: evac.v1.DeleteHostPoolResponse
-	(*TerminatePoolInstanceRequest)(nil),  // 165: evac.v1.TerminatePoolInstanceRequest
-	(*TerminatePoolInstanceResponse)(nil), // 166: evac.v1.TerminatePoolInstanceResponse
-	nil,                                   // 167: evac.v1.VMSpec.LabelsEntry
-	nil,                                   // 168: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                                   // 169: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                                   // 170: evac.v1.Event.LabelsEntry
-	nil,                                   // 171: evac.v1.ListVMActivityRequest.LabelsEntry
-	nil,                                   // 172: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                                   // 173: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                                   // 174: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                                   // 175: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                                   // 176: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                                   // 177: evac.v1.ListBackupsResponse.VmErrorsEntry
-	nil,                                   // 178: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	nil,                                   // 179: evac.v1.HostPoolSpec.OptionsEntry
-	nil,                                   // 180: evac.v1.HostPoolSpec.PricesEntry
-	(*durationpb.Duration)(nil),           // 181: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),         // 182: google.protobuf.Timestamp
+	(*PendingUpdate)(nil),                 // 12: evac.v1.PendingUpdate
+	(*DrainVMRequest)(nil),                // 13: evac.v1.DrainVMRequest
+	(*DrainVMResponse)(nil),               // 14: evac.v1.DrainVMResponse
+	(*BeginRolloutRequest)(nil),           // 15: evac.v1.BeginRolloutRequest
+	(*BeginRolloutResponse)(nil),          // 16: evac.v1.BeginRolloutResponse
+	(*UndoRolloutRequest)(nil),            // 17: evac.v1.UndoRolloutRequest
+	(*UndoRolloutResponse)(nil),           // 18: evac.v1.UndoRolloutResponse
+	(*SetPendingUpdateRequest)(nil),       // 19: evac.v1.SetPendingUpdateRequest
+	(*SetPendingUpdateResponse)(nil),      // 20: evac.v1.SetPendingUpdateResponse
+	(*Endpoint)(nil),                      // 21: evac.v1.Endpoint
+	(*DiskReplica)(nil),                   // 22: evac.v1.DiskReplica
+	(*Group)(nil),                         // 23: evac.v1.Group
+	(*HostCondition)(nil),                 // 24: evac.v1.HostCondition
+	(*Host)(nil),                          // 25: evac.v1.Host
+	(*Platform)(nil),                      // 26: evac.v1.Platform
+	(*Migration)(nil),                     // 27: evac.v1.Migration
+	(*HostDetail)(nil),                    // 28: evac.v1.HostDetail
+	(*Instance)(nil),                      // 29: evac.v1.Instance
+	(*Event)(nil),                         // 30: evac.v1.Event
+	(*Token)(nil),                         // 31: evac.v1.Token
+	(*CreateTokenRequest)(nil),            // 32: evac.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),           // 33: evac.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),             // 34: evac.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),            // 35: evac.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),            // 36: evac.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),           // 37: evac.v1.RevokeTokenResponse
+	(*Key)(nil),                           // 38: evac.v1.Key
+	(*ListKeysRequest)(nil),               // 39: evac.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),              // 40: evac.v1.ListKeysResponse
+	(*RotateKeysRequest)(nil),             // 41: evac.v1.RotateKeysRequest
+	(*RotateKeysResponse)(nil),            // 42: evac.v1.RotateKeysResponse
+	(*RetireKeysRequest)(nil),             // 43: evac.v1.RetireKeysRequest
+	(*RetireKeysResponse)(nil),            // 44: evac.v1.RetireKeysResponse
+	(*RemoveHostRequest)(nil),             // 45: evac.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),            // 46: evac.v1.RemoveHostResponse
+	(*CreateVMRequest)(nil),               // 47: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),              // 48: evac.v1.CreateVMResponse
+	(*ListVMActivityRequest)(nil),         // 49: evac.v1.ListVMActivityRequest
+	(*ListVMActivityResponse)(nil),        // 50: evac.v1.ListVMActivityResponse
+	(*VMActivity)(nil),                    // 51: evac.v1.VMActivity
+	(*VMCounters)(nil),                    // 52: evac.v1.VMCounters
+	(*GetVMRequest)(nil),                  // 53: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),                 // 54: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),                // 55: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),               // 56: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),               // 57: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),              // 58: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),              // 59: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),             // 60: evac.v1.ReplaceVMResponse
+	(*ValidateVMSpecRequest)(nil),         // 61: evac.v1.ValidateVMSpecRequest
+	(*ValidateVMSpecResponse)(nil),        // 62: evac.v1.ValidateVMSpecResponse
+	(*DeleteVMRequest)(nil),               // 63: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),              // 64: evac.v1.DeleteVMResponse
+	(*DeletionOutcome)(nil),               // 65: evac.v1.DeletionOutcome
+	(*StartVMRequest)(nil),                // 66: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),               // 67: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),                 // 68: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),                // 69: evac.v1.StopVMResponse
+	(*RestartVMRequest)(nil),              // 70: evac.v1.RestartVMRequest
+	(*RestartVMResponse)(nil),             // 71: evac.v1.RestartVMResponse
+	(*MigrateVMRequest)(nil),              // 72: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),             // 73: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),        // 74: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil),       // 75: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),          // 76: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),         // 77: evac.v1.RecoverGroupsResponse
+	(*RecoveryPlan)(nil),                  // 78: evac.v1.RecoveryPlan
+	(*RecoveryCopy)(nil),                  // 79: evac.v1.RecoveryCopy
+	(*DismissMissingVMRequest)(nil),       // 80: evac.v1.DismissMissingVMRequest
+	(*DismissMissingVMResponse)(nil),      // 81: evac.v1.DismissMissingVMResponse
+	(*DeleteForkedCopyRequest)(nil),       // 82: evac.v1.DeleteForkedCopyRequest
+	(*DeleteForkedCopyResponse)(nil),      // 83: evac.v1.DeleteForkedCopyResponse
+	(*ImportDiskRequest)(nil),             // 84: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),            // 85: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),             // 86: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),            // 87: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),            // 88: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),           // 89: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),           // 90: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),          // 91: evac.v1.WriteConsoleResponse
+	(*AddressPool)(nil),                   // 92: evac.v1.AddressPool
+	(*CreateAddressPoolsRequest)(nil),     // 93: evac.v1.CreateAddressPoolsRequest
+	(*CreateAddressPoolsResponse)(nil),    // 94: evac.v1.CreateAddressPoolsResponse
+	(*ListAddressPoolsRequest)(nil),       // 95: evac.v1.ListAddressPoolsRequest
+	(*ListAddressPoolsResponse)(nil),      // 96: evac.v1.ListAddressPoolsResponse
+	(*DeleteAddressPoolsRequest)(nil),     // 97: evac.v1.DeleteAddressPoolsRequest
+	(*DeleteAddressPoolsResponse)(nil),    // 98: evac.v1.DeleteAddressPoolsResponse
+	(*ListHostsRequest)(nil),              // 99: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),             // 100: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),                // 101: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),               // 102: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),             // 103: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),            // 104: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),              // 105: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),             // 106: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),             // 107: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),            // 108: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),         // 109: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),        // 110: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                      // 111: evac.v1.HostPlan
+	(*Settings)(nil),                      // 112: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),             // 113: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),            // 114: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),           // 115: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),         // 116: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),        // 117: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),              // 118: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),             // 119: evac.v1.GetStatusResponse
+	(*Problem)(nil),                       // 120: evac.v1.Problem
+	(*VersionStatus)(nil),                 // 121: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),             // 122: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),            // 123: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),           // 124: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),          // 125: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),              // 126: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                      // 127: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),         // 128: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),        // 129: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),          // 130: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),         // 131: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),        // 132: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil),       // 133: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),         // 134: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),        // 135: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                         // 136: evac.v1.Image
+	(*ImportImageRequest)(nil),            // 137: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),           // 138: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),             // 139: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),            // 140: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),            // 141: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),           // 142: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),            // 143: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),           // 144: evac.v1.ListBackupsResponse
+	(*RetainedObjects)(nil),               // 145: evac.v1.RetainedObjects
+	(*ListRetainedObjectsRequest)(nil),    // 146: evac.v1.ListRetainedObjectsRequest
+	(*ListRetainedObjectsResponse)(nil),   // 147: evac.v1.ListRetainedObjectsResponse
+	(*DeleteRetainedObjectsRequest)(nil),  // 148: evac.v1.DeleteRetainedObjectsRequest
+	(*DeleteRetainedObjectsResponse)(nil), // 149: evac.v1.DeleteRetainedObjectsResponse
+	(*RestoreBackupRequest)(nil),          // 150: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),         // 151: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),               // 152: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),              // 153: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                       // 154: evac.v1.Traffic
+	(*HostPoolSpec)(nil),                  // 155: evac.v1.HostPoolSpec
+	(*InstancePrice)(nil),                 // 156: evac.v1.InstancePrice
+	(*HostPool)(nil),                      // 157: evac.v1.HostPool
+	(*PoolInstance)(nil),                  // 158: evac.v1.PoolInstance
+	(*PoolLaunch)(nil),                    // 159: evac.v1.PoolLaunch
+	(*PutHostPoolRequest)(nil),            // 160: evac.v1.PutHostPoolRequest
+	(*PutHostPoolResponse)(nil),           // 161: evac.v1.PutHostPoolResponse
+	(*ListHostPoolsRequest)(nil),          // 162: evac.v1.ListHostPoolsRequest
+	(*ListHostPoolsResponse)(nil),         // 163: evac.v1.ListHostPoolsResponse
+	(*PauseHostPoolRequest)(nil),          // 164: evac.v1.PauseHostPoolRequest
+	(*PauseHostPoolResponse)(nil),         // 165: evac.v1.PauseHostPoolResponse
+	(*DeleteHostPoolRequest)(nil),         // 166: evac.v1.DeleteHostPoolRequest
+	(*DeleteHostPoolResponse)(nil),        // 167: evac.v1.DeleteHostPoolResponse
+	(*TerminatePoolInstanceRequest)(nil),  // 168: evac.v1.TerminatePoolInstanceRequest
+	(*TerminatePoolInstanceResponse)(nil), // 169: evac.v1.TerminatePoolInstanceResponse
+	nil,                                   // 170: evac.v1.VMSpec.LabelsEntry
+	nil,                                   // 171: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                                   // 172: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                                   // 173: evac.v1.Event.LabelsEntry
+	nil,                                   // 174: evac.v1.ListVMActivityRequest.LabelsEntry
+	nil,                                   // 175: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                                   // 176: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                                   // 177: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                                   // 178: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                                   // 179: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                                   // 180: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                                   // 181: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	nil,                                   // 182: evac.v1.HostPoolSpec.OptionsEntry
+	nil,                                   // 183: evac.v1.HostPoolSpec.PricesEntry
+	(*durationpb.Duration)(nil),           // 184: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),         // 185: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	167, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	168, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	170, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	171, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	9,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	181, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	181, // 4: evac.v1.VMSpec.suspend_timeout:type_name -> google.protobuf.Duration
-	123, // 5: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	181, // 6: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	181, // 7: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	184, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	184, // 4: evac.v1.VMSpec.suspend_timeout:type_name -> google.protobuf.Duration
+	126, // 5: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	184, // 6: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	184, // 7: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	8,   // 8: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 9: evac.v1.VM.state:type_name -> evac.v1.VMState
-	19,  // 10: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	20,  // 11: evac.v1.VM.groups:type_name -> evac.v1.Group
-	182, // 12: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	22,  // 10: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	23,  // 11: evac.v1.VM.groups:type_name -> evac.v1.Group
+	185, // 12: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 13: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	8,   // 14: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
-	182, // 15: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
-	18,  // 16: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
-	48,  // 17: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
-	182, // 18: evac.v1.VM.drain_end_time:type_name -> google.protobuf.Timestamp
+	185, // 15: evac.v1.VM.restart_on_power_off_until:type_name -> google.protobuf.Timestamp
+	21,  // 16: evac.v1.VM.endpoints:type_name -> evac.v1.Endpoint
+	51,  // 17: evac.v1.VM.activity:type_name -> evac.v1.VMActivity
+	185, // 18: evac.v1.VM.drain_end_time:type_name -> google.protobuf.Timestamp
 	11,  // 19: evac.v1.VM.rollout:type_name -> evac.v1.Rollout
-	2,   // 20: evac.v1.Rollout.phase:type_name -> evac.v1.RolloutPhase
-	182, // 21: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
-	181, // 22: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
-	10,  // 23: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 24: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
-	181, // 25: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
-	10,  // 26: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
-	181, // 27: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
-	10,  // 28: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
-	3,   // 29: evac.v1.Host.state:type_name -> evac.v1.HostState
-	181, // 30: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	181, // 31: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	181, // 32: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	24,  // 33: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	182, // 34: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	21,  // 35: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	23,  // 36: evac.v1.Host.platform:type_name -> evac.v1.Platform
-	4,   // 37: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	26,  // 38: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	181, // 39: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	169, // 40: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	182, // 41: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	170, // 42: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	182, // 43: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	182, // 44: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	182, // 45: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	182, // 46: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	181, // 47: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	28,  // 48: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	28,  // 49: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	182, // 50: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	35,  // 51: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	35,  // 52: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	35,  // 53: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	8,   // 54: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 55: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	171, // 56: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
-	181, // 57: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
-	48,  // 58: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
-	49,  // 59: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
-	49,  // 60: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
-	181, // 61: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
-	5,   // 62: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
-	181, // 63: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
-	181, // 64: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
-	10,  // 65: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	172, // 66: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 67: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	10,  // 68: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	8,   // 69: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 70: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 71: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 72: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	62,  // 73: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	8,   // 74: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	62,  // 75: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	182, // 76: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
-	10,  // 77: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	181, // 78: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	10,  // 79: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	181, // 80: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	10,  // 81: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	10,  // 82: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	181, // 83: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	181, // 84: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	75,  // 85: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
-	76,  // 86: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
-	89,  // 87: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	89,  // 88: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	89,  // 89: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	22,  // 90: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	22,  // 91: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	25,  // 92: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	181, // 93: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	22,  // 94: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	22,  // 95: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	22,  // 96: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	181, // 97: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	108, // 98: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	181, // 99: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	181, // 100: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	109, // 101: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	110, // 102: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	109, // 103: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	173, // 104: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	174, // 105: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	175, // 106: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	118, // 107: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	117, // 108: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	176, // 109: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	21,  // 110: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	182, // 111: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	27,  // 112: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	181, // 113: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	181, // 114: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	182, // 115: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	6,   // 116: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	124, // 117: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	124, // 118: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	10,  // 119: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	182, // 120: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	133, // 121: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	133, // 122: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	110, // 123: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	10,  // 124: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	133, // 125: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	177, // 126: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	10,  // 127: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	10,  // 128: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	10,  // 129: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	7,   // 130: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	182, // 131: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	142, // 132: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	110, // 133: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	10,  // 134: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	182, // 135: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	182, // 136: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	181, // 137: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	151, // 138: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	178, // 139: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	179, // 140: evac.v1.HostPoolSpec.options:type_name -> evac.v1.HostPoolSpec.OptionsEntry
-	181, // 141: evac.v1.HostPoolSpec.fallback_after:type_name -> google.protobuf.Duration
-	181, // 142: evac.v1.HostPoolSpec.return_to_spot_after:type_name -> google.protobuf.Duration
-	181, // 143: evac.v1.HostPoolSpec.consolidate_after:type_name -> google.protobuf.Duration
-	181, // 144: evac.v1.HostPoolSpec.join_timeout:type_name -> google.protobuf.Duration
-	181, // 145: evac.v1.HostPoolSpec.skip_failed_for:type_name -> google.protobuf.Duration
-	180, // 146: evac.v1.HostPoolSpec.prices:type_name -> evac.v1.HostPoolSpec.PricesEntry
-	152, // 147: evac.v1.HostPool.spec:type_name -> evac.v1.HostPoolSpec
-	155, // 148: evac.v1.HostPool.instances:type_name -> evac.v1.PoolInstance
-	156, // 149: evac.v1.HostPool.launches:type_name -> evac.v1.PoolLaunch
-	182, // 150: evac.v1.PoolInstance.launch_time:type_name -> google.protobuf.Timestamp
-	182, // 151: evac.v1.PoolLaunch.time:type_name -> google.protobuf.Timestamp
-	152, // 152: evac.v1.PutHostPoolRequest.pool:type_name -> evac.v1.HostPoolSpec
-	154, // 153: evac.v1.ListHostPoolsResponse.pools:type_name -> evac.v1.HostPool
-	153, // 154: evac.v1.HostPoolSpec.PricesEntry.value:type_name -> evac.v1.InstancePrice
-	44,  // 155: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	50,  // 156: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	46,  // 157: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
-	52,  // 158: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	54,  // 159: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	56,  // 160: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	58,  // 161: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	60,  // 162: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	63,  // 163: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	65,  // 164: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	67,  // 165: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	12,  // 166: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
-	14,  // 167: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
-	16,  // 168: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
-	69,  // 169: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	71,  // 170: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	73,  // 171: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	77,  // 172: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
-	79,  // 173: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
-	81,  // 174: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	83,  // 175: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	85,  // 176: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	87,  // 177: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	125, // 178: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	127, // 179: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	129, // 180: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	131, // 181: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	134, // 182: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	136, // 183: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	138, // 184: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	140, // 185: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	147, // 186: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	143, // 187: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	145, // 188: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	90,  // 189: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	92,  // 190: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	94,  // 191: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	157, // 192: evac.v1.EvacService.PutHostPool:input_type -> evac.v1.PutHostPoolRequest
-	159, // 193: evac.v1.EvacService.ListHostPools:input_type -> evac.v1.ListHostPoolsRequest
-	161, // 194: evac.v1.EvacService.PauseHostPool:input_type -> evac.v1.PauseHostPoolRequest
-	163, // 195: evac.v1.EvacService.DeleteHostPool:input_type -> evac.v1.DeleteHostPoolRequest
-	165, // 196: evac.v1.EvacService.TerminatePoolInstance:input_type -> evac.v1.TerminatePoolInstanceRequest
-	96,  // 197: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	98,  // 198: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	100, // 199: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	102, // 200: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	104, // 201: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	106, // 202: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	115, // 203: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	149, // 204: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	111, // 205: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	113, // 206: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	119, // 207: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	29,  // 208: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	31,  // 209: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	33,  // 210: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	36,  // 211: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	38,  // 212: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	40,  // 213: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	42,  // 214: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	121, // 215: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	45,  // 216: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	51,  // 217: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	47,  // 218: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
-	53,  // 219: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	55,  // 220: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	57,  // 221: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	59,  // 222: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	61,  // 223: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	64,  // 224: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	66,  // 225: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	68,  // 226: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	13,  // 227: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
-	15,  // 228: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
-	17,  // 229: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
-	70,  // 230: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	72,  // 231: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	74,  // 232: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	78,  // 233: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
-	80,  // 234: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
-	82,  // 235: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	84,  // 236: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	86,  // 237: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	88,  // 238: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	126, // 239: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	128, // 240: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	130, // 241: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	132, // 242: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	135, // 243: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	137, // 244: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	139, // 245: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	141, // 246: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	148, // 247: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	144, // 248: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	146, // 249: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	91,  // 250: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	93,  // 251: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	95,  // 252: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	158, // 253: evac.v1.EvacService.PutHostPool:output_type -> evac.v1.PutHostPoolResponse
-	160, // 254: evac.v1.EvacService.ListHostPools:output_type -> evac.v1.ListHostPoolsResponse
-	162, // 255: evac.v1.EvacService.PauseHostPool:output_type -> evac.v1.PauseHostPoolResponse
-	164, // 256: evac.v1.EvacService.DeleteHostPool:output_type -> evac.v1.DeleteHostPoolResponse
-	166, // 257: evac.v1.EvacService.TerminatePoolInstance:output_type -> evac.v1.TerminatePoolInstanceResponse
-	97,  // 258: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	99,  // 259: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	101, // 260: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	103, // 261: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	105, // 262: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	107, // 263: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	116, // 264: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	150, // 265: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	112, // 266: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	114, // 267: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	120, // 268: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	30,  // 269: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	32,  // 270: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	34,  // 271: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	37,  // 272: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	39,  // 273: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	41,  // 274: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	43,  // 275: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	122, // 276: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	216, // [216:277] is the sub-list for method output_type
-	155, // [155:216] is the sub-list for method input_type
-	155, // [155:155] is the sub-list for extension type_name
-	155, // [155:155] is the sub-list for extension extendee
-	0,   // [0:155] is the sub-list for field type_name
+	12,  // 20: evac.v1.VM.pending_update:type_name -> evac.v1.PendingUpdate
+	2,   // 21: evac.v1.Rollout.phase:type_name -> evac.v1.RolloutPhase
+	185, // 22: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
+	185, // 23: evac.v1.PendingUpdate.start_time:type_name -> google.protobuf.Timestamp
+	184, // 24: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
+	10,  // 25: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 26: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
+	184, // 27: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 28: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
+	184, // 29: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 30: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
+	3,   // 31: evac.v1.Host.state:type_name -> evac.v1.HostState
+	184, // 32: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	184, // 33: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	184, // 34: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	27,  // 35: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	185, // 36: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	24,  // 37: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	26,  // 38: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	4,   // 39: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	29,  // 40: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	184, // 41: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	172, // 42: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	185, // 43: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	173, // 44: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	185, // 45: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	185, // 46: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	185, // 47: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	185, // 48: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	184, // 49: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	31,  // 50: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	31,  // 51: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	185, // 52: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	38,  // 53: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	38,  // 54: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	38,  // 55: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	8,   // 56: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 57: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	174, // 58: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
+	184, // 59: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
+	51,  // 60: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
+	52,  // 61: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
+	52,  // 62: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
+	184, // 63: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
+	5,   // 64: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
+	184, // 65: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
+	184, // 66: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
+	10,  // 67: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	175, // 68: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 69: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	10,  // 70: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	8,   // 71: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 72: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 73: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 74: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	65,  // 75: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	8,   // 76: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	65,  // 77: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	185, // 78: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	10,  // 79: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	184, // 80: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 81: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	184, // 82: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 83: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	10,  // 84: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	184, // 85: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	184, // 86: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	78,  // 87: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
+	79,  // 88: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
+	92,  // 89: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	92,  // 90: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	92,  // 91: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	25,  // 92: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	25,  // 93: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	28,  // 94: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	184, // 95: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	25,  // 96: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	25,  // 97: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	25,  // 98: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	184, // 99: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	111, // 100: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	184, // 101: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	184, // 102: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	112, // 103: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	113, // 104: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	112, // 105: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	176, // 106: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	177, // 107: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	178, // 108: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	121, // 109: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	120, // 110: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	179, // 111: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	24,  // 112: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	185, // 113: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	30,  // 114: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	184, // 115: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	184, // 116: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	185, // 117: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	6,   // 118: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	127, // 119: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	127, // 120: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	10,  // 121: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	185, // 122: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	136, // 123: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	136, // 124: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	113, // 125: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 126: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	136, // 127: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	180, // 128: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	10,  // 129: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	10,  // 130: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	10,  // 131: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	7,   // 132: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	185, // 133: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	145, // 134: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	113, // 135: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 136: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	185, // 137: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	185, // 138: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	184, // 139: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	154, // 140: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	181, // 141: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	182, // 142: evac.v1.HostPoolSpec.options:type_name -> evac.v1.HostPoolSpec.OptionsEntry
+	184, // 143: evac.v1.HostPoolSpec.fallback_after:type_name -> google.protobuf.Duration
+	184, // 144: evac.v1.HostPoolSpec.return_to_spot_after:type_name -> google.protobuf.Duration
+	184, // 145: evac.v1.HostPoolSpec.consolidate_after:type_name -> google.protobuf.Duration
+	184, // 146: evac.v1.HostPoolSpec.join_timeout:type_name -> google.protobuf.Duration
+	184, // 147: evac.v1.HostPoolSpec.skip_failed_for:type_name -> google.protobuf.Duration
+	183, // 148: evac.v1.HostPoolSpec.prices:type_name -> evac.v1.HostPoolSpec.PricesEntry
+	155, // 149: evac.v1.HostPool.spec:type_name -> evac.v1.HostPoolSpec
+	158, // 150: evac.v1.HostPool.instances:type_name -> evac.v1.PoolInstance
+	159, // 151: evac.v1.HostPool.launches:type_name -> evac.v1.PoolLaunch
+	185, // 152: evac.v1.PoolInstance.launch_time:type_name -> google.protobuf.Timestamp
+	185, // 153: evac.v1.PoolLaunch.time:type_name -> google.protobuf.Timestamp
+	155, // 154: evac.v1.PutHostPoolRequest.pool:type_name -> evac.v1.HostPoolSpec
+	157, // 155: evac.v1.ListHostPoolsResponse.pools:type_name -> evac.v1.HostPool
+	156, // 156: evac.v1.HostPoolSpec.PricesEntry.value:type_name -> evac.v1.InstancePrice
+	47,  // 157: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	53,  // 158: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	49,  // 159: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
+	55,  // 160: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	57,  // 161: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	59,  // 162: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	61,  // 163: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	63,  // 164: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	66,  // 165: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	68,  // 166: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	70,  // 167: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	13,  // 168: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
+	15,  // 169: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
+	17,  // 170: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
+	19,  // 171: evac.v1.EvacService.SetPendingUpdate:input_type -> evac.v1.SetPendingUpdateRequest
+	72,  // 172: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	74,  // 173: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	76,  // 174: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	80,  // 175: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
+	82,  // 176: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
+	84,  // 177: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	86,  // 178: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	88,  // 179: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	90,  // 180: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	128, // 181: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	130, // 182: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	132, // 183: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	134, // 184: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	137, // 185: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	139, // 186: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	141, // 187: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	143, // 188: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	150, // 189: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	146, // 190: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	148, // 191: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	93,  // 192: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	95,  // 193: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	97,  // 194: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	160, // 195: evac.v1.EvacService.PutHostPool:input_type -> evac.v1.PutHostPoolRequest
+	162, // 196: evac.v1.EvacService.ListHostPools:input_type -> evac.v1.ListHostPoolsRequest
+	164, // 197: evac.v1.EvacService.PauseHostPool:input_type -> evac.v1.PauseHostPoolRequest
+	166, // 198: evac.v1.EvacService.DeleteHostPool:input_type -> evac.v1.DeleteHostPoolRequest
+	168, // 199: evac.v1.EvacService.TerminatePoolInstance:input_type -> evac.v1.TerminatePoolInstanceRequest
+	99,  // 200: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	101, // 201: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	103, // 202: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	105, // 203: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	107, // 204: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	109, // 205: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	118, // 206: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	152, // 207: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	114, // 208: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	116, // 209: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	122, // 210: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	32,  // 211: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	34,  // 212: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	36,  // 213: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	39,  // 214: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	41,  // 215: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	43,  // 216: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	45,  // 217: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	124, // 218: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	48,  // 219: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	54,  // 220: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	50,  // 221: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
+	56,  // 222: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	58,  // 223: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	60,  // 224: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	62,  // 225: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	64,  // 226: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	67,  // 227: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	69,  // 228: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	71,  // 229: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	14,  // 230: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
+	16,  // 231: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
+	18,  // 232: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
+	20,  // 233: evac.v1.EvacService.SetPendingUpdate:output_type -> evac.v1.SetPendingUpdateResponse
+	73,  // 234: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	75,  // 235: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	77,  // 236: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	81,  // 237: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
+	83,  // 238: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
+	85,  // 239: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	87,  // 240: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	89,  // 241: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	91,  // 242: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	129, // 243: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	131, // 244: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	133, // 245: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	135, // 246: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	138, // 247: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	140, // 248: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	142, // 249: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	144, // 250: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	151, // 251: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	147, // 252: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	149, // 253: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	94,  // 254: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	96,  // 255: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	98,  // 256: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	161, // 257: evac.v1.EvacService.PutHostPool:output_type -> evac.v1.PutHostPoolResponse
+	163, // 258: evac.v1.EvacService.ListHostPools:output_type -> evac.v1.ListHostPoolsResponse
+	165, // 259: evac.v1.EvacService.PauseHostPool:output_type -> evac.v1.PauseHostPoolResponse
+	167, // 260: evac.v1.EvacService.DeleteHostPool:output_type -> evac.v1.DeleteHostPoolResponse
+	169, // 261: evac.v1.EvacService.TerminatePoolInstance:output_type -> evac.v1.TerminatePoolInstanceResponse
+	100, // 262: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	102, // 263: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	104, // 264: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	106, // 265: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	108, // 266: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	110, // 267: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	119, // 268: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	153, // 269: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	115, // 270: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	117, // 271: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	123, // 272: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	33,  // 273: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	35,  // 274: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	37,  // 275: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	40,  // 276: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	42,  // 277: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	44,  // 278: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	46,  // 279: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	125, // 280: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	219, // [219:281] is the sub-list for method output_type
+	157, // [157:219] is the sub-list for method input_type
+	157, // [157:157] is the sub-list for extension type_name
+	157, // [157:157] is the sub-list for extension extendee
+	0,   // [0:157] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -12979,16 +13178,16 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[18].OneofWrappers = []any{}
-	file_evac_v1_evac_proto_msgTypes[105].OneofWrappers = []any{}
-	file_evac_v1_evac_proto_msgTypes[144].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[21].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[108].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[147].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   173,
+			NumMessages:   176,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

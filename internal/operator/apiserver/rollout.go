@@ -27,6 +27,13 @@ func convertRollout(rollout *vmrecord.Rollout) *evacv1.Rollout {
 	}
 }
 
+func convertPendingUpdate(update vmrecord.PendingUpdate) *evacv1.PendingUpdate {
+	if update.ID == "" {
+		return nil
+	}
+	return &evacv1.PendingUpdate{Id: update.ID, StartTime: convertOptionalTime(update.StartTime), Abandoned: update.IsAbandoned}
+}
+
 // newRolloutSnapshotName returns a name that no snapshot of an earlier content has.
 func newRolloutSnapshotName() string {
 	return "rollout-" + time.Now().UTC().Format(backup.TimeLayout) + "-" + strings.ToLower(rand.Text()[:6])
@@ -46,6 +53,25 @@ func (s *Server) DrainVM(ctx context.Context, request *evacv1.DrainVMRequest) (*
 		return nil, err
 	}
 	return &evacv1.DrainVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
+}
+
+// SetPendingUpdate implements the API call of the same name.
+func (s *Server) SetPendingUpdate(ctx context.Context, request *evacv1.SetPendingUpdateRequest) (*evacv1.SetPendingUpdateResponse, error) {
+	if err := vmrecord.ValidateName("rollout_id", request.RolloutId); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	entry, err := s.findTargetVM(ctx, request.Name, request.VmId)
+	if err != nil {
+		return nil, err
+	}
+	record, err := vmrecord.Type.Propose(ctx, s.Groups, entry.Record.ID, vmrecord.SetPendingUpdate(request.RolloutId, request.Abandoned))
+	if err != nil {
+		return nil, err
+	}
+	s.publishRecord(ctx, record)
+	return &evacv1.SetPendingUpdateResponse{}, nil
 }
 
 // BeginRollout implements the API call of the same name.

@@ -3,7 +3,6 @@ package rollout
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -38,67 +37,56 @@ type Entry struct {
 	Members, Outdated []*evacv1.VM
 }
 
-// ChooseID returns the ID of one update of all entries: TIME-HASH-COUNT, with the hash of their specs and the number of
-// outdated VMs. An undo reverts the VMs of one ID, so the latest ID continues only if its update has left one of those VMs behind.
+// FindSupersedingID returns the ID of an update that has selected one of vms after their latest rollout began, or "". That
+// update has no rollout among them, because it has ended before the first, or because those VMs were deleted.
+func FindSupersedingID(vms []*evacv1.VM) string {
+	latest := FindLatest(vms)
+	for _, vm := range vms {
+		if pending := vm.PendingUpdate; pending.GetStartTime() == nil || pending.Id == latest.GetId() {
+			continue
+		} else if vm.Rollout.GetId() == latest.GetId() || pending.StartTime.AsTime().After(latest.StartTime.AsTime()) { // One record's order needs no clock.
+			return pending.Id
+		}
+	}
+	return ""
+}
+
+// GetUnfinishedID returns the ID of the update that has selected vm, and was neither completed for it nor abandoned, or "".
+func GetUnfinishedID(vm *evacv1.VM) string {
+	switch {
+	case vm.PendingUpdate.GetAbandoned():
+		return ""
+	case vm.PendingUpdate != nil:
+		return vm.PendingUpdate.Id
+	case vm.Rollout.GetUndo(), vm.Rollout.GetPhase() == evacv1.RolloutPhase_ROLLOUT_PHASE_DONE:
+		return ""
+	}
+	return vm.Rollout.GetId()
+}
+
+// ChooseID returns the ID of one update of all entries: TIME-HASH, with the hash of their specs. An undo reverts the VMs of one ID, so
+// the latest ID continues only if its update is unfinished for an outdated VM, and has the same specs or gives that VM the same new image.
 func ChooseID(entries []Entry, now time.Time) string {
 	var members []*evacv1.VM
 	var hashes []string
-	outdatedCount := 0
 	for _, entry := range entries {
-		members, hashes, outdatedCount = append(members, entry.Members...), append(hashes, entry.Spec.Name+HashSpec(entry.Spec)), outdatedCount+len(entry.Outdated)
+		members, hashes = append(members, entry.Members...), append(hashes, entry.Spec.Name+HashSpec(entry.Spec))
 	}
 	slices.Sort(hashes)
-	hash := fmt.Sprintf("%08x", uint32(xxh3.HashString(strings.Join(hashes, " "))))
-	if latest := describeLatestUpdate(members, hash); latest.mayContinue && slices.ContainsFunc(entries, latest.hasLeftBehind) {
-		return latest.id
+	suffix, id := fmt.Sprintf("-%08x", uint32(xxh3.HashString(strings.Join(hashes, " ")))), FindLatest(members).GetId()
+	isUndone := slices.ContainsFunc(members, func(vm *evacv1.VM) bool { return vm.Rollout.GetId() == id && vm.Rollout.GetUndo() })
+	if id != "" && !isUndone && FindSupersedingID(members) == "" && slices.ContainsFunc(entries, func(entry Entry) bool {
+		isUnfinished := slices.ContainsFunc(entry.Outdated, func(vm *evacv1.VM) bool { return GetUnfinishedID(vm) == id })
+		return isUnfinished && (strings.HasSuffix(id, suffix) || entry.hasImageOf(id))
+	}) {
+		return id
 	}
-	return fmt.Sprintf("%s-%s-%d", now.UTC().Format("20060102T150405Z"), hash, outdatedCount)
+	return now.UTC().Format("20060102T150405Z") + suffix
 }
 
-// earlierUpdate is what the VMs' records say about an update.
-type earlierUpdate struct {
-	id        string
-	startTime time.Time
-	// mayContinue is false if there is none, or after an undo of any of its VMs.
-	mayContinue bool
-	// hasSameSpecs compares it with the new update. isIncomplete means that fewer VMs have completed it than it had planned.
-	hasSameSpecs, isIncomplete bool
-}
-
-func describeLatestUpdate(vms []*evacv1.VM, hash string) earlierUpdate {
-	latest := FindLatest(vms)
-	update, doneCount := earlierUpdate{id: latest.GetId(), startTime: latest.GetStartTime().AsTime(), mayContinue: latest != nil}, 0
-	for _, vm := range vms {
-		if vm.Rollout == nil || vm.Rollout.Id != update.id {
-			continue
-		}
-		if update.mayContinue = update.mayContinue && !vm.Rollout.Undo; vm.Rollout.StartTime.AsTime().Before(update.startTime) {
-			update.startTime = vm.Rollout.StartTime.AsTime()
-		}
-		if vm.Rollout.Phase == evacv1.RolloutPhase_ROLLOUT_PHASE_DONE {
-			doneCount++
-		}
-	}
-	_, countText, hasSameSpecs := strings.Cut(update.id, "-"+hash+"-")
-	plannedCount, _ := strconv.Atoi(countText) // The ID of other specs, or of another client, has none.
-	update.hasSameSpecs, update.isIncomplete = hasSameSpecs, doneCount < plannedCount
-	return update
-}
-
-// hasLeftBehind reports whether an outdated VM of entry has not completed u, although u was meant to give it the same.
-func (u earlierUpdate) hasLeftBehind(entry Entry) bool {
-	hasIntroducedImage := slices.ContainsFunc(entry.Members, func(vm *evacv1.VM) bool {
-		return vm.Rollout.GetId() == u.id && vm.Rollout.Image == entry.Spec.Image && vm.Rollout.FormerImage != entry.Spec.Image
-	})
-	return slices.ContainsFunc(entry.Outdated, func(vm *evacv1.VM) bool {
-		switch {
-		case vm.Rollout.GetId() == u.id:
-			return vm.Rollout.Phase != evacv1.RolloutPhase_ROLLOUT_PHASE_DONE && vm.Rollout.Image == entry.Spec.Image
-		case !vm.CreateTime.AsTime().Before(u.startTime):
-			return false
-		case vm.Spec.Image != entry.Spec.Image:
-			return u.hasSameSpecs || hasIntroducedImage
-		}
-		return u.isIncomplete
+// hasImageOf reports whether the update id has tried to give a member the image of e in place of another.
+func (e Entry) hasImageOf(id string) bool {
+	return slices.ContainsFunc(e.Members, func(vm *evacv1.VM) bool {
+		return vm.Rollout.GetId() == id && vm.Rollout.Image == e.Spec.Image && vm.Rollout.FormerImage != e.Spec.Image
 	})
 }

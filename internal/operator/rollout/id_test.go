@@ -9,6 +9,30 @@ import (
 	evacv1 "evac/api/evac/v1"
 )
 
+func newPendingUpdate(id string, second int64) *evacv1.PendingUpdate {
+	return &evacv1.PendingUpdate{Id: id, StartTime: &timestamppb.Timestamp{Seconds: second}}
+}
+
+func TestFindSupersedingID(t *testing.T) {
+	latest := &evacv1.Rollout{Id: "x", StartTime: &timestamppb.Timestamp{Seconds: 10}}
+	for name, test := range map[string]struct {
+		vms      []*evacv1.VM
+		expected string
+	}{
+		"no update":               {[]*evacv1.VM{{}}, ""},
+		"first update":            {[]*evacv1.VM{{PendingUpdate: newPendingUpdate("y", 1)}}, "y"},
+		"same update":             {[]*evacv1.VM{{Rollout: latest}, {PendingUpdate: newPendingUpdate("x", 11)}}, ""},
+		"earlier update":          {[]*evacv1.VM{{Rollout: latest}, {PendingUpdate: newPendingUpdate("w", 9)}}, ""},
+		"later update":            {[]*evacv1.VM{{Rollout: latest}, {PendingUpdate: newPendingUpdate("y", 11)}}, "y"},
+		"later with a slow clock": {[]*evacv1.VM{{Rollout: latest, PendingUpdate: newPendingUpdate("y", 9)}}, "y"},
+		"abandoned rollout":       {[]*evacv1.VM{{Rollout: latest}, {PendingUpdate: &evacv1.PendingUpdate{Id: "w", Abandoned: true}}}, ""},
+	} {
+		if actual := FindSupersedingID(test.vms); actual != test.expected {
+			t.Errorf("%s: the ID is %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
 func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
 	const done, rolledBack = evacv1.RolloutPhase_ROLLOUT_PHASE_DONE, evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK
 	type fleet struct {
@@ -17,7 +41,7 @@ func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
 	}
 	roll := func(vm *evacv1.VM, id string, second int64, phase evacv1.RolloutPhase) {
 		vm.Rollout = &evacv1.Rollout{Id: id, StartTime: &timestamppb.Timestamp{Seconds: second}, Phase: phase, Image: "v2", FormerImage: vm.Spec.Image}
-		if phase == done {
+		if vm.PendingUpdate = nil; phase == done {
 			vm.Spec.Image = "v2"
 		}
 	}
@@ -49,7 +73,17 @@ func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
 			f.entries[0].Outdated, f.entries[1].Outdated = nil, f.b[1:]
 		}, false},
 		"outdated VMs were created later": {func(f fleet, _ string) {
-			f.a[1].CreateTime, f.b[0].CreateTime = &timestamppb.Timestamp{Seconds: 11}, &timestamppb.Timestamp{Seconds: 11}
+			f.a[1].PendingUpdate, f.b[0].PendingUpdate = nil, nil
+		}, false},
+		"superseded before any rollout": {func(f fleet, _ string) { f.a[1].PendingUpdate = newPendingUpdate("other", 11) }, false},
+		"abandoned, and tried again": {func(f fleet, id string) {
+			roll(f.a[1], id, 11, rolledBack)
+			f.a[1].PendingUpdate, f.b[0].PendingUpdate.Abandoned = &evacv1.PendingUpdate{Id: id, Abandoned: true}, true
+		}, false},
+		"other resources after a rollback": {func(f fleet, id string) {
+			roll(f.a[1], id, 11, done)
+			roll(f.b[0], id, 12, rolledBack)
+			f.entries[0].Outdated, f.entries[1].Spec.MemoryBytes = nil, 1
 		}, false},
 		"another entry gets the same image later": {func(f fleet, id string) {
 			roll(f.a[1], id, 11, done)
@@ -62,6 +96,7 @@ func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
 		}
 		f.entries = []Entry{{&evacv1.VMSpec{Name: "a", Image: "v2"}, f.a, f.a}, {&evacv1.VMSpec{Name: "b", Image: "v2"}, f.b, f.b[:1]}}
 		firstID := ChooseID(f.entries, time.Unix(9, 0))
+		f.a[1].PendingUpdate, f.b[0].PendingUpdate = newPendingUpdate(firstID, 9), newPendingUpdate(firstID, 9)
 		roll(f.a[0], firstID, 10, done)
 		f.entries[0].Outdated = f.a[1:]
 		test.edit(f, firstID)

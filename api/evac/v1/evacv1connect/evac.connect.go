@@ -72,6 +72,9 @@ const (
 	EvacServiceBeginRolloutProcedure = "/evac.v1.EvacService/BeginRollout"
 	// EvacServiceUndoRolloutProcedure is the fully-qualified name of the EvacService's UndoRollout RPC.
 	EvacServiceUndoRolloutProcedure = "/evac.v1.EvacService/UndoRollout"
+	// EvacServiceSetPendingUpdateProcedure is the fully-qualified name of the EvacService's
+	// SetPendingUpdate RPC.
+	EvacServiceSetPendingUpdateProcedure = "/evac.v1.EvacService/SetPendingUpdate"
 	// EvacServiceMigrateVMProcedure is the fully-qualified name of the EvacService's MigrateVM RPC.
 	EvacServiceMigrateVMProcedure = "/evac.v1.EvacService/MigrateVM"
 	// EvacServiceCancelMigrationProcedure is the fully-qualified name of the EvacService's
@@ -227,6 +230,8 @@ type EvacServiceClient interface {
 	BeginRollout(context.Context, *v1.BeginRolloutRequest) (*v1.BeginRolloutResponse, error)
 	// Cancels the VM's rollout, or begins one to the spec and the disk that it had before. Returns at once.
 	UndoRollout(context.Context, *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error)
+	// Sets VM.pending_update, without a new revision.
+	SetPendingUpdate(context.Context, *v1.SetPendingUpdateRequest) (*v1.SetPendingUpdateResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
@@ -418,6 +423,12 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+EvacServiceUndoRolloutProcedure,
 			connect.WithSchema(evacServiceMethods.ByName("UndoRollout")),
+			connect.WithClientOptions(opts...),
+		),
+		setPendingUpdate: connect.NewClient[v1.SetPendingUpdateRequest, v1.SetPendingUpdateResponse](
+			httpClient,
+			baseURL+EvacServiceSetPendingUpdateProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("SetPendingUpdate")),
 			connect.WithClientOptions(opts...),
 		),
 		migrateVM: connect.NewClient[v1.MigrateVMRequest, v1.MigrateVMResponse](
@@ -735,6 +746,7 @@ type evacServiceClient struct {
 	drainVM               *connect.Client[v1.DrainVMRequest, v1.DrainVMResponse]
 	beginRollout          *connect.Client[v1.BeginRolloutRequest, v1.BeginRolloutResponse]
 	undoRollout           *connect.Client[v1.UndoRolloutRequest, v1.UndoRolloutResponse]
+	setPendingUpdate      *connect.Client[v1.SetPendingUpdateRequest, v1.SetPendingUpdateResponse]
 	migrateVM             *connect.Client[v1.MigrateVMRequest, v1.MigrateVMResponse]
 	cancelMigration       *connect.Client[v1.CancelMigrationRequest, v1.CancelMigrationResponse]
 	recoverGroups         *connect.Client[v1.RecoverGroupsRequest, v1.RecoverGroupsResponse]
@@ -904,6 +916,15 @@ func (c *evacServiceClient) BeginRollout(ctx context.Context, req *v1.BeginRollo
 // UndoRollout calls evac.v1.EvacService.UndoRollout.
 func (c *evacServiceClient) UndoRollout(ctx context.Context, req *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error) {
 	response, err := c.undoRollout.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetPendingUpdate calls evac.v1.EvacService.SetPendingUpdate.
+func (c *evacServiceClient) SetPendingUpdate(ctx context.Context, req *v1.SetPendingUpdateRequest) (*v1.SetPendingUpdateResponse, error) {
+	response, err := c.setPendingUpdate.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1358,6 +1379,8 @@ type EvacServiceHandler interface {
 	BeginRollout(context.Context, *v1.BeginRolloutRequest) (*v1.BeginRolloutResponse, error)
 	// Cancels the VM's rollout, or begins one to the spec and the disk that it had before. Returns at once.
 	UndoRollout(context.Context, *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error)
+	// Sets VM.pending_update, without a new revision.
+	SetPendingUpdate(context.Context, *v1.SetPendingUpdateRequest) (*v1.SetPendingUpdateResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
@@ -1545,6 +1568,12 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceUndoRolloutProcedure,
 		svc.UndoRollout,
 		connect.WithSchema(evacServiceMethods.ByName("UndoRollout")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceSetPendingUpdateHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceSetPendingUpdateProcedure,
+		svc.SetPendingUpdate,
+		connect.WithSchema(evacServiceMethods.ByName("SetPendingUpdate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	evacServiceMigrateVMHandler := connect.NewUnaryHandlerSimple(
@@ -1873,6 +1902,8 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceBeginRolloutHandler.ServeHTTP(w, r)
 		case EvacServiceUndoRolloutProcedure:
 			evacServiceUndoRolloutHandler.ServeHTTP(w, r)
+		case EvacServiceSetPendingUpdateProcedure:
+			evacServiceSetPendingUpdateHandler.ServeHTTP(w, r)
 		case EvacServiceMigrateVMProcedure:
 			evacServiceMigrateVMHandler.ServeHTTP(w, r)
 		case EvacServiceCancelMigrationProcedure:
@@ -2030,6 +2061,10 @@ func (UnimplementedEvacServiceHandler) BeginRollout(context.Context, *v1.BeginRo
 
 func (UnimplementedEvacServiceHandler) UndoRollout(context.Context, *v1.UndoRolloutRequest) (*v1.UndoRolloutResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.UndoRollout is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) SetPendingUpdate(context.Context, *v1.SetPendingUpdateRequest) (*v1.SetPendingUpdateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.SetPendingUpdate is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error) {

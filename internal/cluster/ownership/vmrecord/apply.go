@@ -73,6 +73,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.beginRollout(command)
 	case operationAdvanceRollout:
 		return r.advanceRollout(command)
+	case operationSetPendingUpdate:
+		return r.setPendingUpdate(command.PendingUpdate)
 	case operationRestart:
 		return r.beginRestart(command)
 	case operationExpectShutdown:

@@ -50,6 +50,7 @@ const (
 	operationEndDrain         operation = 222
 	operationBeginRollout     operation = 223
 	operationAdvanceRollout   operation = 224
+	operationSetPendingUpdate operation = 225
 
 	operationCommitSuspension  operation = 230
 	operationMoveSavedState    operation = 231
@@ -90,6 +91,7 @@ var operationVersions = map[operation]version.Number{
 	operationEndDrain:         version.V4,
 	operationBeginRollout:     version.V4,
 	operationAdvanceRollout:   version.V4,
+	operationSetPendingUpdate: version.V5,
 
 	operationCommitSuspension:  version.V4,
 	operationMoveSavedState:    version.V4,
@@ -152,6 +154,8 @@ type Command struct {
 	DiskBytes int64            `cbor:"420,keyasint,omitempty"`
 	// Rollout is set in the commands of a rollout.
 	Rollout *Rollout `cbor:"460,keyasint,omitempty"`
+	// PendingUpdate belongs to a SetPendingUpdate.
+	PendingUpdate PendingUpdate `cbor:"462,keyasint,omitzero"`
 	// IsSuspension belongs to a BeginSuspension, and SavedState to the other commands of suspension.go.
 	IsSuspension bool        `cbor:"500,keyasint,omitempty"`
 	SavedState   *SavedState `cbor:"501,keyasint,omitempty"`

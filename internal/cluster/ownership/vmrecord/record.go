@@ -172,6 +172,8 @@ type Record struct {
 	// Drain is zero unless the current guest drains. Rollout is nil unless the VM has had one, and is never changed in place.
 	Drain   Drain    `cbor:"460,keyasint,omitzero"`
 	Rollout *Rollout `cbor:"461,keyasint,omitempty"`
+	// PendingUpdate is zero unless it was set after Rollout began.
+	PendingUpdate PendingUpdate `cbor:"462,keyasint,omitzero"`
 
 	// Generation is that of the VM group when it applied its latest command.
 	Generation multiraft.Generation `cbor:"40,keyasint,omitempty"`

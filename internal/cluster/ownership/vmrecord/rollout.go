@@ -157,6 +157,7 @@ func (r *Record) beginRollout(command Command) error {
 	rollout, former := *command.Rollout, r.Spec
 	rollout.FormerSpec, rollout.Image, rollout.StartTime = &former, rollout.Spec.Image, command.Time
 	rollout.WasRunning = r.Intent == IntentRunning || r.IsRestarting
+	r.PendingUpdate = PendingUpdate{}
 	r.setRolloutPhase(rollout, RolloutDraining, command.Time)
 	r.drainGuest(command.Time, command.EndTime)
 	return nil
