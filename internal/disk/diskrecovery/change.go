@@ -70,6 +70,10 @@ func (e evidence) buildChange(selection diskcopy.Selection, merge *diskcopy.Merg
 		FirstVersion: max(uint64(max(now.UnixNano(), 0)), selection.LastCheckpointVersion+uint64(time.Second)),
 	}
 	if merge == nil {
+		if e.hasRecord() && !e.isCommitted && !e.record.Deleted {
+			// The surviving voters may have an earlier record, under which a stale copy is still a member.
+			change.Surveyed = &e.record
+		}
 		return change
 	}
 	source, hosts := merge.Copies[0], listHosts(merge.Copies)

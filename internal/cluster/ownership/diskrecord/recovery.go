@@ -28,6 +28,8 @@ type RecoveryChange struct {
 	Checkpoint Checkpoint `cbor:"6,keyasint,omitzero"`
 	// RestoredPins are added, each in place of a pin with its ID and an earlier version.
 	RestoredPins []Pin `cbor:"520,keyasint,omitempty"`
+	// Surveyed, unless it is nil, is the latest record that any host knew. It first replaces an earlier one of its branch.
+	Surveyed *Record `cbor:"521,keyasint,omitempty"`
 	// Log gives the record a closed log that ends at Acknowledged.
 	Log *LogRecovery `cbor:"8,keyasint,omitempty"`
 }
@@ -55,6 +57,10 @@ func (r *Record) applyRecovery(change *RecoveryChange) error {
 	case change.Log.Expected != Version{} && change.Log.Expected != r.GetVersion():
 		return fmt.Errorf("expected version %s, record has %s: %w", change.Log.Expected, r.GetVersion(), ErrVersionMismatch)
 	}
+	// Independent recoveries allocate the same epochs, so versions are comparable only within a branch.
+	if change.Surveyed != nil && change.Surveyed.GetLogBranchID() == r.GetLogBranchID() {
+		r.adoptLaterRecord(*change.Surveyed)
+	}
 	c := &r.Checkpoints
 	r.Recovery, r.SizeBytes = Recovery{Epoch: change.Epoch}, max(r.SizeBytes, change.SizeBytes)
 	r.SetVersion++
@@ -66,6 +72,16 @@ func (r *Record) applyRecovery(change *RecoveryChange) error {
 	}
 	c.suspendCheckpoints(change.FirstVersion)
 	return r.applyLogRecovery(*change)
+}
+
+// adoptLaterRecord takes another state of the disk's record, which a replica may have read from voters that are now lost.
+func (r *Record) adoptLaterRecord(other Record) {
+	if other.IsLaterThan(*r) {
+		*r, other = other, *r
+	}
+	if other.GetVersion() == r.GetVersion() && r.Log.CommitLimit.IsBefore(other.Log.CommitLimit) {
+		r.Log.CommitLimit = other.Log.CommitLimit
+	}
 }
 
 // restorePins modifies c.Pins in place.
