@@ -96,7 +96,7 @@ type restoration struct {
 
 // RestoreVM creates a VM of source with its latest whole checkpoint, and starts it if it was running and no later
 // checkpoint has existed. Otherwise it returns ErrOutdated, also when it is repeated, until the operator starts the VM.
-// It overwrites no disk and no spec, except those of its own earlier copy on which the VM was never started.
+// It overwrites no disk and no spec, except those of its own earlier copy on which the VM was never started, and no update by the operator.
 // While the cluster of source runs, the VM stays stopped too, with ErrSourceRunning unless staysStopped.
 // With a newName, the VM also requests no address.
 func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, newName string, staysStopped bool) (RestoredVM, error) {
@@ -178,7 +178,7 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 		return err
 	} else if strings.HasPrefix(record.ImportSource, checkpoint.GetDiskPrefix(r.stored.document.ID)) {
 		r.copiedName = record.ImportSource
-		return r.refreshSpec(ctx, adaptSpec(spec, record))
+		return r.refreshSpec(ctx, spec)
 	}
 	// An earlier call may have found a checkpoint of another size.
 	if spec.DiskBytes = 0; !record.GetDesiredSpec().Equal(adaptSpec(spec, record)) {
@@ -188,37 +188,7 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 		return fmt.Errorf("another VM has the name %s, and nothing shows that its disk is from VM %v of the bucket; "+
 			"delete it if its disk and snapshots are not needed: %w", spec.Name, r.stored.document.ID, vmrecord.ErrConflict)
 	}
-	return nil
-}
-
-// adaptSpec returns the spec that a restore of stored gives the existing VM of record. An earlier call may have dropped
-// the address, and no disk shrinks.
-func adaptSpec(stored vmrecord.Spec, record vmrecord.Record) vmrecord.Spec {
-	existing := record.GetDesiredSpec()
-	if stored.DiskBytes = max(stored.DiskBytes, existing.DiskBytes); existing.Address == "" {
-		stored.Address = ""
-	}
-	return stored
-}
-
-// refreshSpec gives spec to a VM that an earlier call has restored. One that has been started keeps its own, which is reported.
-func (r *restoration) refreshSpec(ctx context.Context, spec vmrecord.Spec) error {
-	observed := r.Entry.Record
-	if observed.GetDesiredSpec().Equal(spec) {
-		return nil
-	} else if err := observed.GetDesiredSpec().ValidateUpdate(spec); err != nil {
-		return fmt.Errorf("the bucket now has another image or driver for VM %s; delete this copy and repeat the command: %w", spec.Name, vmrecord.ErrConflict)
-	}
-	record, err := r.service.Provisioner.UpdateSpec(ctx, r.Entry, spec, func(current vmrecord.Record) error {
-		if !wasNeverStarted(current) {
-			return fmt.Errorf("VM %s is unchanged, because it has been started, and the bucket has another spec for it: %w", spec.Name, vmrecord.ErrConflict)
-		}
-		return requireImport(observed)(current)
-	})
-	if err == nil {
-		r.Entry.Record = record
-	}
-	return err
+	return r.recordRestoredSpec(ctx, spec)
 }
 
 // isRestoreTarget takes a VM whose ImportSource is no checkpoint of source. It reports whether that VM has no disk yet, or

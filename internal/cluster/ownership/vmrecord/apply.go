@@ -65,6 +65,9 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.requireRevision(command)
 	case operationNoteSnapshot:
 		return nil
+	case operationSetRestoredSpec:
+		r.RestoredSpec = command.Spec
+		return nil
 	case operationBeginDrain:
 		return r.beginDrain(command)
 	case operationEndDrain:

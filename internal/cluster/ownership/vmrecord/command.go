@@ -56,6 +56,8 @@ const (
 	operationMoveSavedState    operation = 231
 	operationDiscardSavedState operation = 232
 	operationResume            operation = 233
+
+	operationSetRestoredSpec operation = 240
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -97,6 +99,8 @@ var operationVersions = map[operation]version.Number{
 	operationMoveSavedState:    version.V4,
 	operationDiscardSavedState: version.V4,
 	operationResume:            version.V4,
+
+	operationSetRestoredSpec: version.V5,
 }
 
 // GetVersion implements wire.Enum.

@@ -152,6 +152,8 @@ type Record struct {
 	ImportID ImportID `cbor:"53,keyasint,omitempty"`
 	// ImportSource is the name of the checkpoint that this import copies. It is empty for a client's stream.
 	ImportSource string `cbor:"181,keyasint,omitempty"`
+	// RestoredSpec, unless it is nil, is the spec that a restore of a cluster last found in its bucket. It is never changed in place.
+	RestoredSpec *Spec `cbor:"520,keyasint,omitempty"`
 	// ImageID is the image from which the disk was cloned. Its objects are kept as long as the VM.
 	ImageID ImageID `cbor:"180,keyasint,omitempty"`
 	// UpdateIDs identifies the latest maxUpdateIDCount updates and identified changes, oldest first.

@@ -93,6 +93,11 @@ func FinishImport(importID ImportID) Command {
 	return Command{Operation: operationFinishImport, Time: time.Now(), ImportID: importID, IsCounted: true}
 }
 
+// SetRestoredSpec sets Record.RestoredSpec.
+func SetRestoredSpec(spec Spec) Command {
+	return Command{Operation: operationSetRestoredSpec, Time: time.Now(), Spec: &spec}
+}
+
 // HasUnfinishedImport reports whether the disk may hold only a part of an image.
 func (r *Record) HasUnfinishedImport() bool {
 	return r.ImportState == ImportAwaited || r.ImportState == ImportIncomplete
