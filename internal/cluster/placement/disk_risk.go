@@ -40,7 +40,7 @@ var SharedDisksMethod = transport.Method[SharedDisksRequest, []SharedDisk]{Name:
 // DescribeHost converts what gossip has about an agent.
 func DescribeHost(member membership.Member) diskrisk.Host {
 	return diskrisk.Host{
-		Zone: member.Zone, LinkBytesPerSecond: member.LinkBytesPerSecond, ExpectedNotice: member.ExpectedNotice,
+		Zone: member.Zone, LinkBytesPerSecond: member.LinkBytesPerSecond, CapacityBytes: member.DiskBytes, ExpectedNotice: member.ExpectedNotice,
 		IsOnDemand: member.OnDemand, IsLeaving: hoststate.FromGossip(member).IsLeaving(),
 	}
 }

@@ -25,6 +25,8 @@ type Host struct {
 	Zone string
 	// LinkBytesPerSecond is zero for a link without a known limit.
 	LinkBytesPerSecond int64
+	// CapacityBytes is the host's space for replicas, or zero if it is not known.
+	CapacityBytes int64
 	// ExpectedNotice is zero for a host that is not revoked, or states no notice.
 	ExpectedNotice time.Duration
 	// IsOnDemand is true if no cloud revokes the host.
@@ -45,6 +47,8 @@ type Disk struct {
 type Fleet struct {
 	hosts   map[ids.HostID]Host
 	staying receiverSet
+	// byCapacity and byFillTime have the staying hosts with a known capacity, in ascending order.
+	byCapacity, byFillTime []ids.HostID
 }
 
 // receiverSet sums the links of hosts that are not leaving.
@@ -60,6 +64,7 @@ func NewFleet(hosts map[ids.HostID]Host) Fleet {
 	for _, host := range hosts {
 		fleet.staying.countHost(host, 1)
 	}
+	fleet.indexCapacities()
 	return fleet
 }
 
@@ -107,8 +112,8 @@ type Projection struct {
 //   - Its own stream. A copy has one receiver, so it gets one link however many hosts send it. The receiver is not known yet, and is
 //     assumed to be as slow as the slowest sender.
 //   - The uplinks. The hosts of a disk send parts in proportion to their links, and each host sends the parts of all its disks.
-//   - The links of the hosts that stay and have no copy of the disk. If there is none, the replacements of the revoked hosts are
-//     assumed to have enough.
+//   - The links of the hosts that stay, have no copy of the disk, and are large enough for it. Each carries at most the capacity of its
+//     host. If there is none, the replacements of the revoked hosts are assumed to have enough.
 //
 // The order of the copies is not known, so each is assumed to be the last.
 func (f Fleet) ProjectWave(wave Wave, disks []Disk) Projection {
@@ -131,7 +136,7 @@ func (f Fleet) ProjectWave(wave Wave, disks []Disk) Projection {
 			projection.UplinkTimes[sender] += computeLinkTime(copyBytes, totalRate)
 		}
 		projection.CompletionTimes[disk.ID] = computeLinkTime(disk.Bytes, lowestRate)
-		receivedCount := min(missingCount, f.excludeHolders(staying, wave, disk).hostCount)
+		receivedCount := min(missingCount, f.selectReceivers(staying, wave, disk).hostCount)
 		copyCount, totalBytes = copyCount+receivedCount, totalBytes+int64(receivedCount)*disk.Bytes
 	}
 	for _, disk := range disks {
@@ -139,7 +144,7 @@ func (f Fleet) ProjectWave(wave Wave, disks []Disk) Projection {
 			for _, host := range disk.Hosts {
 				completionTime = max(completionTime, projection.UplinkTimes[host])
 			}
-			projection.CompletionTimes[disk.ID] = max(completionTime, f.excludeHolders(staying, wave, disk).computeEndTime(disk.Bytes, copyCount, totalBytes))
+			projection.CompletionTimes[disk.ID] = max(completionTime, f.computeReceiveTime(staying, wave, disk, copyCount, totalBytes))
 		}
 	}
 	return projection
@@ -186,16 +191,6 @@ func selectLowerLimit[Limit ~int64](a, b Limit) Limit {
 		return a + b
 	}
 	return min(a, b)
-}
-
-// excludeHolders takes the hosts that stay after wave, and returns those that can receive disk.
-func (f Fleet) excludeHolders(staying receiverSet, wave Wave, disk Disk) receiverSet {
-	for _, id := range disk.Hosts {
-		if host, isRunning := f.hosts[id]; isRunning && !wave.Revoked[id] {
-			staying.countHost(host, -1)
-		}
-	}
-	return staying
 }
 
 // computeLinkTime returns zero for a rate of zero.
