@@ -352,6 +352,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	if len(config.PoolProviders) > 0 {
 		n.Metrics.Pools = poolcontrol.NewController(poolcontrol.Config{
 			Providers: config.PoolProviders, Transport: t, Liveness: monitor, Members: config.Members, Catalog: catalogClient, Authority: config.Authority, Logger: logger,
+			IsExemptFromDiskRisk: provisioner.IsExemptFromDiskRisk,
 		})
 		n.cleanup.pushCloser(startTask(context.Background(), n.Metrics.Pools.Run))
 	}

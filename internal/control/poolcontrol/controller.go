@@ -52,6 +52,8 @@ type Config struct {
 	// Authority must have the signing key.
 	Authority *pki.Authority
 	Logger    *slog.Logger
+	// IsExemptFromDiskRisk reports whether disks are admitted without the invariants of package diskrisk. It must not block.
+	IsExemptFromDiskRisk func() bool
 }
 
 // Controller is one candidate for the lease.

@@ -16,6 +16,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/poolcontrol/planner"
 )
@@ -188,10 +189,24 @@ func sumDemand(entries []catalog.Entry) (demand planner.Demand) {
 func listDisks(entries []catalog.Entry) (disks []planner.Disk) {
 	for _, entry := range entries {
 		if record := &entry.Record; record.Intent != vmrecord.IntentDeleted && !entry.DiskLost && record.Spec.DiskBytes > 0 {
-			disks = append(disks, planner.Disk{ID: record.ID, SizeBytes: record.Spec.DiskBytes})
+			disks = append(disks, planner.Disk{ID: record.ID, SizeBytes: record.Spec.DiskBytes, IsUnused: !entry.IsDiskUsed()})
 		}
 	}
 	return disks
+}
+
+// describeRiskHosts returns planner.Input.RiskHosts for reports.
+func (t *term) describeRiskHosts(reports []planner.Host) map[ids.HostID]diskrisk.Host {
+	if t.IsExemptFromDiskRisk() {
+		return nil
+	}
+	hosts := make(map[ids.HostID]diskrisk.Host, len(reports))
+	for _, report := range reports {
+		if member, isKnown := t.Members.GetMember(report.ID); isKnown {
+			hosts[report.ID] = placement.DescribeHost(member)
+		}
+	}
+	return hosts
 }
 
 // refreshDemand reads the catalog, in which a VM counts once, also while it migrates or waits for a host.

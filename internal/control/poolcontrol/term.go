@@ -148,6 +148,7 @@ func (t *term) buildInput(state catalog.PoolState) (input planner.Input, isCompl
 	for _, reading := range t.demands {
 		input.Disks = append(input.Disks, reading.disks...)
 	}
+	input.RiskHosts = t.describeRiskHosts(input.Hosts)
 	input.NodeAddresses = map[netip.Addr]bool{}
 	for _, member := range t.Members.ListMembers() {
 		input.NodeAddresses[member.Address.Addr().Unmap()] = member.Address.IsValid()

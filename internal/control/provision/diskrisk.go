@@ -39,8 +39,8 @@ func (p *Provisioner) IsDiskRiskAccepted() bool {
 	return !isKnown || *cmp.Or(cached, &p.InitiallyAcceptsDiskRisk)
 }
 
-// isExemptFromDiskRisk needs no majority of the settings' shard. A refusal is confirmed by a read.
-func (p *Provisioner) isExemptFromDiskRisk() bool {
+// IsExemptFromDiskRisk needs no majority of the settings' shard. A refusal is confirmed by a read.
+func (p *Provisioner) IsExemptFromDiskRisk() bool {
 	_, isKnown := diskRiskSetting.GetCached(p.Catalog)
 	return isKnown && p.IsDiskRiskAccepted() || p.Disks.HasObjectStore()
 }
@@ -48,7 +48,7 @@ func (p *Provisioner) isExemptFromDiskRisk() bool {
 // admitDisk refuses a disk with which a wave of revocations and one crash would destroy data, once the disks are
 // full. After a success, concurrent admissions count the disk for some seconds, unless the caller withdraws it.
 func (p *Provisioner) admitDisk(ctx context.Context, disk diskrisk.Disk) error {
-	if p.isExemptFromDiskRisk() {
+	if p.IsExemptFromDiskRisk() {
 		return nil
 	}
 	risk, err := p.findDiskRisk(ctx, disk)

@@ -277,7 +277,7 @@ func (p *Provisioner) completeDeletion(ctx context.Context, lastKnown vmrecord.R
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return fmt.Errorf("delete VM %s: %w", name, err)
 	}
-	if !p.isExemptFromDiskRisk() {
+	if !p.IsExemptFromDiskRisk() {
 		p.Placer.WithdrawDisk(ctx, vm, nil)
 	}
 	return nil

@@ -17,6 +17,8 @@ import (
 type Disk struct {
 	ID        ids.VMID
 	SizeBytes int64
+	// IsUnused is true for a disk that has had no guest, import or image. It needs space, but no link.
+	IsUnused bool
 }
 
 // diskLayout is the placement of the copies on the hosts that stay, after the missing ones have been made.
@@ -26,6 +28,9 @@ type diskLayout struct {
 	holders [][]int
 	// hosts counts each copy as a third one.
 	hosts []diskrisk.Space
+	// hostIDs and zones describe the joined hosts, which are the first of hosts. A zone is empty unless Input.RiskHosts has it.
+	hostIDs []ids.HostID
+	zones   []string
 }
 
 func (l *diskLayout) addHost(capacityBytes, availableBytes int64) (hostIndex int) {
@@ -38,15 +43,25 @@ func (l *diskLayout) addCopy(diskIndex, hostIndex int) {
 	l.hosts[hostIndex].ThirdCopyBytes += l.disks[diskIndex].SizeBytes
 }
 
-// findTarget returns the emptiest host that can take a copy of the disk, or -1.
+// findTarget returns the emptiest host that can take a copy of the disk, or -1. Like placement, it prefers a zone without a copy.
 func (l *diskLayout) findTarget(diskIndex int) int {
-	target, requiredBytes := -1, l.disks[diskIndex].SizeBytes
+	target, isTargetZoneUsed := -1, true
 	for index, host := range l.hosts {
-		if host.FreeBytes >= requiredBytes && !slices.Contains(l.holders[diskIndex], index) {
-			target, requiredBytes = index, host.FreeBytes+1
+		if host.FreeBytes < l.disks[diskIndex].SizeBytes || slices.Contains(l.holders[diskIndex], index) {
+			continue
+		}
+		isZoneUsed := l.hasCopyInZone(diskIndex, index)
+		if target < 0 || isTargetZoneUsed && !isZoneUsed || isTargetZoneUsed == isZoneUsed && host.FreeBytes > l.hosts[target].FreeBytes {
+			target, isTargetZoneUsed = index, isZoneUsed
 		}
 	}
 	return target
+}
+
+// hasCopyInZone reports whether the disk has a copy in the zone of hostIndex. It is false for an unknown zone.
+func (l *diskLayout) hasCopyInZone(diskIndex, hostIndex int) bool {
+	return hostIndex < len(l.zones) && l.zones[hostIndex] != "" &&
+		slices.ContainsFunc(l.holders[diskIndex], func(holder int) bool { return holder < len(l.zones) && l.zones[holder] == l.zones[hostIndex] })
 }
 
 // placeMissingCopies adds empty hosts of newHostBytes as needed. unplacedCount counts the copies that fit on none either.
@@ -121,6 +136,7 @@ func (b *balance) buildLayout(excluded []hostpool.Instance) *diskLayout {
 			continue
 		}
 		hostIndex := layout.addHost(host.Capacity.DiskBytes, host.AvailableDiskBytes)
+		layout.hostIDs, layout.zones = append(layout.hostIDs, host.ID), append(layout.zones, b.RiskHosts[host.ID].Zone)
 		for _, disk := range host.Replicas {
 			if diskIndex, exists := b.diskIndexes[disk]; exists {
 				layout.addCopy(diskIndex, hostIndex)
@@ -142,7 +158,7 @@ func (p *pool) countHostsForCopies(excluded []hostpool.Instance) int {
 }
 
 // canMoveCopies reports whether the joined hosts can take the copies of instance, and all that they can take now. A mere
-// surplus must also leave the space that the admission of each disk requires.
+// surplus must also leave the space and the links that the admission of each disk requires.
 func (p *pool) canMoveCopies(instance hostpool.Instance) bool {
 	layout := p.buildLayout([]hostpool.Instance{instance})
 	if _, unplacedCount := layout.placeMissingCopies(0); unplacedCount > 0 {
@@ -150,5 +166,5 @@ func (p *pool) canMoveCopies(instance hostpool.Instance) bool {
 			return false
 		}
 	}
-	return p.spec.IsDeleting || p.getReplacementReason(instance) != "" || !layout.hasDiskShortOfSpace()
+	return p.spec.IsDeleting || p.getReplacementReason(instance) != "" || !layout.hasDiskShortOfSpace() && !p.increasesDiskRisk(layout)
 }

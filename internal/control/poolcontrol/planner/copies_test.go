@@ -11,7 +11,7 @@ import (
 
 // addDisk puts a copy of sizeGibibytes on each host of hostIndexes.
 func (f *fleet) addDisk(sizeGibibytes int64, hostIndexes ...int) {
-	disk := Disk{ids.VMID(len(f.Disks) + 1), sizeGibibytes * gibibyte}
+	disk := Disk{ID: ids.VMID(len(f.Disks) + 1), SizeBytes: sizeGibibytes * gibibyte}
 	f.Disks, f.Demand = append(f.Disks, disk), f.Demand.Merge(Demand{Resources: Resources{DiskBytes: 3 * disk.SizeBytes}, LargestDiskBytes: disk.SizeBytes})
 	for _, index := range hostIndexes {
 		f.Hosts[index].Replicas = append(f.Hosts[index].Replicas, disk.ID)

@@ -31,6 +31,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog/hostpool"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/poolcontrol/provider"
 )
 
@@ -162,6 +163,8 @@ type Input struct {
 	Demand Demand
 	// Disks has those of the VMs of Demand.
 	Disks []Disk
+	// RiskHosts describes the links and notices of Hosts. It is empty if the cluster is exempt from the invariants of package diskrisk.
+	RiskHosts map[ids.HostID]diskrisk.Host
 	// NodeAddresses has the addresses of all nodes that gossip lists.
 	NodeAddresses map[netip.Addr]bool
 	// IsDemandComplete is false while a catalog shard has not been read recently. No drain starts then.
