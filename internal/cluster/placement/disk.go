@@ -42,6 +42,8 @@ type DiskRequest struct {
 	IsOptional bool
 	// TimeToDeadline and NeededTime are those of copyrank.Demand.
 	TimeToDeadline, NeededTime time.Duration
+	// IsCrashSafe is that of copyrank.Demand.
+	IsCrashSafe bool
 	// MinLifetime, if positive, admits leaving hosts with that remaining lifetime; see ComputeMinLifetime.
 	MinLifetime time.Duration
 	// announced holds the answers to announcements, which only one host of each set knows.
@@ -65,7 +67,7 @@ func (r DiskRequest) GetDemand() copyrank.Demand {
 	if r.IsNew || r.IsOptional {
 		return copyrank.Demand{Rank: copyrank.Surplus}
 	}
-	return copyrank.Demand{Rank: copyrank.ComputeRank(len(r.Keep)), TimeToDeadline: r.TimeToDeadline, NeededTime: r.NeededTime}
+	return copyrank.Demand{Rank: copyrank.ComputeRank(len(r.Keep)), TimeToDeadline: r.TimeToDeadline, NeededTime: r.NeededTime, IsCrashSafe: r.IsCrashSafe}
 }
 
 // IsUrgent reports whether the replica is one of the first two of an existing disk.

@@ -167,6 +167,9 @@ func (o observation) buildDiskRequest(kept []ids.HostID, addedLifetimes ...time.
 	request := placement.DiskRequest{
 		SizeBytes: o.record.SizeBytes, Keep: kept, Excluded: slices.Concat(o.record.ListHosts(), kept), TimeToDeadline: hoststate.UnlimitedLifetime,
 	}
+	request.IsCrashSafe = len(o.selectReplicas(func(r replicaObservation) bool {
+		return r.Complete && r.isWritable() && !r.state.IsSuspect() && r.lifetime >= hoststate.DrainLifetime
+	})) >= copyrank.CrashSafeCount
 	lifetimes := append([]time.Duration{0}, addedLifetimes...)
 	for _, r := range o.selectReplicas(replicaObservation.isWritable) {
 		lifetimes = append(lifetimes, r.lifetime)

@@ -35,9 +35,9 @@ type spaceClaim struct {
 	sizeBytes int64
 	// expiryTime is zero for a creation that is in progress.
 	expiryTime time.Time
-	// isWaiting is set while space is being freed for a replica of rank. demandTime is when that first waited for reservations.
+	// isWaiting is set while space is being freed for demand. demandTime is when that first waited for reservations.
 	isWaiting  bool
-	rank       copyrank.Rank
+	demand     copyrank.Demand
 	demandTime time.Time
 }
 
@@ -99,7 +99,7 @@ func (c *capacity) validateSpaceLocked(sizeBytes, reserveBytes int64) error {
 // ReserveSpace subtracts sizeBytes from the capacity until release is called. It returns replicastore.ErrNoCapacity if they do
 // not fit beside the evacuation reserve and the demanded replicas.
 func (c *capacity) ReserveSpace(sizeBytes int64) (release func(), err error) {
-	demandedBytes := c.sumDemandedBytes(copyrank.Surplus)
+	demandedBytes, _ := c.sumDemandedBytes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.validateSpaceLocked(sizeBytes, max(c.getReserveBytes(), demandedBytes)); err != nil {
@@ -116,17 +116,18 @@ func (c *capacity) RestoreReservation(sizeBytes int64) (release func(), err erro
 // GetDemandSignal returns a signal for one receiver, which is notified when Usage.DemandedBytes may have risen.
 func (c *capacity) GetDemandSignal() workqueue.Signal { return c.demanded }
 
-// sumDemandedBytes omits the replicas whose rank is after lastRank.
-func (c *capacity) sumDemandedBytes(lastRank copyrank.Rank) (demandedBytes int64) {
+// sumDemandedBytes returns both fields of Usage for the demands.
+func (c *capacity) sumDemandedBytes() (demandedBytes, urgentBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.demands, func(_ ids.VMID, demand spaceClaim) bool { return time.Now().After(demand.expiryTime) })
-	for _, demand := range c.demands {
-		if demand.rank <= lastRank {
-			demandedBytes += c.getMissingBytes(demand)
+	for _, claim := range c.demands {
+		missingBytes := c.getMissingBytes(claim)
+		if demandedBytes += missingBytes; claim.demand.MayDisplaceSavedState() {
+			urgentBytes += missingBytes
 		}
 	}
-	return demandedBytes
+	return demandedBytes, urgentBytes
 }
 
 // claimSpace counts claim as used until it expires or is removed.
@@ -169,7 +170,7 @@ func (c *capacity) tryGrant(claim *spaceClaim) (missingBytes int64) {
 	defer c.mu.Unlock()
 	missingBytes = c.getUsedBytesLocked() - c.replicas.config.CapacityBytes
 	for _, other := range c.claims {
-		if other != claim && other.isWaiting && other.rank >= claim.rank {
+		if other != claim && other.isWaiting && other.demand.Rank >= claim.demand.Rank {
 			missingBytes -= c.getMissingBytes(*other)
 		}
 	}
@@ -186,7 +187,7 @@ func (c *capacity) claimByRank(ctx context.Context, claim *spaceClaim, demand co
 		return err
 	}
 	c.mu.Lock()
-	claim.rank, claim.isWaiting, c.claims = demand.Rank, true, append(c.claims, claim)
+	claim.demand, claim.isWaiting, c.claims = demand, true, append(c.claims, claim)
 	c.mu.Unlock()
 	for missingBytes := c.tryGrant(claim); missingBytes > 0; missingBytes = c.tryGrant(claim) {
 		if !c.freeSpace(ctx, *claim, demand, missingBytes) {

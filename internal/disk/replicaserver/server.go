@@ -17,7 +17,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/disk/checkpointer"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/objectstore"
@@ -60,7 +59,7 @@ type Usage struct {
 	// UsedBytes counts every replica at its full size, and every reservation.
 	CapacityBytes, UsedBytes int64
 	// DemandedBytes is the size of the replicas that reservations have lately kept from this host, and UrgentDemandedBytes that
-	// of the first and second copies among them.
+	// of those among them that may displace a saved state.
 	DemandedBytes, UrgentDemandedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order. It omits unneeded files that the storage fails to delete.
 	Replicas []ids.VMID
@@ -193,9 +192,10 @@ func (s *Server) GetCheckpointUsage() checkpointer.Usage {
 
 // GetUsage returns the current usage.
 func (s *Server) GetUsage() Usage {
+	demandedBytes, urgentBytes := s.sumDemandedBytes()
 	usage := Usage{
 		CapacityBytes: s.replicas.config.CapacityBytes, UsedBytes: s.engine.GetUsedBytes(),
-		DemandedBytes: s.sumDemandedBytes(copyrank.Surplus), UrgentDemandedBytes: s.sumDemandedBytes(copyrank.Second),
+		DemandedBytes: demandedBytes, UrgentDemandedBytes: urgentBytes,
 		Quarantined: s.engine.ListUnservedDisks(), WriteError: s.engine.GetWriteError(), StaleWritesRejected: s.requests.staleWriteCount.Load(),
 		CorruptBlocksRepaired: s.replicas.receiver.GetRepairedBlockCount(), CopiedBytes: s.replicas.receiver.GetReceivedBytes(),
 		DamagedExtentsFound: s.engine.GetDetectedDamageCount() + s.replicas.outdatedExtentCount.Load(),

@@ -251,7 +251,7 @@ func (m *Manager) expireCopies() {
 	}
 	dropAbove(evictionDiskFraction, func(held *heldCopy) bool { return !held.getPin().isSet() && !m.isCopyNeededLocked(held) })
 	dropAbove(neededEvictionDiskFraction, func(held *heldCopy) bool { return !held.getPin().isSet() })
-	usage.DemandedBytes = usage.UrgentDemandedBytes // A saved state yields only to a disk's first or second copy.
+	usage.DemandedBytes = usage.UrgentDemandedBytes // A saved state yields only as copyrank.Demand.MayDisplaceSavedState says.
 	dropAbove(1, func(*heldCopy) bool { return usage.DemandedBytes > 0 })
 }
 

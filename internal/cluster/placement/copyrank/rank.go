@@ -46,7 +46,12 @@ type Demand struct {
 	TimeToDeadline time.Duration `cbor:"2,keyasint,omitempty"`
 	// NeededTime is the link time of the copy, or zero if that is unknown.
 	NeededTime time.Duration `cbor:"3,keyasint,omitempty"`
+	// IsCrashSafe is true if the disk has CrashSafeCount complete replicas on hosts without a deadline, even if those are being drained.
+	IsCrashSafe bool `cbor:"4,keyasint,omitempty"`
 }
+
+// MayDisplaceSavedState reports whether a suspended VM must give up its memory for the copy. A drain can wait, so it is no reason.
+func (d Demand) MayDisplaceSavedState() bool { return d.Rank.IsUrgent() && !d.IsCrashSafe }
 
 // AdjustToHost returns the demand on a host with the given remaining lifetime. A copy is no first one there if another lasts as long.
 func (d Demand) AdjustToHost(lifetime time.Duration) Demand {
