@@ -24,13 +24,13 @@ func TestCopiesDisplaceOnlyLaterRanks(t *testing.T) {
 		demand   Demand
 		expected []Rank
 	}{
-		"first under a notice":       {Demand{First, 2 * time.Minute, 0}, []Rank{Second, Third, Surplus, Standby}},
-		"first during a drain":       {Demand{First, drain, time.Hour}, []Rank{Third, Surplus, Standby}},
-		"short first, far deadline":  {Demand{First, time.Hour, time.Minute}, []Rank{Third, Surplus, Standby}},
-		"long first, far deadline":   {Demand{First, time.Hour, 20 * time.Minute}, []Rank{Second, Third, Surplus, Standby}},
-		"second under a late notice": {Demand{Second, second, 0}, []Rank{Third, Surplus, Standby}},
-		"third":                      {Demand{Third, second, 0}, []Rank{Standby}},
-		"surplus":                    {Demand{Surplus, second, 0}, nil},
+		"first under a notice":       {Demand{Rank: First, TimeToDeadline: 2 * time.Minute, NeededTime: 0}, []Rank{Second, Third, Surplus, Standby}},
+		"first during a drain":       {Demand{Rank: First, TimeToDeadline: drain, NeededTime: time.Hour}, []Rank{Third, Surplus, Standby}},
+		"short first, far deadline":  {Demand{Rank: First, TimeToDeadline: time.Hour, NeededTime: time.Minute}, []Rank{Third, Surplus, Standby}},
+		"long first, far deadline":   {Demand{Rank: First, TimeToDeadline: time.Hour, NeededTime: 20 * time.Minute}, []Rank{Second, Third, Surplus, Standby}},
+		"second under a late notice": {Demand{Rank: Second, TimeToDeadline: second, NeededTime: 0}, []Rank{Third, Surplus, Standby}},
+		"third":                      {Demand{Rank: Third, TimeToDeadline: second, NeededTime: 0}, []Rank{Standby}},
+		"surplus":                    {Demand{Rank: Surplus, TimeToDeadline: second, NeededTime: 0}, nil},
 	} {
 		actual := slices.DeleteFunc([]Rank{First, Second, Third, Surplus, Standby}, func(victim Rank) bool { return !test.demand.MayDisplace(victim) })
 		if !slices.Equal(actual, test.expected) {
