@@ -74,6 +74,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A restore beside a running cluster succeeded for a stopped VM](backups/restore-of-a-stopped-vm.md)
 - [A deleted VM that a restore started](backups/restore-of-deleted-vm.md)
 - [Requested addresses that a restore gave to other VMs](backups/restore-of-requested-addresses.md)
+- [A repeated restore reverted the operator's settings](backups/restore-that-reverted-settings.md)
 - [A repeated restore started the latest disk under an outdated spec](backups/restore-under-an-outdated-spec.md)
 - [A restore took a missing heartbeat for a cluster that had ended](backups/restore-without-a-heartbeat.md)
 - [A VM that was restored with an empty disk](backups/restore-without-checkpoint.md)
@@ -206,6 +207,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Writes beside two leaving holders](disks/leaving-holders.md)
 - [A busy guest lost its disk to notices alone](disks/link-for-urgent-copies.md)
 - [Busy disks never got their third copy back](disks/link-share-of-every-repair.md)
+- [Admission counted the links of hosts without disk space](disks/links-of-hosts-without-space.md)
 - [The final stamp travels with a live migration](disks/live-handoff.md)
 - [When a writer removes a member from its log, and takes it back](disks/log-members.md)
 - [A lost disk was never reported while the network failed every 20 s](disks/loss-unreported-between-outages.md)
@@ -221,6 +223,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An import that needed the block that it was to repair](disks/padding-of-an-unreadable-block.md)
 - [Pending entries on the existing engine](disks/pending-entries.md)
 - [A plan that omitted the copy of a disk](disks/plan-with-last-copy.md)
+- [A pool consolidated below the hosts that its disks needed](disks/pool-shrinks-below-admitted-disks.md)
 - [A promotion and an attachment that waited for each other](disks/promotion-during-attachment.md)
 - [One interface in front of both disk protocols](disks/protocol-switch.md)
 - [Replicas on a host that cannot write](disks/read-only-replicas.md)
@@ -261,6 +264,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A tail holder with a discarded write forgot its tail](disks/tail-holder-with-discarded-write.md)
 - [A takeover that spread the loss of a table](disks/takeover-from-damaged-replica.md)
 - [A truncated qcow2 image that was imported as zeros](disks/truncated-qcow2-tables.md)
+- [Two drains discarded a saved state](disks/two-drains-discard-saved-state.md)
 - [An unaligned discard was an I/O error](disks/unaligned-discard.md)
 - [A revoked host did not move an unconverted last replica](disks/unconverted-replica-without-a-leader.md)
 - [The release of a host whose volume has failed](disks/undeletable-replicas.md)
@@ -477,6 +481,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Dashboard, metrics and webhook](operations/observability.md)
 - [A restarted agent with a revoked access key](operations/outdated-settings.md)
 - [A refused `cluster set` had changed the group size](operations/partial-settings-change.md)
+- [An undo reverted an update other than the latest](operations/pending-updates.md)
 - [One list of problems](operations/problem-list.md)
 - [A proxy's 404 that counted as a lost object](operations/proxy-not-found.md)
 - [`apply --prune` deleted a VM that evac had renamed](operations/prune-after-conflict.md)
@@ -486,6 +491,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A repeated apply that pruned the old VM](operations/repeated-apply.md)
 - [A replacement that was created twice](operations/replacement-created-twice.md)
 - [A replacement brought back a deleted VM](operations/replacement-during-deletion.md)
+- [A replacement deleted a disk that had returned](operations/replacement-of-a-returned-disk.md)
 - [A starting agent answered "unknown method"](operations/request-to-a-starting-agent.md)
 - [A restarted gateway was reported as down](operations/restarted-gateway-event.md)
 - [Revisions of hosts and settings](operations/revisions-of-hosts-and-settings.md)
@@ -577,6 +583,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A recovery served an outdated replica and deleted the current one](recovery/outdated-survivor.md)
 - [A recovery took the lack of a contradiction for proof](recovery/proof-of-a-current-copy.md)
 - [What a recovery or a restore must prove first](recovery/proofs-before-destruction.md)
+- [A second recovery served the replica that the first had refused](recovery/record-that-only-a-replica-knew.md)
 - [A repeated recovery that succeeded beside a lost disk](recovery/recovery-beside-a-lost-disk.md)
 - [A recovery that failed because its merge had ended](recovery/recovery-beside-finished-merge.md)
 - [Fencing the old generation after a forced recovery](recovery/recovery-fences.md)

@@ -11,7 +11,9 @@ The model has no copies that run beside their originals, and the test restarted 
 
 **Fix.** The known origins of each peer and their displacers are stored, and synced before the report that verifies another origin. That replaces the origin that was stored beside a watermark.
 
-Not done: stopping a resumed boot that a witness contradicts. A copy votes in a group only after a majority of that group has displaced the original, so the original has no majority there.
+**A wrong guess, and what remains.** I did not stop a resumed boot that a witness contradicts, because I took it that a majority of each group has displaced the original once the copy votes.
+An independent test of this fix (a model) refuted that twice: a witness displaces only the origins that it has met, and a voter that joins later has displaced none. Two instances then act again.
+The verified origin must become a part of the group's replicated state. That needs copies that run beside their originals in the consensus model first, and is not done.
 
 **Cost.** Up to 18 bytes for each reboot of a peer. The sync for a new origin coincides with that for its watermark.
 
