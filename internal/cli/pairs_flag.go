@@ -22,8 +22,8 @@ var (
 	optionPrefixPattern = regexp.MustCompile(`^[a-z_]+=`)
 	// quotedPairPattern matches a pair that is quoted as a whole.
 	quotedPairPattern = regexp.MustCompile(`(^|,)"[^"=]*=`)
-	// fieldPattern matches the text between two commas outside of quotes.
-	fieldPattern = regexp.MustCompile(`(?:"[^"]*"|[^,])*`)
+	// fieldPattern matches the text between two commas or line ends outside of quotes.
+	fieldPattern = regexp.MustCompile(`(?:"[^"]*"|[^,\n])*`)
 )
 
 func newPairsFlag(pairs *map[string]string) pairsFlag { return pairsFlag{pairs: pairs} }
@@ -44,12 +44,12 @@ func (f pairsFlag) String() string {
 	return strings.Join(texts, ",")
 }
 
-// splitPairs reads text as CSV if it has a quoted pair. Any other quotes are a part of a value.
+// splitPairs reads text as CSV, except that quotes around less than a pair are a part of its value.
 func splitPairs(text string) ([]string, error) {
 	switch {
 	case strings.Count(text, "=") <= 1 && !strings.HasPrefix(text, `"`):
 		return []string{text}, nil
-	case !quotedPairPattern.MatchString(text):
+	case strings.Contains(text, `"`) && !quotedPairPattern.MatchString(text):
 		return fieldPattern.FindAllString(text, -1), nil
 	}
 	records, err := csv.NewReader(strings.NewReader(text)).ReadAll()

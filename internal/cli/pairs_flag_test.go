@@ -10,6 +10,7 @@ func TestPairsKeepTheirValues(t *testing.T) {
 	for text, expected := range map[string]map[string]string{
 		`motd=say "hello"`: {"motd": `say "hello"`}, `zones=a,b`: {"zones": "a,b"}, `a=1,b=2`: {"a": "1", "b": "2"},
 		`"append=console=ttyS0,115200"`: {"append": "console=ttyS0,115200"}, `"a=1"`: {"a": "1"},
+		"a=5\r\nb=6\n": {"a": "5", "b": "6"}, "a=x \"y\"\nb=6": {"a": `x "y"`, "b": "6"},
 	} {
 		var pairs map[string]string
 		if err := newPairsFlag(&pairs).Set(text); err != nil || !maps.Equal(pairs, expected) {

@@ -10,4 +10,4 @@ A failed attempt: asking only after `ErrGroupUnknown`. That error needs an answe
 
 **What remains.** A recovery of the catalog can lose that tombstone.
 
-**Test.** `TestHolderWithoutAVoteReleasesTheStateOfAVMDeletedDuringItsRestart`.
+**Test.** `TestHolderWithoutAVoteReleasesTheStateOfAVMDeletedDuringItsRestart`. Its first version waited for a standby copy of each VM that it suspends, which a full fleet does not always have, and failed once in that setup.

@@ -143,7 +143,6 @@ func TestHolderWithoutAVoteReleasesTheStateOfAVMDeletedDuringItsRestart(t *testi
 		var holder *Host
 		for index := 0; holder == nil || slices.Contains(getVMHosts(c, name).voters, holder); index++ {
 			name = fmt.Sprint("vm-", index)
-			waitUntilStandbyFilled(c, name)
 			reclaimHosts(c, testNotice, getVMHosts(c, name).owner)
 			c.WaitUntilConverged()
 			holder = requireSoleHolder(c, name)
