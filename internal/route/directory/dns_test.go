@@ -160,7 +160,7 @@ func TestServerForwardsOnlyForGuests(t *testing.T) {
 		_ = writer.WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeNameError))
 	})}
 	go func() { _ = upstream.ActivateAndServe() }()
-	for network, expected := range map[string]int{"127.0.0.0/8": dns.RcodeNameError, "10.9.0.0/16": dns.RcodeRefused} {
+	for network, expected := range map[string]int{"127.0.0.0/16": dns.RcodeNameError, "10.9.0.0/16": dns.RcodeRefused} {
 		exchange := startServer(t, "127.53.0.3", &Server{
 			Directory: &Directory{}, Upstream: netip.MustParseAddrPort(connection.LocalAddr().String()), Network: netip.MustParsePrefix(network),
 		})
