@@ -34,14 +34,16 @@ type ListedVM struct {
 
 // Listing holds the active VMs of one shard.
 type Listing struct {
-	// Digest is a hash of VMs. It is zero only for a listing that is unknown.
+	// Digest is a hash of VMs and OmittedLabels. It is zero only for a listing that is unknown.
 	Digest uint64 `cbor:"1,keyasint"`
-	// VMs is left out if the request had the same Digest.
+	// VMs and OmittedLabels are left out if the request had the same Digest.
 	VMs []ListedVM `cbor:"2,keyasint,omitempty"`
 	// Leader is zero if the voter knows none, or has not caught up with it.
 	Leader ids.HostID `cbor:"3,keyasint,omitempty"`
 	// IsPartial is set if VMs omits a VM whose address is not confirmed since a recovery.
 	IsPartial bool `cbor:"4,keyasint,omitempty"`
+	// OmittedLabels has the labels of each such VM.
+	OmittedLabels []map[string]string `cbor:"5,keyasint,omitempty"`
 }
 
 type listingRequest struct {
@@ -70,11 +72,8 @@ func (c *Client) serveListings() {
 				}
 			}
 		})
-		if listing.IsPartial {
-			listing.Digest += 2 // The digest must differ, and stay odd.
-		}
 		if listing.Digest == request.Digest {
-			listing.VMs = nil
+			listing.VMs, listing.OmittedLabels = nil, nil
 		}
 		return listing, err
 	})
@@ -92,7 +91,7 @@ func (l *listingCache) buildListing(state *multiraft.State) (listing Listing, er
 		}
 		if err == nil {
 			entries[key], listing.VMs, listing.Digest = part, append(listing.VMs, part.VMs...), listing.Digest+part.Digest
-			listing.IsPartial = listing.IsPartial || part.IsPartial
+			listing.IsPartial, listing.OmittedLabels = listing.IsPartial || part.IsPartial, append(listing.OmittedLabels, part.OmittedLabels...)
 		}
 		return err == nil
 	})
@@ -104,8 +103,15 @@ func (l *listingCache) buildListing(state *multiraft.State) (listing Listing, er
 func listEntry(data []byte) (Listing, error) {
 	entry, err := wire.Decode[Entry](data)
 	record := entry.Record
-	if err != nil || entry.State != EntryActive || entry.IsUnconfirmed || !record.Address.Is4() {
-		return Listing{IsPartial: entry.State == EntryActive && entry.IsUnconfirmed}, err
+	switch {
+	case err != nil || entry.State != EntryActive:
+		return Listing{}, err
+	case entry.IsUnconfirmed:
+		// The fmt package sorts the keys of a map.
+		digest := xxh3.HashString(fmt.Sprintf("omitted %q", record.Spec.Labels))
+		return Listing{Digest: digest, IsPartial: true, OmittedLabels: []map[string]string{record.Spec.Labels}}, nil
+	case !record.Address.Is4():
+		return Listing{}, nil
 	}
 	vm := ListedVM{
 		Name: record.Spec.Name, Address: record.Address, Labels: record.Spec.Labels, IsRunning: record.IsServing(),

@@ -3,7 +3,7 @@
 // Each gateway polls the catalog's shards, and an agent polls one gateway while a VM of its own has an ingress
 // rule with labels. Only changed shards are sent. So the load on the catalog depends neither on the lookups nor
 // on the number of hosts. While a source does not answer, its last state stays in use. DNS then gives only the records of
-// single VMs from it, and fails a query that has no other answer.
+// single VMs from it, and fails a query that has no other answer. A label is answered with all its VMs or not at all.
 //
 // Lookups ignore case, except among VMs whose names differ only in case. A gateway forwards other names only for guests:
 // first to the VM's own resolvers, then to its upstream. It skips a resolver that guests may not reach.
@@ -82,6 +82,12 @@ type shardIndex struct {
 	byAddress map[netip.Addr]*catalog.ListedVM
 	// byServiceDomain holds the published ports of the names in byDomain that have SRV records.
 	byServiceDomain map[string][]service
+	// isOmittedDomain holds the names of the labels in Listing.OmittedLabels.
+	isOmittedDomain map[string]bool
+}
+
+func getLabelDomain(key, value string) string {
+	return strings.ToLower(value + "." + key + labelSuffix)
 }
 
 func (d *Directory) getShard(shard catalog.Shard) *shardIndex {
@@ -101,7 +107,12 @@ func (d *Directory) getDigests() (current digests) {
 func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
 	index := &shardIndex{
 		Listing: listing, byDomain: map[string][]netip.Addr{}, byName: map[string]netip.Addr{}, byLabel: map[vmrecord.Label][]*catalog.ListedVM{},
-		byAddress: map[netip.Addr]*catalog.ListedVM{}, byServiceDomain: map[string][]service{},
+		byAddress: map[netip.Addr]*catalog.ListedVM{}, byServiceDomain: map[string][]service{}, isOmittedDomain: map[string]bool{},
+	}
+	for _, labels := range listing.OmittedLabels {
+		for key, value := range labels {
+			index.isOmittedDomain[getLabelDomain(key, value)] = true
+		}
 	}
 	addDomain := func(domain string, addresses ...netip.Addr) {
 		domain = strings.ToLower(domain)
@@ -128,11 +139,11 @@ func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
 		for key, value := range vm.Labels {
 			label := vmrecord.Label{Key: key, Value: value}
 			index.byLabel[label] = append(index.byLabel[label], vm)
-			addServices(value+"."+key+".label", vm, vm.IsRunning)
+			addServices(getLabelDomain(key, value), vm, vm.IsRunning)
 			if vm.IsRunning {
-				addDomain(value+"."+key+".label", vm.Address)
+				addDomain(getLabelDomain(key, value), vm.Address)
 			} else {
-				addDomain(value + "." + key + ".label")
+				addDomain(getLabelDomain(key, value))
 			}
 		}
 	}

@@ -21,9 +21,10 @@ import (
 const (
 	// Zone holds NAME.vm for each VM, and VALUE.KEY.label for the running VMs with a label. Below each,
 	// _PORT._PROTOCOL has the SRV records of a published port.
-	Zone       = "evac.internal."
-	vmSuffix   = ".vm"
-	ttlSeconds = 5
+	Zone        = "evac.internal."
+	vmSuffix    = ".vm"
+	labelSuffix = ".label"
+	ttlSeconds  = 5
 	// maxUDPBytes keeps an answer within one packet of the overlay.
 	maxUDPBytes = driver.MTU - 28
 	// maxConnectionCount keeps lookups from using up the gateway's descriptors.
@@ -106,26 +107,39 @@ func (s *Server) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 // maxListingAge is the age from which a shard's listing is outdated. It exceeds an election and maxCallTimeout.
 const maxListingAge = 10 * time.Second
 
-// getShardForDomain returns what shard may contribute to an answer, and whether that is its whole, current state. A VM keeps its
-// address, so an outdated listing is still right about that.
-func (d *Directory) getShardForDomain(shard catalog.Shard, domain string) (_ *shardIndex, isCurrent bool) {
-	index, isRecent := d.getShard(shard), d.hasFoundLeader(shard, maxListingAge)
-	if !isRecent && !strings.HasSuffix(domain, vmSuffix) {
-		index = &shardIndex{}
-	}
-	return index, isRecent && index.Digest != 0 && !index.IsPartial
+// getCurrentShard also reports whether the listing is known and not outdated.
+func (d *Directory) getCurrentShard(shard catalog.Shard) (_ *shardIndex, isCurrent bool) {
+	// FollowCatalog stores a listing before its time, so this order never takes an earlier listing for current.
+	isRecent := d.hasFoundLeader(shard, maxListingAge)
+	index := d.getShard(shard)
+	return index, isRecent && index.Digest != 0
 }
 
-// answerQuestion denies a name only if it knows every VM of every shard.
+// omitsMemberOf reports whether a VM that the listing omits has the label of domain, which may be the name of a service.
+func (i *shardIndex) omitsMemberOf(domain string) bool {
+	for hasParent := true; hasParent; _, domain, hasParent = strings.Cut(domain, ".") {
+		if i.isOmittedDomain[domain] {
+			return true
+		}
+	}
+	return false
+}
+
+// answerQuestion denies a name only if it knows every VM of every shard, and answers for a label only if it knows every VM with that
+// label. A VM keeps its address, so an outdated listing still answers for a single VM.
 func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 	labels := decodeLabels(question.Name)
 	labels = labels[:max(len(labels)-dns.CountLabel(Zone), 0)]
 	domain := strings.ToLower(strings.Join(labels, "."))
 	exists, isComplete := domain == "", true
 	for shard := range catalog.Shard(catalog.ShardCount) {
-		index, isCurrent := d.getShardForDomain(shard, domain)
+		index, isCurrent := d.getCurrentShard(shard)
+		if strings.HasSuffix(domain, labelSuffix) && (!isCurrent || index.omitsMemberOf(domain)) {
+			reply.Answer, reply.Rcode = nil, dns.RcodeServerFailure
+			return
+		}
 		addresses, isPresent := index.byDomain[domain]
-		if exists, isComplete = exists || isPresent, isComplete && isCurrent; question.Qtype != dns.TypeA {
+		if exists, isComplete = exists || isPresent, isComplete && isCurrent && !index.IsPartial; question.Qtype != dns.TypeA {
 			continue
 		}
 		for _, address := range addresses {

@@ -52,8 +52,7 @@ func (d *Directory) addServiceRecords(question dns.Question, labels []string, re
 	domain := strings.ToLower(strings.Join(labels, "."))
 	var services []service
 	for shard := range catalog.Shard(catalog.ShardCount) {
-		index, _ := d.getShardForDomain(shard, domain)
-		services = append(services, index.byServiceDomain[domain]...)
+		services = append(services, d.getShard(shard).byServiceDomain[domain]...)
 	}
 	isComplete, ttl := true, uint32(ttlSeconds)
 	if strings.HasSuffix(domain, vmSuffix) && len(services) > 0 {
@@ -64,10 +63,12 @@ func (d *Directory) addServiceRecords(question dns.Question, labels []string, re
 	}
 	for _, listed := range services {
 		block, hasBlock := d.getPools().GetPortBlock(listed.vm.Address)
-		if isComplete = isComplete && hasBlock; hasBlock {
-			record := &dns.SRV{Hdr: newHeader(question.Name, dns.TypeSRV), Port: block.GetPublicPort(listed.port), Target: getPublicDomain(block.PublicAddress) + "." + Zone}
-			record.Hdr.Ttl, reply.Answer = ttl, append(reply.Answer, record)
+		if !hasBlock { // The copy of the pools is older than the listing.
+			reply.Answer = nil
+			return false
 		}
+		record := &dns.SRV{Hdr: newHeader(question.Name, dns.TypeSRV), Port: block.GetPublicPort(listed.port), Target: getPublicDomain(block.PublicAddress) + "." + Zone}
+		record.Hdr.Ttl, reply.Answer = ttl, append(reply.Answer, record)
 	}
 	return isComplete
 }
