@@ -1,5 +1,7 @@
 # A restart erased a displacement, and two instances of a VM acted
 
+This rule was replaced; see [ballots.md](ballots.md).
+
 **Found by** an independent test of the fixes for paths and voters (a model), half an hour after [proven restarts](proven-restarts.md) had widened it.
 
 A host was cut off, and a backup of its data directory started elsewhere. After one more partition and one agent crash, the original and the copy each had a majority.

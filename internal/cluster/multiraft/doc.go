@@ -34,9 +34,9 @@
 //  1. Any replica grants a pre-vote for term t+1 only after it has synced term t. No term therefore
 //     exceeds that of a majority by more than one.
 //  2. The restarted replica runs three rounds, each with enough answers that name its boot. It reads
-//     the highest term M, has the others sync M, and has them sync M+1 and then report their logs. That
-//     ends every term in which an earlier boot can have acknowledged an entry.
-//  3. It syncs M+1 and participates, but never votes in a term up to M+1.
+//     the highest term M, has the others sync M, and has them sync M+1 and its ballot and then report their logs.
+//     That ends every term in which an earlier boot can have acknowledged an entry.
+//  3. It syncs the highest reported term and participates, but never votes in a term up to that one.
 //  4. Until its own log qualifies, it is not Settled, and supports only a candidate whose log has reached
 //     enough reported positions, and every position that a reporter has applied.
 //
@@ -53,6 +53,21 @@
 // Config.KeptWords holds the current boot and the number of its last synced batch, which is updated before any message depends on
 // that batch. A store that has reached both lacks no write of that boot, so the next boot has the same origin. A replica that was
 // created, or had ended its verification, under that origin participates at once, as in plain Raft. Any other start is its own origin.
+//
+// # Copies beside their originals
+//
+// A copy of a store can be verified while its original still runs, or can still resume. Each then lacks what the other has
+// acknowledged. So a replica ID belongs to the origin with the highest ballot, which every verification draws above those that it knows.
+//
+//  1. A replica stores the highest known ballot of each member, and every envelope carries them all. The recipient stores the higher
+//     ones first, and syncs them before it votes, acknowledges or reports.
+//  2. It takes no Raft message from another origin of that member, and no report that such an origin has made while verified.
+//  3. A leader or candidate that stores a ballot steps down, because it may have counted the displaced origin.
+//  4. A verified replica that learns of another origin's ballot for its own ID stops the node. An unverified one starts its rounds again.
+//
+// Every quorum with the displaced origin contains a reporter of the ballot, whose response ends that quorum. A later configuration
+// is proposed by a leader that has the ballot, and reaches its members with it. Callers that count replicas themselves must compare
+// GroupInfo.OriginDigest.
 //
 // # Sole voters
 //

@@ -58,6 +58,8 @@ type envelope struct {
 	To          uint64       `cbor:"4,keyasint"`
 	ConfigIndex uint64       `cbor:"5,keyasint,omitempty"`
 	Payload     []byte       `cbor:"6,keyasint,omitempty"`
+	// Ballots are those of the replica of Group on the sender's host.
+	Ballots ballotTable `cbor:"7,keyasint,omitempty"`
 
 	// Decoded forms of Payload.
 	message       *pb.Message
@@ -174,6 +176,9 @@ func (e *envelope) decodeRaftMessage() error {
 
 // queueEnvelope adds e to the batch that host receives at the end of the loop iteration.
 func (n *Node) queueEnvelope(host ids.HostID, e envelope) {
+	if r := n.replicas[e.Group]; r != nil {
+		e.Ballots = r.storage.Ballots
+	}
 	if host != 0 && host != n.host {
 		n.outbox[host] = append(n.outbox[host], e)
 	}
@@ -184,13 +189,13 @@ func (n *Node) queueReply(host ids.HostID, original *envelope, kind envelopeKind
 }
 
 func (n *Node) flushOutbox() {
-	const envelopeOverheadBytes = 48
+	const envelopeOverheadBytes, ballotBytes = 48, 24
 	for host, envelopes := range n.outbox {
 		n.stats.messagesSent.Add(int64(len(envelopes)))
 		for len(envelopes) > 0 {
 			count, totalBytes := 0, 0
 			for ; count < len(envelopes) && totalBytes < maxBatchBytes; count++ {
-				totalBytes += envelopeOverheadBytes + len(envelopes[count].Payload)
+				totalBytes += envelopeOverheadBytes + len(envelopes[count].Payload) + ballotBytes*len(envelopes[count].Ballots)
 			}
 			batch := messageBatch{Version: protocolVersion, Cluster: n.cluster, Boot: n.boot, Witness: n.createWitnessHeader(host), Envelopes: envelopes[:count]}
 			if n.origin != n.boot {

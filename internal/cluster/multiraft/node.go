@@ -128,11 +128,7 @@ func Open(config Config) (*Node, error) {
 	})
 	n.tombstones = contents.tombstones
 	for host, witnessed := range contents.watermarks {
-		p := n.getPeer(host)
-		p.watermark, p.displacers[witnessed.Boot] = witnessed, 0 // Up to version 4, the store names no other origin.
-	}
-	for host, displacers := range contents.displacers {
-		n.getPeer(host).displacers = displacers
+		n.getPeer(host).watermark = witnessed
 	}
 	for group, generation := range contents.fences {
 		n.fences.insertFence(fence{group, generation}, false)
@@ -147,7 +143,6 @@ func Open(config Config) (*Node, error) {
 	getBootMethod.Handle(config.Transport, n.serveGetBoot)
 	createMethod.Handle(config.Transport, n.serveCreate)
 	witnessMethod.Handle(config.Transport, n.serveWitness)
-	displacementMethod.Handle(config.Transport, n.serveDisplacement)
 	fetchFencesMethod.Handle(config.Transport, n.serveFetchFences)
 	addFencesMethod.Handle(config.Transport, n.mergeFences)
 	purgeMethod.Handle(config.Transport, n.servePurge)

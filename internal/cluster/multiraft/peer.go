@@ -30,16 +30,12 @@ type peer struct {
 	// watermark is the latest one witnessed of the peer. confirmedBoot is for witnessHeader.Confirmed.
 	watermark     watermark
 	confirmedBoot bootID
-
-	// displacers has a key for each known origin of the peer. Its value is the origin that has displaced it, or 0.
-	displacers             map[bootID]bootID
-	displacementNoticeTime time.Time
 }
 
 func (n *Node) getPeer(host ids.HostID) *peer {
 	p := n.peers[host]
 	if p == nil {
-		p = &peer{displacers: map[bootID]bootID{}}
+		p = &peer{}
 		n.peers[host] = p
 	}
 	return p

@@ -245,6 +245,7 @@ func (r *replica) setConfiguration(config configuration) {
 	if r.storage.Config = config; !r.isSoleVoter() {
 		r.inquiry = nil
 	}
+	r.storage.Ballots = r.storage.Ballots.dropRemoved(config)
 	r.node.setWatchedHosts(r, config.listAllHosts())
 	r.wakeReplica()
 }

@@ -31,7 +31,7 @@ func (n *Node) receiveBatch(from ids.HostID, payload []byte) {
 		return
 	}
 	n.postTask(func() {
-		if origin := cmp.Or(batch.Origin, batch.Boot); !n.admitBoot(from, origin) || !n.recordSender(from, batch.Boot, origin) {
+		if !n.recordSender(from, batch.Boot, cmp.Or(batch.Origin, batch.Boot)) {
 			return
 		}
 		n.recordWitnessHeader(from, batch.Boot, batch.Witness)
@@ -45,6 +45,9 @@ func (n *Node) dispatchEnvelope(from ids.HostID, boot bootID, e *envelope) {
 	n.addFence(fence{e.Group, e.getGeneration()})
 	if r := n.replicas[e.Group]; r != nil && r.inquiry != nil {
 		r.runGuarded(func() { r.observeEnvelope(from, e) })
+	}
+	if r := n.replicas[e.Group]; r != nil && len(e.Ballots) > 0 {
+		r.runGuarded(func() { r.storeBallots(e.Ballots) })
 	}
 	r := n.replicas[e.Group]
 	switch e.Kind {
@@ -86,7 +89,9 @@ func (n *Node) resolveRecipient(from ids.HostID, e *envelope) *replica {
 		// A participating voter may be needed for the quorum until the group has removed it.
 		isNeeded := r != nil && r.isActive() && r.isVoter() && !e.snapshot.Config.hasRemoved(r.id)
 		if self.Host == n.host && !isNeeded {
-			return n.installReplica(e.Group, e.To, e.snapshot)
+			installed := n.installReplica(e.Group, e.To, e.snapshot)
+			installed.runGuarded(func() { installed.storeBallots(e.Ballots) })
+			return installed
 		}
 	default:
 		header := &pb.Message{Type: e.message.Type, Term: e.message.Term, Index: e.message.Index}
@@ -142,7 +147,7 @@ func (r *replica) handleRaftMessage(from ids.HostID, e *envelope) {
 
 // admitSender reports whether r may process a Raft message, and otherwise tells the sender why not.
 func (r *replica) admitSender(from ids.HostID, e *envelope) bool {
-	if r.storage.Config.hasRemoved(e.From) {
+	if r.storage.Config.hasRemoved(e.From) || r.storage.Ballots.isDisplaced(e.From, r.node.getPeer(from).origin) {
 		r.node.replyWithReport(from, e)
 		return false
 	}

@@ -104,7 +104,7 @@ func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool
 func (n *Node) installReplica(group ids.GroupID, id uint64, initial *snapshot) *replica {
 	stored := &storedReplica{replicaRecord: initial.newReplicaRecord(id), items: initial.Items}
 	if old := n.replicas[group]; old != nil {
-		stored.Term = max(stored.Term, old.storage.replicaRecord.Term)
+		stored.Term, stored.Ballots = max(stored.Term, old.storage.replicaRecord.Term), old.storage.Ballots.dropRemoved(initial.Config)
 		old.removeSuperseded(id)
 	}
 	delete(n.tombstones, group)

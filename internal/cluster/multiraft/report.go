@@ -26,10 +26,13 @@ type report struct {
 	Destroyed bool `cbor:"8,keyasint,omitempty"`
 	// MayBeRolledBack is true if the replica has not caught up, and witnesses have not cleared its host.
 	MayBeRolledBack bool `cbor:"11,keyasint,omitempty"`
-	// Boot and Term are set in the answer to kindVerify: the boot that asked, and the term that the
-	// replica had synced before it read Last.
-	Boot bootID `cbor:"9,keyasint,omitempty"`
-	Term uint64 `cbor:"10,keyasint,omitempty"`
+	// ActiveOrigin is the origin of the host if the replica is verified, and otherwise 0.
+	ActiveOrigin bootID `cbor:"12,keyasint,omitempty"`
+	// Boot, Term and Ballot are set in the answer to kindVerify: the boot that asked, and the term and the ballot of the
+	// asking replica that this one had synced before it read Last.
+	Boot   bootID `cbor:"9,keyasint,omitempty"`
+	Term   uint64 `cbor:"10,keyasint,omitempty"`
+	Ballot ballot `cbor:"13,keyasint"`
 }
 
 func (p *report) validateFields() error {
@@ -55,6 +58,9 @@ func (n *Node) createReport(group ids.GroupID, knownConfigIndex uint64) report {
 		created.Applied, created.Last = r.storage.Applied, r.storage.getLastPosition()
 		created.MayBeRolledBack = r.verification != nil && n.mayBeRolledBack()
 		created.IsLearner = !r.isVoter() && r.storage.Applied.Index >= r.storage.Commit
+		if r.verified {
+			created.ActiveOrigin = n.origin
+		}
 	}
 	if config.Position.Index > knownConfigIndex {
 		created.Config = &config
@@ -156,9 +162,14 @@ func (r *replica) commitPosition(position logPosition) {
 	if term, err := s.Term(position.Index); err != nil || term != position.Term || !r.isActive() || r.leaderID != 0 || position.Index <= s.Commit {
 		return
 	}
+	r.stepLocalHeartbeat(position.Index)
+	r.abandonLeader()
+}
+
+// stepLocalHeartbeat makes a replica that is no leader a follower of commitHintSender in its current term.
+func (r *replica) stepLocalHeartbeat(commitIndex uint64) {
 	r.stepMessage(&pb.Message{
 		Type: pb.MsgHeartbeat.Enum(), From: new(uint64(commitHintSender)), To: new(r.id),
-		Term: new(s.replicaRecord.Term), Commit: new(position.Index),
+		Term: new(r.raw.BasicStatus().GetTerm()), Commit: new(commitIndex),
 	})
-	r.abandonLeader()
 }

@@ -19,7 +19,6 @@ import (
 //	h                  hostRecord
 //	q                  sequence number of the last synced batch (8 bytes)
 //	w HOST             []watermark, of which the last is the one witnessed of that peer
-//	d HOST             peer.displacers
 //	f GROUP            Generation of a group that has been recovered
 //	t GROUP            tombstone
 //	g GROUP a          replicaRecord
@@ -28,13 +27,12 @@ import (
 const (
 	storeVersion = 2
 
-	prefixHost       = 'h'
-	prefixFence      = 'f'
-	prefixTombstone  = 't'
-	prefixGroup      = 'g'
-	prefixSequence   = 'q'
-	prefixWatermark  = 'w'
-	prefixDisplacers = 'd'
+	prefixHost      = 'h'
+	prefixFence     = 'f'
+	prefixTombstone = 't'
+	prefixGroup     = 'g'
+	prefixSequence  = 'q'
+	prefixWatermark = 'w'
 
 	suffixReplica = 'a'
 	suffixEntry   = 'e'
@@ -65,7 +63,8 @@ type replicaRecord struct {
 	// VerifiedOrigin is the origin of the boot in which the replica was created or ended its verification, or 0.
 	VerifiedOrigin bootID `cbor:"7,keyasint,omitempty"`
 	// AbstentionTerm is the highest term in which a boot of an earlier origin may have voted.
-	AbstentionTerm uint64 `cbor:"8,keyasint,omitempty"`
+	AbstentionTerm uint64      `cbor:"8,keyasint,omitempty"`
+	Ballots        ballotTable `cbor:"9,keyasint,omitempty"`
 }
 
 type tombstone struct {
@@ -85,7 +84,6 @@ type storedReplica struct {
 type storeContents struct {
 	sequence   uint64
 	watermarks map[ids.HostID]watermark
-	displacers map[ids.HostID]map[bootID]bootID
 	fences     map[ids.GroupID]Generation
 	tombstones map[ids.GroupID]tombstone
 	replicas   map[ids.GroupID]*storedReplica
@@ -146,7 +144,6 @@ func (w *writeBatch) setHostRecord(record hostRecord) {
 func (s *store) loadContents() (*storeContents, error) {
 	contents := &storeContents{
 		watermarks: map[ids.HostID]watermark{},
-		displacers: map[ids.HostID]map[bootID]bootID{},
 		fences:     map[ids.GroupID]Generation{},
 		tombstones: map[ids.GroupID]tombstone{},
 		replicas:   map[ids.GroupID]*storedReplica{},
@@ -182,8 +179,6 @@ func (c *storeContents) addRecord(key, value []byte) (err error) {
 		if watermarks, err = wire.Decode[[]watermark](value); len(watermarks) > 0 {
 			c.watermarks[ids.HostID(binary.BigEndian.Uint64(key[1:]))] = watermarks[len(watermarks)-1]
 		}
-	case len(key) == 9 && key[0] == prefixDisplacers:
-		c.displacers[ids.HostID(binary.BigEndian.Uint64(key[1:]))], err = wire.Decode[map[bootID]bootID](value)
 	case len(key) == groupKeyLength && key[0] == prefixFence:
 		c.fences[group], err = wire.Decode[Generation](value)
 	case len(key) == groupKeyLength && key[0] == prefixTombstone:

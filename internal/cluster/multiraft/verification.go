@@ -22,6 +22,8 @@ type verification struct {
 	round verificationRound
 	// term is what reporters must have synced: 0, then the highest term M, then M+1.
 	term uint64
+	// ballot is what reporters must have synced in roundFenceTerm.
+	ballot ballot
 	// reports holds the latest answer of each host to a request of the current boot.
 	reports map[ids.HostID]*report
 	// isRequested holds the hosts that were asked for term since the last retry. It is nil until
@@ -44,22 +46,25 @@ func (r *replica) advanceVerification() {
 	if v == nil || !r.isRunning() {
 		return
 	}
-	hasSyncedTerm := func(received *report) bool { return received.Term >= v.term }
-	if v.round == roundReadTerms && r.hasEnoughReports(hasSyncedTerm) {
-		highestTerm := r.storage.replicaRecord.Term
-		for _, received := range v.reports {
-			highestTerm = max(highestTerm, received.Term)
-		}
+	if v.round == roundFenceTerm && v.ballot.isBefore(r.storage.Ballots.getBallot(r.id)) {
+		v.beginRound(roundReadTerms, 0)
+	}
+	if v.round == roundReadTerms && r.hasEnoughReports(v.isAnsweredBy) {
+		highestTerm := max(r.storage.replicaRecord.Term, r.storage.Ballots.getBallot(r.id).Term, v.getHighestTerm())
 		v.beginRound(roundConfirmTerm, highestTerm)
 		r.raiseTerm(highestTerm)
 	}
-	if v.round == roundConfirmTerm && r.hasEnoughReports(hasSyncedTerm) {
+	if v.round == roundConfirmTerm && r.hasEnoughReports(v.isAnsweredBy) {
 		v.beginRound(roundFenceTerm, v.term+1)
+		v.ballot = ballot{ReplicaID: r.id, Term: v.term, BootCount: uint64(len(r.node.store.host.Boots)), Origin: r.node.origin}
+		r.storeBallots(ballotTable{v.ballot})
 	}
-	if v.round == roundFenceTerm && !r.verified && r.hasEnoughReports(hasSyncedTerm) {
+	if v.round == roundFenceTerm && !r.verified && r.hasEnoughReports(v.isAnsweredBy) {
+		// An origin that still runs can have voted in any term that a reporter had reached before it stored the ballot.
+		r.abstentionTerm = v.getHighestTerm()
 		// Raft releases votes and acknowledgements only after the term is synced.
-		r.raiseTerm(v.term)
-		r.verified, r.abstentionTerm = true, v.term
+		r.raiseTerm(r.abstentionTerm)
+		r.verified = true
 		r.sendProbes(r.storage.Config.listAllHosts())
 		r.scheduleCampaign(rejoinDelayTicks)
 	}
@@ -76,6 +81,20 @@ func (r *replica) advanceVerification() {
 func (v *verification) beginRound(round verificationRound, term uint64) {
 	v.round, v.term = round, term
 	clear(v.isRequested)
+}
+
+// isAnsweredBy reports whether the sender of received has synced what the current round requires.
+func (v *verification) isAnsweredBy(received *report) bool {
+	return received.Term >= v.term && (v.round != roundFenceTerm || received.Ballot == v.ballot)
+}
+
+// getHighestTerm returns the highest of the reported terms and that of the round.
+func (v *verification) getHighestTerm() uint64 {
+	highest := v.term
+	for _, received := range v.reports {
+		highest = max(highest, received.Term)
+	}
+	return highest
 }
 
 // countTick reports whether the requests are due to be repeated. The first answers to a restarted
@@ -107,7 +126,7 @@ func (r *replica) recordReport(from ids.HostID, received *report) {
 	if v == nil {
 		return
 	}
-	if previous := v.reports[from]; previous == nil || received.Term >= min(previous.Term, v.term) {
+	if previous := v.reports[from]; previous == nil || v.isAnsweredBy(received) || !v.isAnsweredBy(previous) && received.Term >= previous.Term {
 		v.reports[from] = received
 	}
 	// A voter that missed the creation cannot sync a term until it has a replica.
@@ -149,9 +168,11 @@ func (r *replica) listVerifyingConfigurations() []configuration {
 
 // canReportFor reports whether received, which may be nil, counts as the report of m. The later replica
 // of a host answers for the one that it has replaced, whose term it has kept. The rule assumes one
-// rollback, so two replicas that may both be rolled back do not verify each other.
+// rollback, so two replicas that may both be rolled back do not verify each other. A displaced origin lacks what its
+// successor has acknowledged.
 func (r *replica) canReportFor(m member, received *report) bool {
-	return received != nil && received.ReplicaID >= m.ID && (!received.MayBeRolledBack || !r.node.mayBeRolledBack())
+	return received != nil && received.ReplicaID >= m.ID && (!received.MayBeRolledBack || !r.node.mayBeRolledBack()) &&
+		(received.ActiveOrigin == 0 || !r.storage.Ballots.isDisplaced(received.ReplicaID, received.ActiveOrigin))
 }
 
 // hasEnoughReports reports whether, in each half of each verifying configuration, the other voters
@@ -184,23 +205,22 @@ func (r *replica) hasEnoughReports(isAccepted func(*report) bool) bool {
 func (r *replica) canSupportCandidate(last logPosition) bool {
 	v := r.verification
 	return v == nil || !last.isBefore(r.getHighestCommitted()) && r.hasEnoughReports(func(received *report) bool {
-		return received.Term >= v.term && (received.IsLearner || !last.isBefore(received.Last))
+		return v.isAnsweredBy(received) && (received.IsLearner || !last.isBefore(received.Last))
 	})
 }
 
 // answerVerification syncs the requested term, and then reports to the given boot of host.
 func (n *Node) answerVerification(host ids.HostID, boot bootID, e *envelope) {
-	if e.verifyRequest.Term != 0 {
-		n.displaceOtherBoots(host)
-	}
-	reporter, syncedTerm := n.replicas[e.Group], uint64(0)
+	reporter, syncedTerm, syncedBallot := n.replicas[e.Group], uint64(0), ballot{}
 	if reporter != nil {
-		reporter.runGuarded(func() { syncedTerm = reporter.handleVerifyRequest(e) })
+		reporter.runGuarded(func() {
+			syncedTerm, syncedBallot = reporter.handleVerifyRequest(e), reporter.storage.Ballots.getBallot(e.From)
+		})
 	}
 	n.runAfterWrite(func() {
 		answer := n.createReport(e.Group, e.ConfigIndex)
 		if answer.Boot = boot; n.replicas[e.Group] == reporter {
-			answer.Term = syncedTerm
+			answer.Term, answer.Ballot = syncedTerm, syncedBallot
 		} else {
 			answer.ReplicaID = 0
 		}

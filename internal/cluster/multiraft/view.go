@@ -22,6 +22,9 @@ type GroupInfo struct {
 	// non-empty entry that it has appended. It turns false, and the OnChange callbacks have returned,
 	// before an append is acknowledged or counted.
 	Settled bool
+	// OriginDigest differs between two replicas with one ConfigIndex if they take different processes for a voter. Those that are
+	// Settled are a quorum only if they agree in it. It changes, and the OnChange callbacks have returned, before a report verifies a process.
+	OriginDigest uint64 `cbor:"1,keyasint,omitempty"`
 	// Unverified is set only on the leader. It lists members that are alive but do not participate.
 	// SetMembers gives them new replicas.
 	Unverified []ids.HostID
@@ -29,7 +32,7 @@ type GroupInfo struct {
 
 func (i GroupInfo) isEqual(other GroupInfo) bool {
 	return i.ConfigIndex == other.ConfigIndex && i.Leader == other.Leader && i.IsLeader == other.IsLeader &&
-		i.Settled == other.Settled && slices.Equal(i.Unverified, other.Unverified)
+		i.Settled == other.Settled && i.OriginDigest == other.OriginDigest && slices.Equal(i.Unverified, other.Unverified)
 }
 
 func (i GroupInfo) cloneInfo() GroupInfo {
@@ -88,6 +91,7 @@ func (r *replica) createInfo() GroupInfo {
 	info := GroupInfo{
 		Group: r.group, Leader: r.getLeaderHost(), ConfigIndex: config.Position.Index, IsLeader: r.isLeader(), Settled: r.isSettled(),
 		Voters: config.listHosts(member.isNewVoter), Learners: config.listHosts(member.isLearner), Generation: GetGeneration(r.id),
+		OriginDigest: r.storage.Ballots.computeOriginDigest(config),
 	}
 	if config.isJoint() {
 		info.OutgoingVoters = config.listHosts(member.isOldVoter)

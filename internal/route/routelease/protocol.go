@@ -18,6 +18,9 @@
 // epoch of e or more raises the Table's minimum epoch. The gateway stores nothing, so a restart
 // only removes leases.
 //
+// That replica may be two processes, one of them started from a backup. The one that acknowledged was verified by replicas that
+// intersect the lease's majority, and that had changed their OriginDigest before. They no longer agree with the other process.
+//
 // No replica vouches for a suspended record. If SetOwner(e) is the first change after a Suspend, the
 // same proof therefore lets TakeoverDelay start at the commit of the Suspend.
 //
@@ -62,12 +65,13 @@ type vouch struct {
 	Voters, OutgoingVoters []ids.HostID         // sorted
 	AddressGeneration      multiraft.Generation `cbor:",omitempty"`
 	ConfigIndex            uint64
+	OriginDigest           uint64 `cbor:"1,keyasint,omitempty"`
 }
 
 // agreesWith reports whether v and other count towards the same majority.
 func (v *vouch) agreesWith(other *vouch) bool {
 	return v.Epoch == other.Epoch && v.ConfigIndex == other.ConfigIndex && v.Address == other.Address && v.AddressGeneration == other.AddressGeneration &&
-		slices.Equal(v.Voters, other.Voters) && slices.Equal(v.OutgoingVoters, other.OutgoingVoters)
+		v.OriginDigest == other.OriginDigest && slices.Equal(v.Voters, other.Voters) && slices.Equal(v.OutgoingVoters, other.OutgoingVoters)
 }
 
 // cursor identifies one state of one vouchLog. The zero value matches none.

@@ -122,6 +122,7 @@ func (v *Voucher) refreshLocked() {
 			Voters:         slices.Sorted(slices.Values(info.Voters)),
 			OutgoingVoters: slices.Sorted(slices.Values(info.OutgoingVoters)),
 			ConfigIndex:    info.ConfigIndex,
+			OriginDigest:   info.OriginDigest,
 		})
 		// The record of a new VM has no route to offer, and no epoch to end.
 		if isNew && record.Epoch != 0 {

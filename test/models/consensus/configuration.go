@@ -20,20 +20,23 @@ func (m *model) getVoterCount() uint8 {
 	for _, set := range m.voterSets {
 		union |= set
 	}
+	if m.hasCopy {
+		return uint8(bits.Len8(union)) + 1
+	}
 	return uint8(bits.Len8(union))
 }
 
 // getMemberships has bit k set if the voter is in voterSets[k].
 func (m *model) getMemberships(index uint8) (memberships uint8) {
 	for setIndex, set := range m.voterSets {
-		memberships |= set >> index & 1 << setIndex
+		memberships |= set >> m.getMemberIndex(index) & 1 << setIndex
 	}
 	return memberships
 }
 
 func (m *model) isQuorum(set, configuration uint8) bool {
 	for _, half := range m.getHalves(configuration) {
-		if bits.OnesCount8(set&half) <= bits.OnesCount8(half)/2 {
+		if bits.OnesCount8(m.convertToMembers(set)&half) <= bits.OnesCount8(half)/2 {
 			return false
 		}
 	}
@@ -42,17 +45,17 @@ func (m *model) isQuorum(set, configuration uint8) bool {
 
 func (m *model) isVoter(index, configuration uint8) bool {
 	halves := m.getHalves(configuration)
-	return hasMember(halves[0]|halves[1], index)
+	return hasMember(halves[0]|halves[1], m.getMemberIndex(index))
 }
 
 // areEnoughReporters reports whether reporters are a majority of each half, or all of it but the voter.
 func (m *model) areEnoughReporters(index, reporters, configuration uint8) bool {
 	for _, half := range m.getHalves(configuration) {
-		requiredCount := min(bits.OnesCount8(half)/2+1, bits.OnesCount8(half&^(1<<index)))
+		requiredCount := min(bits.OnesCount8(half)/2+1, bits.OnesCount8(half&^(1<<m.getMemberIndex(index))))
 		if m.needsOneReportFewer {
 			requiredCount--
 		}
-		if bits.OnesCount8(reporters&half) < requiredCount {
+		if bits.OnesCount8(m.convertToMembers(reporters)&half) < requiredCount {
 			return false
 		}
 	}

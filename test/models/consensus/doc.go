@@ -18,6 +18,8 @@
 // log is identified by its last position. A snapshot for an existing replica is therefore an append of
 // a committed prefix. snapshot.go has what snapshots add beyond that.
 //
+// copy.go adds a copy of one voter that runs beside its original. Two that are both being verified are not modelled.
+//
 // The implementation also refuses a candidate that is behind a reporter's applied position. That only
 // removes votes, and is not modelled. Neither are reads or forced recoveries.
 package consensus

@@ -26,7 +26,7 @@ func (m *model) findViolation(s *state) string {
 	}
 	// This lemma of the implemented rule justifies omitting vote requests from a candidate's earlier boot.
 	for index := range s.voters {
-		if v := &s.voters[index]; v.phase == verified && v.term < v.forgottenTerm && m.variant == (variant{}) && !m.hasMembershipChange() {
+		if v := &s.voters[index]; v.phase == verified && v.term < v.forgottenTerm && m.variant == (variant{}) && !m.hasMembershipChange() && !m.hasCopy {
 			return termRegression
 		}
 	}

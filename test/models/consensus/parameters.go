@@ -33,7 +33,9 @@ type bounds struct {
 	// omitsTermMessages lets a voter learn a term only by voting, appending or reporting.
 	omitsTermMessages bool
 	// hasProvenRestarts gives each of the maxRestartCount restarts a keeper, which proves that the store lacks no synced write.
-	hasProvenRestarts            bool
+	hasProvenRestarts bool
+	// hasCopy enables the steps of copy.go. Neither the original nor the copy then has a fault.
+	hasCopy                      bool
 	hasPowerLoss, checksRecovery bool
 }
 
@@ -58,4 +60,7 @@ type variant struct {
 	ignoresSnapshotConfigurations bool
 	// followsOneChangeOnly ignores the reported configurations beyond the next voter set.
 	followsOneChangeOnly bool
+	// keepsBallotAtReporters lets only the reporters of a copy know of it. keepsRoleAfterBallot lets a candidate or leader keep what
+	// it has counted, countsDisplacedReport lets a restarted voter do so, and abstainsOnlyInFenceTerm ignores higher reported terms.
+	keepsBallotAtReporters, keepsRoleAfterBallot, countsDisplacedReport, abstainsOnlyInFenceTerm bool
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -9,13 +10,35 @@ import (
 
 // deliverFenceRequest gives each of recipients the last round of the verification of a boot of host 1.
 func (c *testCluster) deliverFenceRequest(boot bootID, recipients ...int) {
+	term := inspectReplica(c, recipients[0], func(r *replica) uint64 { return r.storage.replicaRecord.Term })
+	c.deliverBallot(ballot{ReplicaID: 2, Term: term + 1, Origin: boot}, term+1, recipients...)
+}
+
+// deliverBallot gives each of recipients a request of host 1 to sync term.
+func (c *testCluster) deliverBallot(sent ballot, term uint64, recipients ...int) {
 	for _, index := range recipients {
 		node := c.getNode(index)
-		term := inspectReplica(c, index, func(r *replica) uint64 { return r.storage.replicaRecord.Term })
-		node.receiveBatch(c.hosts[1].id, wire.Encode(messageBatch{Version: protocolVersion, Cluster: node.cluster, Boot: boot, Envelopes: []envelope{
-			{Kind: kindVerify, Group: testGroup, From: 2, Payload: wire.Encode(verifyRequest{Term: term + 1})},
+		node.receiveBatch(c.hosts[1].id, wire.Encode(messageBatch{Version: protocolVersion, Cluster: node.cluster, Boot: sent.Origin, Envelopes: []envelope{
+			{Kind: kindVerify, Group: testGroup, From: 2, Payload: wire.Encode(verifyRequest{Term: term}), Ballots: ballotTable{sent}},
 		}}))
 	}
+}
+
+// The leader may have counted acknowledgements of the displaced origin towards entries that are not committed yet.
+func TestLeaderStepsDownForBallot(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2)
+		c.requireQuiescence()
+		c.network.Isolate(c.hosts[1].id)
+		c.network.Isolate(c.hosts[2].id)
+		before := c.getInfo(0)
+		c.deliverBallot(ballot{ReplicaID: 2, Term: 2, Origin: 1}, 0, 0)
+		time.Sleep(time.Millisecond)
+		if after := c.getInfo(0); !before.IsLeader || after.IsLeader || after.OriginDigest == before.OriginDigest {
+			t.Errorf("the ballot has changed %+v to %+v, expected a follower with another OriginDigest", before, after)
+		}
+	})
 }
 
 // The copy may have acknowledged entries, so the original is in the position of a rolled-back voter.
@@ -48,12 +71,13 @@ func TestDelayedVerificationOfEarlierBootDoesNotStopHost(t *testing.T) {
 		c.network.Isolate(c.hosts[1].id)
 		c.crashHost(1)
 		c.startHost(1)
-		earlierBoot := c.getNode(1).boot
+		earlier := ballot{ReplicaID: 2, BootCount: 2, Origin: math.MaxUint64}
 		c.crashHost(1)
 		c.network.Heal()
 		c.startHost(1)
 		c.waitUntilSettled(0, 0, 1, 2)
-		c.deliverFenceRequest(earlierBoot, 0, 2)
+		earlier.Term = inspectReplica(c, 1, func(r *replica) uint64 { return r.storage.Ballots.getBallot(r.id).Term })
+		c.deliverBallot(earlier, earlier.Term, 0, 2)
 		time.Sleep(time.Minute)
 		c.crashHost(0)
 		c.incrementRegister(1, 0)
