@@ -173,7 +173,7 @@ func (k *ProcessKeeper) GetHostWords(wordCount int) ([]uint64, error) {
 		if err != nil {
 			return nil, err
 		}
-		id, err := k.client.PutEntry(nil, map[string]syscall.Conn{hostWordsFileName: file})
+		id, err := k.client.PutProgressEntry(map[string]syscall.Conn{hostWordsFileName: file})
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}

@@ -98,7 +98,10 @@ func (c *Client) openConnection() (connection *net.UnixConn, stored []packet, er
 	if err != nil {
 		return nil, nil, err
 	}
-	for err = errors.Join(verifyPeer(connection), connection.SetReadDeadline(time.Now().Add(ioTimeout))); err == nil; {
+	if err := verifyPeer(connection); err != nil {
+		return nil, nil, errors.Join(err, connection.Close())
+	}
+	for err = connection.SetReadDeadline(time.Now().Add(ioTimeout)); err == nil; {
 		var received packet
 		if received, err = readPacket(connection); err == nil && operation(received.Operation) == operationEnd {
 			return connection, stored, connection.SetReadDeadline(time.Time{})
@@ -109,7 +112,9 @@ func (c *Client) openConnection() (connection *net.UnixConn, stored []packet, er
 	for _, entry := range stored {
 		entry.closeDescriptors()
 	}
-	return nil, nil, errors.Join(err, connection.Close())
+	// A frozen keeper reads this before it serves a later agent.
+	removalErr := errors.Join(connection.SetWriteDeadline(time.Now().Add(ioTimeout)), writePacket(connection, newPacket(operationRemove, progressEntryID)))
+	return nil, nil, errors.Join(err, removalErr, connection.Close())
 }
 
 func (c *Client) startKeeper(address *net.UnixAddr) error {
@@ -197,7 +202,17 @@ func (c *Client) ClaimEntries() {
 
 // PutEntry stores data and duplicates of files. It does not wait for the keeper, whose socket holds them from now on.
 func (c *Client) PutEntry(data []byte, files map[string]syscall.Conn) (EntryID, error) {
-	entry := newPacket(operationPut, ids.New[EntryID]())
+	return c.putEntry(ids.New[EntryID](), data, files)
+}
+
+// PutProgressEntry is PutEntry for the one entry that describes the latest agent. An agent that the keeper fails to serve removes
+// it, so it reaches no later agent than the next.
+func (c *Client) PutProgressEntry(files map[string]syscall.Conn) (EntryID, error) {
+	return c.putEntry(progressEntryID, nil, files)
+}
+
+func (c *Client) putEntry(id EntryID, data []byte, files map[string]syscall.Conn) (EntryID, error) {
+	entry := newPacket(operationPut, id)
 	if entry.Data = data; len(data) > maxMessageBytes/2 || len(files) > maxDescriptorCount {
 		return 0, fmt.Errorf("entry has %d bytes and %d files, expected at most %d and %d", len(data), len(files), maxMessageBytes/2, maxDescriptorCount)
 	}

@@ -54,8 +54,11 @@ const (
 	operationEnd
 )
 
-// EntryID identifies an entry. It is random.
+// EntryID identifies an entry. It is random, except for progressEntryID.
 type EntryID uint64
+
+// progressEntryID is fixed, so that an agent can remove that entry without having received it.
+const progressEntryID EntryID = 1
 
 type message struct {
 	Version   int     `cbor:"1,keyasint"`
