@@ -40,7 +40,7 @@ func startAgentProcess(t *testing.T, stderr io.Writer) agentProcess {
 	ctx, cancel := context.WithTimeout(t.Context(), daemonTimeout)
 	t.Cleanup(cancel)
 	process := agentProcess{metricsAddress: fmt.Sprint(host, ":", port+4)}
-	process.Cmd = exec.CommandContext(ctx, os.Args[0], "agent", "--name", "first", "--data-dir", directory, "--guest-path", os.Args[0],
+	process.Cmd = exec.CommandContext(ctx, os.Args[0], "agent", "--guest-user", ownGuestUser, "--name", "first", "--data-dir", directory, "--guest-path", os.Args[0],
 		"--listen", fmt.Sprint(host, ":", port), "--metrics-listen", process.metricsAddress, "--memory", "16MiB", "--disk", "16MiB", "--link", "1Gbit")
 	process.Env, process.Stderr = []string{executeVariable + "=1"}, stderr
 	requireNoError(t, process.Start())

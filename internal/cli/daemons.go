@@ -151,6 +151,9 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			if err == nil {
 				config.PoolProviders, err = parsePoolProviders(poolProviders, config.Member.OnDemand)
 			}
+			if err == nil {
+				config.GuestUser, err = lookupGuestUser(guestUser, driver.CheckUserPrivileges())
+			}
 			if err != nil {
 				return exitError{err, exitUsage}
 			}
@@ -161,13 +164,8 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			if config.Notices != nil && !command.Flags().Changed("expected-notice") {
 				config.ExpectedNotice = config.Notices.GetExpectedNotice()
 			}
-			if config.Member.LacksNoticeSource = !config.Member.OnDemand && !command.Flags().Changed("notice-source"); config.Member.LacksNoticeSource {
-				config.Logger.Warn("this spot host has no --notice-source, so a revocation restarts its VMs unless evac host revoke announces it")
-			}
-			if err := driver.CheckUserPrivileges(); err != nil && !command.Flags().Changed("guest-user") {
-				config.Logger.Warn("guests run as the agent's user, and can read its files", "cause", err)
-			} else if config.GuestUser, err = lookupGuestUser(guestUser, err); err != nil {
-				return exitError{err, exitUsage}
+			if !config.Member.OnDemand && !command.Flags().Changed("notice-source") {
+				recordMissingNoticeSource(&config)
 			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
@@ -196,7 +194,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice that sets the standby refresh, limits the size of disks, and against which the host reports its slack (default: that of --notice-source, or 2m)")
 	flags.Lookup("expected-notice").DefValue = ""
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
-	flags.StringVar(&guestUser, "guest-user", "nobody", "`name` of the user as which guests run; it needs no access to any file")
+	flags.StringVar(&guestUser, "guest-user", "nobody", "`name` of the user as which guests run, who needs no access to any file; self is the agent's user, which isolates nothing")
 	addQEMUFlags(command, &config.QEMU)
 	flags.StringVar(&config.QEMU.UEFIFirmwarePath, "qemu-uefi-firmware", "/usr/share/ovmf/OVMF.fd", "OVMF `file` for VMs with the option firmware=uefi")
 	flags.StringVar(&config.QEMU.ImageDirectory, "qemu-image-dir", "/usr/local/share/evac/images", "`directory` of the kernels and initramfs archives that VMs may name")
@@ -254,15 +252,6 @@ func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string)
 	config.Member.Release = getVersion().Version
 	config.Member.Name, config.Member.Address, config.Member.OnDemand = node.name, node.address, lifecycle == "on-demand"
 	return nil
-}
-
-// lookupGuestUser takes the result of driver.CheckUserPrivileges.
-func lookupGuestUser(name string, privilegeErr error) (*driver.User, error) {
-	user, err := driver.LookupUser(name)
-	if err = errors.Join(err, privilegeErr); err != nil {
-		return nil, fmt.Errorf("--guest-user %q: %w", name, err)
-	}
-	return user, nil
 }
 
 // resolveGuestPath returns path, or the evac-guest beside this binary if path is empty.

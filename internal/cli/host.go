@@ -47,8 +47,8 @@ func newHostListCommand() *cobra.Command {
 	command.Flags().StringVar(&zone, "zone", "", "only hosts in this `zone`")
 	addChoiceFlag(command, &state, "state", "", "only hosts in this state", append([]string{""}, listEnumNames(evacv1.HostState_name)...)...)
 	addChoiceFlag(command, &role, "role", "", "only hosts with this role", "", "agent", roleGateway)
-	rejectRepetition(command, "zone", "state", "role")
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "only hosts with this lifecycle", "", "spot", "on-demand")
+	rejectRepetition(command, "zone", "state", "role", "lifecycle")
 	registerCompletion(command, "zone", completeZones)
 	return command
 }

@@ -91,3 +91,19 @@ func joinValueParts(fields []string) (joined []string) {
 	}
 	return joined
 }
+
+// keysFlag collects the keys of pairs, which commas separate.
+type keysFlag []string
+
+func (*keysFlag) Type() string     { return "keys" }
+func (f *keysFlag) String() string { return strings.Join(*f, ",") }
+
+func (f *keysFlag) Set(text string) error {
+	for key := range strings.SplitSeq(text, ",") {
+		if strings.Contains(key, "=") {
+			return fmt.Errorf("%s must be a key without a value", key)
+		}
+		*f = append(*f, strings.TrimSpace(key))
+	}
+	return nil
+}

@@ -291,11 +291,11 @@ func newVMUpdateCommand() *cobra.Command {
 	applyFailureFlags, applyScheduleFlags := addFailureFlags(command), addScheduleFlags(command)
 	flags.Lookup("address").Usage = "the VM's current `address`, to keep it reserved for 30 days after its deletion, or empty; only a replacement changes it"
 	flags.Lookup("zone").Usage = "the VM's current home `zone`, or empty; only a replacement changes it"
-	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
+	flags.Var((*keysFlag)(&removedLabels), "remove-label", "`key` of a label to remove; repeatable")
 	flags.Var(newVMSizeFlag(&changes.MemoryBytes), "memory", "memory size")
 	flags.Var(newVMSizeFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")
 	flags.Var(newOptionsFlag(&changes.DriverOptions), "option", "driver option as `key=value`; repeatable")
-	flags.StringSliceVar(&removedOptions, "remove-option", nil, "`key` of a driver option to remove; repeatable")
+	flags.Var((*keysFlag)(&removedOptions), "remove-option", "`key` of a driver option to remove; repeatable")
 	var flagNames []string
 	flags.VisitAll(func(flag *pflag.Flag) { flagNames = append(flagNames, flag.Name) })
 	command.MarkFlagsOneRequired(flagNames...)

@@ -73,6 +73,8 @@ type Member struct {
 	ExpectedNotice time.Duration `cbor:"25,keyasint,omitempty"`
 	// LacksNoticeSource is true for a spot agent whose operator has not said where its notices come from.
 	LacksNoticeSource bool `cbor:"26,keyasint,omitempty"`
+	// UnpolledCloud names the cloud of an agent that LacksNoticeSource, if its firmware identifies one.
+	UnpolledCloud string `cbor:"90,keyasint,omitempty"`
 	// Conditions holds the faults for which the host is avoided. Such a host is also a LastResort.
 	Conditions ConditionSet `cbor:"70,keyasint,omitempty"`
 	// IsDrainAdvisory is set if the host is Leaving only because of Conditions. It still takes a VM that has no other host.

@@ -130,6 +130,9 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	if cpu := status.Load.Memory.CPU; status.IsInCloud && cpu.UsedCount > 0 && cpu.Host != nil && cpu.Host.Platform.Accelerator == vmrecord.AcceleratorTCG {
 		f.addProblem(KindGuestsEmulated, SubjectHost, name, "this cloud host runs its QEMU guests by software emulation, which is many times slower than the instance")
 	}
+	if cloud := host.Member.UnpolledCloud; cloud != "" && host.IsReachable {
+		f.addProblem(KindNoticeSourceMissing, SubjectHost, name, "this spot host on %s has no --notice-source, so its revocation is a crash", cloud)
+	}
 	if atRisk := status.VMsAtExpectedRisk; len(atRisk) > 0 {
 		f.addProblem(KindNoticeTooShort, SubjectHost, name, "a notice of %v would restart %s", host.Member.ExpectedNotice, strings.Join(slices.Sorted(slices.Values(atRisk)), ", "))
 	}

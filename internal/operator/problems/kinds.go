@@ -30,6 +30,7 @@ const (
 	KindHostUnreachable      Kind = "host_unreachable"
 	KindTooFewHosts          Kind = "too_few_hosts"
 	KindNoticeTooShort       Kind = "notice_too_short"
+	KindNoticeSourceMissing  Kind = "notice_source_missing"
 	KindGuestsEmulated       Kind = "guests_emulated"
 	KindJoinTokenExpired     Kind = "join_token_expired"
 	KindJoinTokenExpiring    Kind = "join_token_expiring"
@@ -140,6 +141,7 @@ var Definitions = []Definition{
 	{KindHostPoolInstanceSilent, SeverityWarning, "restart the agent, or, if no disk is lost, run evac host-pool terminate INSTANCE --force"},
 	{KindTooFewHosts, SeverityWarning, "add or uncordon hosts"},
 	{KindNoticeTooShort, SeverityWarning, "add hosts, at least two in the same zone, or move VMs away; evac host plan gives the projection"},
+	{KindNoticeSourceMissing, SeverityWarning, "restart the agent with its cloud's --notice-source, with none if you run evac host revoke yourself, or with --lifecycle on-demand"},
 	{KindGuestsEmulated, SeverityWarning, "use instance types with hardware virtualization and --qemu-accelerator kvm; evac doctor --migration-test checks such a host"},
 	{KindNoSigningNode, SeverityWarning, "start a gateway or an on-demand agent with its data directory"},
 	{KindJoinTokenExpiring, SeverityWarning, "give new hosts a token from evac token create, or revoke the old one if no host will join"},

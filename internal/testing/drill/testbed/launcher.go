@@ -16,6 +16,7 @@ import (
 
 	"evac/api/client"
 	"evac/internal/testing/drill/scenario"
+	"evac/internal/vm/driver"
 )
 
 const (
@@ -116,6 +117,9 @@ func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 		"--memory", strconv.FormatInt(host.MemoryBytes, 10),
 		"--disk", strconv.FormatInt(host.DiskBytes, 10),
 		"--link", fmt.Sprintf("%dbit", host.LinkBytesPerSecond*8),
+	}
+	if driver.CheckUserPrivileges() != nil { // The sandbox of a drill without root has one user.
+		arguments = append(arguments, "--guest-user", "self")
 	}
 	if host.OnDemand {
 		arguments = append(arguments, "--lifecycle", "on-demand")

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Three spot agents start without --notice-source, so that every revocation would be a crash.
+# Three spot agents, whose firmware is that of an EC2 instance, start without --notice-source, so that every revocation would be a crash.
 # Expected: they refuse to start, or evac status --check fails. CONTROL=1 chooses --notice-source none.
-source "$(dirname "$0")/harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh"
 
 create_cluster
+mount -t tmpfs tmpfs /sys/class && mkdir -p /sys/class/dmi/id && echo 'Amazon EC2' >/sys/class/dmi/id/sys_vendor || abort_setup "replace the firmware's strings"
 source_flags=()
 is_control && source_flags=(--notice-source none)
 for index in 1 2 3; do start_node agent "host-$index" $index --zone "zone-$index" --lifecycle spot --memory 512MiB --disk 1GiB --link 1Gbit "${source_flags[@]}"; done
