@@ -6,7 +6,8 @@ import (
 	"evac/internal/base/ids"
 )
 
-// MaxLifeExtension is the most by which signs of life postpone a timeout of the effective silence.
+// MaxLifeExtension is the most by which signs of life postpone a timeout of the effective silence. A common delay
+// multiplies it by the host's delay factor, because a restart would then only load another late host.
 //
 // A sign of life shows that the agent of a suspect host runs, and that it is starved or hears the local host: a
 // late echo, a heartbeat of a late tick, or the answer to a call. Earlier traffic does not count, so a crash
@@ -72,5 +73,6 @@ func (p *peerContact) getEffectiveSilence(clock activeClock) time.Duration {
 	if !p.status.Deadline.IsZero() && clock.lastReading.After(p.status.Deadline) {
 		return silence
 	}
-	return max(min(silence, max(clock.elapsed-p.lifeSignTime, silence-MaxLifeExtension))-p.allowance, 0)
+	maxExtension := MaxLifeExtension * (1 + p.allowance/allowancePerFactor)
+	return max(min(silence, max(clock.elapsed-p.lifeSignTime, silence-maxExtension))-p.allowance, 0)
 }

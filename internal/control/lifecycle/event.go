@@ -103,6 +103,8 @@ type Observation struct {
 	IsYielding bool
 	// IsHeld is set while a failpoint holds the migration.
 	IsHeld bool
+	// DelayFactor is above 1 while the round trips with most hosts are long, so that another target would be as late.
+	DelayFactor int
 }
 
 // EffectKind says what the supervisor must do.

@@ -31,6 +31,8 @@ const (
 
 	// maxDoublingCount limits each backoff.
 	maxDoublingCount = 2
+	// maxStallFactor leaves two further targets their turn within a notice of 2 minutes.
+	maxStallFactor = 4
 )
 
 // timers measures the progress of an outgoing migration.
@@ -71,10 +73,11 @@ func (t *transition) applyTick() {
 		m.restartForStep(step)
 		return
 	}
+	delayedStallTimeout := stallTimeout * time.Duration(min(max(observed.DelayFactor, 1), maxStallFactor))
 	switch step {
 	case OutgoingPreparing, OutgoingFindingLeader:
 		t.cancelIfPathIsSilent()
-		t.cancelIfStalled(stallTimeout)
+		t.cancelIfStalled(delayedStallTimeout)
 	case OutgoingQueued:
 		// Many migrations can be queued for long, so each proves its path only once.
 		if !m.isPathVerified {
@@ -86,7 +89,7 @@ func (t *transition) applyTick() {
 		t.cancelIfPathIsSilent()
 		// An arriving VM may be limited by its page source.
 		if !observed.IsYielding && t.Incoming.Step == "" {
-			t.cancelIfStalled(stallTimeout)
+			t.cancelIfStalled(delayedStallTimeout)
 		}
 	case OutgoingHandingOver, OutgoingAwaitingCommit:
 		t.cancelIfStalled(cutoverTimeout + m.deviceStateTime)
@@ -120,7 +123,7 @@ func (t *transition) advanceStall(timeout time.Duration) bool {
 	if timeout <<= m.doublingCount; !t.event.IsHeld {
 		m.stall = min(m.stall+TickInterval, timeout)
 	}
-	return m.stall == timeout
+	return m.stall >= timeout
 }
 
 func (t *transition) cancelIfPathIsSilent() {

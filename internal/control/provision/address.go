@@ -29,7 +29,7 @@ func (p *Provisioner) inheritAddress(ctx context.Context, c *creation) error {
 	if !c.inheritsAddress() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := p.withTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if err := p.claimRequestedAddress(ctx, c); err != nil {
 		return err

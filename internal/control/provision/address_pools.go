@@ -20,7 +20,7 @@ func (p *Provisioner) LoadPools(ctx context.Context, spec vmrecord.Spec) (addres
 	if pools, isKnown := catalog.AddressPools.GetCached(p.Catalog); isKnown && !needsPool(spec) {
 		return pools, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := p.withTimeout(ctx, attemptTimeout)
 	defer cancel()
 	pools, err := catalog.AddressPools.Read(ctx, p.Catalog)
 	if !needsPool(spec) {

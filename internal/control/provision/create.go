@@ -88,7 +88,7 @@ func (c *creation) getDemand() placement.Demand {
 
 // CreateVM returns the entry of a VM, and whether this call created it.
 func (p *Provisioner) CreateVM(ctx context.Context, request Request) (entry catalog.Entry, created bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
+	ctx, cancel := p.withTimeout(ctx, CreateTimeout)
 	defer cancel()
 	name := request.Spec.Name
 	// A creation takes its name before any capacity. So a refusal is final only if the name is still
@@ -199,9 +199,11 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 			return err
 		}
 	}
-	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	attemptCtx, cancel := p.withTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if err := p.createDiskAndAddress(attemptCtx, c, diskHosts); err != nil {
+	stopRenewals := p.startRenewals(attemptCtx, c.owner.Host, c.getDemand())
+	err = p.createDiskAndAddress(attemptCtx, c, diskHosts)
+	if stopRenewals(); err != nil {
 		p.cancelCreation(ctx, c, false)
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
@@ -247,7 +249,7 @@ func (p *Provisioner) activateCreation(ctx context.Context, c *creation) error {
 		record.ImportState = vmrecord.ImportAwaited
 	}
 	c.entry.Record = record
-	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	attemptCtx, cancel := p.withTimeout(ctx, attemptTimeout)
 	defer cancel()
 	return p.createAndActivateVM(attemptCtx, c.entry)
 }
@@ -255,7 +257,7 @@ func (p *Provisioner) activateCreation(ctx context.Context, c *creation) error {
 // cancelCreation returns false if the creation has succeeded after all. The leader of the catalog
 // shard removes what it leaves behind.
 func (p *Provisioner) cancelCreation(ctx context.Context, c *creation, mayRun bool) bool {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	ctx, cancel := p.withTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	if errors.Is(p.abandonCreation(ctx, c.entry, mayRun), errActivated) {
 		return false

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// CreateTimeout bounds CreateVM, apart from the removal of a failed attempt.
+	// CreateTimeout bounds CreateVM on a host that sees no delay, apart from the removal of a failed attempt.
 	CreateTimeout = 8 * time.Second
 	// attemptTimeout bounds each of the two steps that create groups, so that a chosen host that has just
 	// crashed leaves time for another attempt.
@@ -54,6 +54,11 @@ type Provisioner struct {
 	InitiallyAcceptsDiskRisk bool
 
 	creatingGroups groupLocks
+}
+
+// withTimeout bounds a part of a creation. Delay extends it, because another attempt would only add to the load.
+func (p *Provisioner) withTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return p.Groups.GetWorkLimit().WithTimeout(ctx, timeout)
 }
 
 var errActivated = errors.New("the creation has succeeded")

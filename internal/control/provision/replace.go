@@ -44,7 +44,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		return catalog.Entry{}, fmt.Errorf("VM %s is unchanged: %w", name, err)
 	}
 	c := &creation{Request: request, vm: vm, entryName: catalog.GetStagingName(name, vm), replaced: replaced}
-	allocationCtx, cancel := context.WithTimeout(ctx, CreateTimeout)
+	allocationCtx, cancel := p.withTimeout(ctx, CreateTimeout)
 	defer cancel()
 	p.chooseZones(allocationCtx, c)() // The deletion may take too long for other creations to wait.
 	if err := p.allocateResources(allocationCtx, c); err != nil {
@@ -54,7 +54,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		return catalog.Entry{}, nil
 	}
 	// A caller that disconnects must not leave the name without a VM.
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replacementTimeout)
+	ctx, cancel = p.withTimeout(context.WithoutCancel(ctx), replacementTimeout)
 	defer cancel()
 	stopRenewals := p.startRenewals(ctx, c.owner.Host, c.getDemand())
 	err = p.deleteReplacedVM(ctx, c, stored, precondition)

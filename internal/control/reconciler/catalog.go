@@ -171,7 +171,7 @@ func (r *Reconciler) removeAbandonedEntries(ctx context.Context, shard catalog.S
 	r.pendingSince[shard] = pendingSince
 	r.mu.Unlock()
 	for vm, resolveCreation := range resolvers {
-		if age := time.Since(pendingSince[vm]); age > 2*provision.CreateTimeout {
+		if age := time.Since(pendingSince[vm]); age > r.Groups.GetWorkLimit().ExtendTimeout(2*provision.CreateTimeout) {
 			err = errors.Join(err, resolveCreation(age))
 		}
 	}

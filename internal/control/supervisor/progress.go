@@ -60,7 +60,7 @@ func (o *outgoingMigration) monitorTarget() {
 func (o *outgoingMigration) dispatchTick(isLinkBusy bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	observation := lifecycle.Observation{IsYielding: isLinkBusy || o.options.IsAwaitingGrant, IsHeld: o.isHeld}
+	observation := lifecycle.Observation{IsYielding: isLinkBusy || o.options.IsAwaitingGrant, IsHeld: o.isHeld, DelayFactor: o.Transport.GetCongestion().DelayFactor}
 	if o.sender != nil {
 		progressTime := o.sender.GetProgress().LastProgress
 		observation.HasProgressed, o.progressTime = progressTime.After(o.progressTime), progressTime

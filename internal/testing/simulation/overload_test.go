@@ -7,10 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/agent"
 	"evac/internal/network/transport/simnet"
 	"evac/internal/operator/apiserver"
 )
@@ -41,15 +38,7 @@ func TestOverloadCreatesNoWorkAndEndsWithItsCause(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var syncDelay atomic.Int64
-			delaySyncs := func(_ *Host, config *agent.NodeConfig) {
-				config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-					if isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData; isSync && strings.HasSuffix(operation.Path, ".log") {
-						time.Sleep(time.Duration(syncDelay.Load()))
-					}
-					return nil
-				}))
-			}
-			runParallelCluster(t, Options{GroupSize: 5, HostCount: 9, DiskBytes: 64 << 20, ConfigureNode: delaySyncs}, func(t *testing.T, c *Cluster) {
+			runParallelCluster(t, Options{GroupSize: 5, HostCount: 9, DiskBytes: 64 << 20, ConfigureNode: delayRaftSyncs(&syncDelay)}, func(t *testing.T, c *Cluster) {
 				names := createVMs(c, runningCount)
 				createStoppedVMs(c, stoppedCount)
 				setFault := func(fault overload) {
