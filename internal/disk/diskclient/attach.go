@@ -178,8 +178,7 @@ func (d *Device) planOpening(record diskrecord.Record, shortageCount *int) (disk
 		return diskrecord.Command{}, describeLoss(record)
 	}
 	if !errors.Is(err, takeover.ErrTooFewReplicas) {
-		isLimited := len(record.Replicas) > len(result.Members) && needsCommitLimit(len(result.Members), 0)
-		return diskrecord.OpenLog(record.GetVersion(), result.End, result.Members).WithCommitLimit(isLimited), err
+		return diskrecord.OpenLog(record.GetVersion(), result.End, result.Members).WithCommitLimit(needsCommitLimit(result.Members)), err
 	}
 	if len(result.Answers) > 0 {
 		return diskrecord.AddAnswers(record.GetVersion(), result.Answers), nil

@@ -11,18 +11,15 @@ import (
 
 // journal/disks/last-member-after-a-restart.md has the reasons for these values.
 const (
-	// commitLimitDuration is how long a log that has lost its third member has a commit limit. It exceeds the time until a
-	// replica outside the log is replaced.
-	commitLimitDuration = (replacementReadCount + 10) * refreshInterval
 	// limitLeadTime is the time before a member's deadline from which the log prepares for its end.
 	limitLeadTime = 10 * time.Second
 	// maxLimitRaiseRate bounds the proposals per second by which the devices of one host raise their commit limits.
 	maxLimitRaiseRate = 500
 )
 
-// needsCommitLimit takes the size of a log, and the time for which a third member has been missing.
-func needsCommitLimit(memberCount int, shortage time.Duration) bool {
-	return memberCount == diskrecord.MinCopyCount && shortage < commitLimitDuration
+// needsCommitLimit reports whether one loss would leave the log with a single member, which proves nothing after a restart.
+func needsCommitLimit(members []diskrecord.Member) bool {
+	return len(members) == diskrecord.MinCopyCount
 }
 
 // hasSoleSurvivor reports whether all of members but one refuse entries or are about to end. The limit lets that one prove after a restart

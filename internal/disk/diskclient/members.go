@@ -33,8 +33,6 @@ type memberManager struct {
 	required []diskrecord.Member
 	// isLimited means that record or, while isProposing, the proposal has a commit limit.
 	isLimited bool
-	// fullStrengthTime is when the log last had a third member, or was opened with a commit limit. It is zero if neither was the case.
-	fullStrengthTime time.Time
 	// isProposing means that a command which expects the version of record may still be applied.
 	isProposing bool
 	replicas    map[ids.HostID]*replicaState
@@ -102,9 +100,6 @@ func (m *memberManager) applyLatestRecord() error {
 			state.returnDelay, state.offer = state.returnDelay.Extend(minReturnDelay, time.Now()), diskprotocol.Status{}
 		}
 	}
-	if record.Log.HasCommitLimit && !m.record.Log.HasCommitLimit {
-		m.fullStrengthTime = time.Now()
-	}
 	m.record, m.required, m.isLimited, m.isProposing = record, record.Log.Members, record.Log.HasCommitLimit, false
 	return nil
 }
@@ -123,7 +118,8 @@ func (m *memberManager) hasMemberHostChanged() (hasChanged bool) {
 
 // isSettled reports whether every replica that stays is a working member, and is known as such.
 func (m *memberManager) isSettled() bool {
-	return !m.record.Lost && !m.isLimited && !m.awaitsDeadline() && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
+	isLimitTemporary := m.isLimited && !needsCommitLimit(m.required)
+	return !m.record.Lost && !isLimitTemporary && !m.awaitsDeadline() && !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
 		return m.replicas[replica.Host].isAbsent || replica.IsLagging
 	})
 }
@@ -171,11 +167,8 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 		return
 	}
 	version, minCount := m.record.GetVersion(), m.record.GetMinMemberCount()
-	if len(m.record.Log.Members) > diskrecord.MinCopyCount {
-		m.fullStrengthTime = time.Now()
-	}
 	members := planMembers(replicas, minCount)
-	isLimited := needsCommitLimit(len(members), time.Since(m.fullStrengthTime)) || hasSoleSurvivor(members, replicas)
+	isLimited := needsCommitLimit(members) || hasSoleSurvivor(members, replicas)
 	if len(members) >= minCount && (!hasSameMembers(members, m.record.Log.Members) || isLimited != m.isLimited) {
 		m.node.Logger.Info("changing the members of a disk's log", "disk", m.device.disk, "from", listHosts(m.record.Log.Members), "to", listHosts(members),
 			"has_commit_limit", isLimited)

@@ -39,7 +39,7 @@ func (m *memberManager) observeNotices() noticeObservation {
 		if o.hasMemberWithoutDeadline = o.hasMemberWithoutDeadline || !host.HasDeadline(); host.IsStable() {
 			o.stableMemberCount++
 		}
-		if !host.HasDeadline() || time.Until(host.Deadline) > diskprotocol.ClosingLifetime {
+		if !m.node.IsExpiring(member.Host) {
 			o.lastingMemberCount++
 		}
 		if !host.HasDeadline() || time.Until(host.Deadline) > catchUpTime {

@@ -132,14 +132,10 @@ func TestLastWriteOfABlockPrevailsInAnEntry(t *testing.T) {
 	}
 }
 
-func TestOnlyARecentlyShrunkLogNeedsACommitLimit(t *testing.T) {
-	for _, test := range []struct {
-		memberCount int
-		shortage    time.Duration
-		expected    bool
-	}{{1, 0, false}, {2, 0, true}, {2, replacementReadCount * refreshInterval, true}, {2, commitLimitDuration, false}, {3, 0, false}} {
-		if isNeeded := needsCommitLimit(test.memberCount, test.shortage); isNeeded != test.expected {
-			t.Errorf("%+v: the result is %t", test, isNeeded)
+func TestLogOfTwoMembersNeedsACommitLimit(t *testing.T) {
+	for memberCount, expected := range map[int]bool{1: false, 2: true, 3: false} {
+		if isNeeded := needsCommitLimit(make([]diskrecord.Member, memberCount)); isNeeded != expected {
+			t.Errorf("the result is %t for %d members", isNeeded, memberCount)
 		}
 	}
 }

@@ -428,12 +428,15 @@ func (o observation) needsMemberChange() bool {
 }
 
 // isLogAbandoned reports whether the leader may not leave a change of members to the writer: it is unreachable, its takeover has
-// frozen the members, or all of them are about to end beside successors.
+// frozen the members, or so many of them are about to end beside successors that one crash would leave none.
 func (o observation) isLogAbandoned(writer writerState) bool {
-	hasLastingMember := slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
+	lasting := o.selectReplicas(func(r replicaObservation) bool {
 		return o.record.Log.HasMember(r.Host) && !r.state.IsFailed() && (!r.IsLeaving || !r.isExpiring())
 	})
-	return o.needsMemberChange() && (writer == writerUnreachable || !o.record.IsLogWritable() || o.hasExpiringMember() && !hasLastingMember)
+	isEnding := slices.ContainsFunc(o.replicas, func(r replicaObservation) bool {
+		return o.record.Log.HasMember(r.Host) && r.IsLeaving && r.isExpiring()
+	})
+	return o.needsMemberChange() && (writer == writerUnreachable || !o.record.IsLogWritable() || isEnding && len(lasting) < diskrecord.MinCopyCount)
 }
 
 func (o observation) hasExpiringMember() bool {

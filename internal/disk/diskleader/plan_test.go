@@ -208,11 +208,12 @@ func TestReplicasOutsideTheLogAdvanceToTheLatestCommitPoint(t *testing.T) {
 	}
 }
 
-func TestRunningWriterLosesItsLogOnlyShortlyBeforeAllMembersEnd(t *testing.T) {
+func TestRunningWriterLosesItsLogOnlyShortlyBeforeFewerThanTwoMembersRemain(t *testing.T) {
 	for members, expected := range map[string]struct{ whileWritable, whileFrozen bool }{
 		",":                                 {false, true},
 		"notice leaving,notice leaving":     {false, true},
-		"deadline leaving,":                 {false, true},
+		"deadline leaving,":                 {true, true},
+		"deadline leaving,,":                {false, true},
 		"failed,failed":                     {false, true},
 		"deadline leaving,deadline leaving": {true, true},
 		"deadline leaving,failed":           {true, true},

@@ -121,3 +121,9 @@ func ComputeLinkBytes(linkRate int64, duration time.Duration, maxBytes int64) in
 	}
 	return min(int64(float64(linkRate)*duration.Seconds()), maxBytes)
 }
+
+// IsExpiring reports whether the deadline of host is within diskprotocol.ClosingLifetime.
+func (n Node) IsExpiring(host ids.HostID) bool {
+	state := n.Hosts.GetState(host)
+	return state.HasDeadline() && time.Until(state.Deadline) <= diskprotocol.ClosingLifetime
+}

@@ -63,9 +63,10 @@ func TestCommitLimitHoldsFromItsProposalOn(t *testing.T) {
 	})
 }
 
-func TestCommitLimitEndsIfNoThirdMemberJoins(t *testing.T) {
+func TestCommitLimitEndsWhenAThirdMemberJoins(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3}, func(c *testCluster) {
 		device := c.attachWithTwoMembers()
+		c.network.Heal()
 		c.waitUntilRecord("the commit limit has ended", func(record diskrecord.Record) bool { return !record.Log.HasCommitLimit })
 		time.Sleep(time.Second) // The writer learns the outcome.
 		c.partitionHost(c.hosts[0], c.controlHosts...)
@@ -74,15 +75,16 @@ func TestCommitLimitEndsIfNoThirdMemberJoins(t *testing.T) {
 }
 
 func TestMemberIsTrustedAloneAfterAReplayOfItsJournal(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3}, func(c *testCluster) {
-		device := c.attachWithTwoMembers()
-		c.waitUntilRecord("the commit limit has ended", func(record diskrecord.Record) bool { return !record.Log.HasCommitLimit })
-		c.partitionHost(c.hosts[0], c.controlHosts...) // The writer cannot record another incarnation.
+	runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+		device := c.attachDisk(c.hosts[0], 1)
+		c.writeBlock(device, 0, 7)
+		c.partitionHost(c.hosts[0], c.controlHosts...) // The writer can record neither another incarnation nor a commit limit.
 		c.hosts[1].isFull.Store(true)
 		ctx, cancel := context.WithTimeout(c.Context(), time.Second)
 		defer cancel()
 		c.requireErrorClass(device.WriteAt(ctx, makeBlock(8), blockSize), context.DeadlineExceeded)
 		c.crashHost(c.hosts[0])
+		c.crashHost(c.hosts[2])
 		c.hosts[1].repairStorage()
 		c.network.Heal()
 		c.requireBlock(c.attachDisk(c.hosts[1], 2), 0, 7)

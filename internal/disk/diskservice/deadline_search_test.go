@@ -11,8 +11,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-
-	"evac/internal/testing/knownbug"
 )
 
 var (
@@ -67,17 +65,9 @@ func TestReceiversThatAreRevokedInTurnKeepTheirBlocks(t *testing.T) {
 
 // The writer cannot reach the staying replicas, which have every acknowledged write. No member is left to prove that the log has no later one.
 func TestDiskContinuesAfterItsPartitionedWriterCrashesAsLastMember(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		err := newDeadlineRun(t).runSteps(strings.Split("cluster 7 witness extents=8; set replacement-delay=3m; latency 100us 2ms; attach w; write 0-383 5m; close; "+
-			"boot 7 100ms; run 3s; revoke 2m n0; run 5s; mute 2s r0 n1 m1; until replicas; run 10ms; mute 3m g n0 n1; until writer; run 30ms; revoke 8s r0 r1; "+
-			"until members; run 10ms; destroy m2; until writer", ";"))
-		knownbug.ExpectFailure(t, "partitioned-writer-crashes-as-last-member", func(t testing.TB) {
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	})
+	requireDiskSurvives(t, strings.Split("cluster 7 witness extents=8; set replacement-delay=3m; latency 100us 2ms; attach w; write 0-383 5m; close; "+
+		"boot 7 100ms; run 3s; revoke 2m n0; run 5s; mute 2s r0 n1 m1; until replicas; run 10ms; mute 3m g n0 n1; until writer; run 30ms; revoke 8s r0 r1; "+
+		"until members; run 10ms; destroy m2; until writer", ";"))
 }
 
 // The guest's later writes must not hide that the receivers have copied nothing.

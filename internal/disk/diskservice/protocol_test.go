@@ -287,10 +287,8 @@ func TestWriterThatMissesTheRecordMessageAddsANewReplica(t *testing.T) {
 		c.members.SetAlive(c.hosts[3].id, false)
 		c.writeBlock(c.attachDisk(c.hosts[0], 1), 0, 7)
 		c.hosts[2].setNotice(time.Now().Add(10 * time.Second))
-		c.waitUntilRecord("two replicas are left, without a commit limit", func(record diskrecord.Record) bool {
-			return len(record.Replicas) == 2 && !record.Log.HasCommitLimit
-		})
-		time.Sleep(time.Second) // The writer learns the outcome.
+		c.waitUntilRecord("two replicas are left", func(record diskrecord.Record) bool { return len(record.Replicas) == 2 })
+		time.Sleep(time.Minute) // The writer learns the outcome, and stops reading the record.
 		c.hosts[0].config.Transport.HandleMessage(diskprotocol.RecordMessageName, func(ids.HostID, []byte) {})
 		c.startHost(c.hosts[3])
 		c.waitUntilRecord("the new replica is a member", hasThreeMembers)

@@ -53,7 +53,7 @@ type attempt struct {
 // the version of record. The error is diskrecord.ErrStaleEpoch if a replica knows of a later attachment.
 func RecoverLog(ctx context.Context, node diskpeers.Node, disk ids.VMID, record diskrecord.Record) (Result, error) {
 	statuses, errs := node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: disk, MustSeal: true}, func(statuses diskpeers.Statuses) bool {
-		return statuses.CanDenyEntry(record.Log) && canStoreLog(record, selectMembers(record, statuses))
+		return statuses.CanDenyEntry(record.Log) && canStoreLog(record, selectMembers(record, statuses), node.IsExpiring)
 	})
 	result := Result{Statuses: statuses}
 	if err := diskpeers.FindError(errs, diskrecord.ErrStaleEpoch); err != nil {
@@ -126,12 +126,18 @@ func selectMembers(record diskrecord.Record, statuses diskpeers.Statuses) (membe
 	return members
 }
 
-// canStoreLog reports whether members suffice. Leaving ones alone do not: the leader has found others that outlast them, and
-// has to close the log before their hosts end. It clears Replica.IsLeaving if it finds no such others any more.
-func canStoreLog(record diskrecord.Record, members []diskrecord.Member) bool {
-	leaving := record.ListLeavingHosts()
-	return len(members) >= record.GetMinMemberCount() &&
-		slices.ContainsFunc(members, func(member diskrecord.Member) bool { return !slices.Contains(leaving, member.Host) })
+// canStoreLog reports whether members suffice. One of them must not be leaving, and a leaving one does not count if isExpiring holds for
+// its host: the leader has found others that outlast it, and has to close the log before that host ends. It clears Replica.IsLeaving if it
+// finds no such others any more.
+func canStoreLog(record diskrecord.Record, members []diskrecord.Member, isExpiring func(ids.HostID) bool) bool {
+	leaving, lastingCount, hasStayingMember := record.ListLeavingHosts(), 0, false
+	for _, member := range members {
+		isLeaving := slices.Contains(leaving, member.Host)
+		if hasStayingMember = hasStayingMember || !isLeaving; !isLeaving || !isExpiring(member.Host) {
+			lastingCount++
+		}
+	}
+	return hasStayingMember && lastingCount >= record.GetMinMemberCount()
 }
 
 func (a attempt) limitTransfer(ctx context.Context, host ids.HostID) (context.Context, context.CancelFunc) {
@@ -167,10 +173,12 @@ func (a attempt) storeEntries(ctx context.Context, entries []diskprotocol.Entry)
 			}
 		}
 		return true, nil
-	}, func(stored map[ids.HostID]bool) bool { return canStoreLog(a.record, selectStored(stored)) })
+	}, func(stored map[ids.HostID]bool) bool {
+		return canStoreLog(a.record, selectStored(stored), a.node.IsExpiring)
+	})
 	members := selectStored(stored)
-	if !canStoreLog(a.record, members) {
-		return members, fmt.Errorf("%d replicas have the end of the log, expected %d of which one is not leaving: %w",
+	if !canStoreLog(a.record, members, a.node.IsExpiring) {
+		return members, fmt.Errorf("%d replicas have the end of the log, expected %d that are not about to end, of which one is not leaving: %w",
 			len(members), a.record.GetMinMemberCount(), ErrTooFewReplicas)
 	}
 	return members, nil

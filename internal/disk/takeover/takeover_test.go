@@ -139,11 +139,12 @@ func TestLeavingAndFragmentedReplicasOnlyCompleteTheMinimum(t *testing.T) {
 	}
 }
 
-func TestLeavingReplicasAloneStoreNoLog(t *testing.T) {
+func TestLeavingReplicasAloneAndExpiringOnesStoreNoLog(t *testing.T) {
 	record := diskrecord.NewLogRecord(1<<20, []ids.HostID{1, 2, 3, 4})
 	record.Replicas[0].IsLeaving, record.Replicas[1].IsLeaving = true, true
-	for hosts, expected := range map[[2]ids.HostID]bool{{1, 2}: false, {1, 3}: true, {3, 4}: true} {
-		if actual := canStoreLog(record, []diskrecord.Member{{Host: hosts[0]}, {Host: hosts[1]}}); actual != expected {
+	isExpiring := func(host ids.HostID) bool { return host == 2 || host == 4 }
+	for hosts, expected := range map[[2]ids.HostID]bool{{1, 2}: false, {1, 3}: true, {2, 3}: false, {3, 4}: true} {
+		if actual := canStoreLog(record, []diskrecord.Member{{Host: hosts[0]}, {Host: hosts[1]}}, isExpiring); actual != expected {
 			t.Errorf("canStoreLog is %t for hosts %v, expected %t", actual, hosts, expected)
 		}
 	}
