@@ -35,7 +35,7 @@ var mutations = []mutation{
 	},
 	{
 		"trust-one-restarted-member", "disk/diskpeers/statuses.go",
-		"len(heads) >= min(len(log.Members), diskrecord.MinCopyCount)", "len(heads) >= min(len(log.Members), 1)", takeoverPackage, "",
+		"denialCount >= min(len(log.Members), diskrecord.MinCopyCount)", "denialCount >= min(len(log.Members), 1)", takeoverPackage, "",
 	},
 	{
 		"ignore-incarnation-in-acknowledgement", "disk/diskprotocol/append.go",
@@ -114,7 +114,8 @@ var mutations = []mutation{
 		"trust-member-before-limit", "disk/diskpeers/statuses.go",
 		"log.HasCommitLimit && !furthest.IsBefore(log.CommitLimit)", "log.HasCommitLimit", takeoverPackage, "",
 	},
-	{"take-over-without-a-member", "disk/diskpeers/statuses.go", "len(heads) > 0 && ", "", takeoverPackage, ""},
+	{"take-over-without-a-member", "disk/diskpeers/statuses.go", "isFenced && log", "(isFenced || true) && log", takeoverPackage, ""},
+	{"ignore-entry-mark", "disk/diskpeers/statuses.go", " && !furthest.IsBefore(live.Head)", "", takeoverPackage, ""},
 	{"count-recorded-answer-before-its-head", "disk/diskpeers/statuses.go", " && !furthest.IsBefore(recorded.Head)", "", takeoverPackage, ""},
 	{"record-answer-of-unsealed-member", recordPackage + "/log_command.go", " || answer.IsFinal && r.IsLogWritable()", "", recordPackage, ""},
 	{

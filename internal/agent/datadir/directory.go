@@ -70,7 +70,7 @@ const (
 	AcceptFile = "accept-volume"
 	// AddressFile is in the root and holds the node address of the agent's last start.
 	AddressFile = "last-address"
-	// DiskProgressFile is in Raft and holds the progress of the replicas in Disks.
+	// DiskProgressFile is the prefix of the two files in Raft that hold the progress of the replicas in Disks.
 	DiskProgressFile = "disk-progress"
 	// SettingsFile is in Raft and holds a copy of the cluster's settings.
 	SettingsFile = "settings"

@@ -80,40 +80,40 @@ func FindError(errs map[ids.HostID]error, target error) error {
 
 // CanDenyEntry reports whether an entry of the open log is uncommitted if none of s has it. That takes one member in its
 // recorded incarnation, one beside a replica that has reached the commit limit, or two restarted ones, of which at most one can have
-// been rolled back. A member with a known rollback is that one, unless the other is behind its earlier state too. A log of one
-// member has no second opinion. A recorded answer counts like its member once any replica has reached its head.
+// been rolled back together with its mark. A log of one member has no second opinion. An answer, live or recorded, counts once any
+// replica has reached its head.
 func (s Statuses) CanDenyEntry(log diskrecord.Log) bool {
-	furthest, rolledBackFrom := log.Start, diskrecord.Stamp{}
+	furthest := log.Start
 	for _, status := range s {
 		furthest = replicastore.GetLaterStamp(furthest, findHead(status, log))
 	}
-	var heads []diskrecord.Stamp
+	denialCount, isFenced := 0, false
 	for _, member := range log.Members {
-		rolledBackFrom = replicastore.GetLaterStamp(rolledBackFrom, s[member.Host].RolledBackFrom)
 		live, hasAnswered := s.GetAnswer(log, member)
 		recorded, isRecorded := log.GetAnswer(member.Host)
-		switch isRecorded = isRecorded && !furthest.IsBefore(recorded.Head); {
-		case live.IsFinal, isRecorded && recorded.IsFinal:
+		// The answer of a member also proves that the writer can no longer read, so the limit alone does not suffice.
+		isFenced = isFenced || hasAnswered || isRecorded
+		hasAnswered, isRecorded = hasAnswered && !furthest.IsBefore(live.Head), isRecorded && !furthest.IsBefore(recorded.Head)
+		switch {
+		case hasAnswered && live.IsFinal, isRecorded && recorded.IsFinal:
 			return true
-		case hasAnswered:
-			heads = append(heads, live.Head)
-		case isRecorded && s[member.Host].RolledBackFrom.IsZero(): // Otherwise the member would confirm itself.
-			heads = append(heads, recorded.Head)
+		case hasAnswered, isRecorded:
+			denialCount++
 		}
 	}
-	isConfirmedByRollback := len(heads) == 1 && !rolledBackFrom.IsZero() && !heads[0].IsBefore(rolledBackFrom)
-	// The answer of a member also proves that the writer can no longer read, so the limit alone does not suffice.
-	isConfirmedByLimit := len(heads) > 0 && log.HasCommitLimit && !furthest.IsBefore(log.CommitLimit)
-	return isConfirmedByRollback || isConfirmedByLimit || len(heads) >= min(len(log.Members), diskrecord.MinCopyCount)
+	isConfirmedByLimit := isFenced && log.HasCommitLimit && !furthest.IsBefore(log.CommitLimit)
+	return isConfirmedByLimit || denialCount >= min(len(log.Members), diskrecord.MinCopyCount)
 }
 
-// GetAnswer returns false if member has not answered, or cannot deny an entry.
+// GetAnswer returns false if member has not answered, or cannot deny an entry. The head includes the entries that only its mark still names.
 func (s Statuses) GetAnswer(log diskrecord.Log, member diskrecord.Member) (diskrecord.Answer, bool) {
 	status, hasAnswered := s[member.Host]
-	if !hasAnswered || status.MayLackEntries {
+	mark := status.Mark
+	if !hasAnswered || status.MayLackEntries && mark.IsZero() || mark.GetLastStamp().GetWriter().Compare(log.Writer) > 0 {
 		return diskrecord.Answer{}, false
 	}
-	return diskrecord.Answer{Host: member.Host, Head: findHead(status, log), IsFinal: status.Incarnation == member.Incarnation}, true
+	head := replicastore.GetLaterStamp(findHead(status, log), findHead(diskprotocol.Status{Applied: mark.Committed, Pending: mark.Pending}, log))
+	return diskrecord.Answer{Host: member.Host, Head: head, IsFinal: status.Incarnation == member.Incarnation && !status.MayLackEntries}, true
 }
 
 // FindCommitPoint returns the latest stamp of log that one of s knows to be committed.

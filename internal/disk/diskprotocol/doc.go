@@ -22,13 +22,14 @@
 //     them, or has applied every write up to Log.Start and is a member in its recorded incarnation. The former releases
 //     a host although every copy has lost a block. The writes that a readable checkpoint covers count as applied.
 //
-// So no old data is served after any crashes and one rollback of a host's files, and no write is lost after any
+// So no old data is served after any crashes, any rollbacks of volumes and one of a whole host, and no write is lost after any
 // completed revocations and one crash, rollback or damage. Change the model in test/models/disklog before any of
 // these rules, and reject a rule that makes a source depend on a role or on a guess about which host survives.
 //
 // # Writes
 //
-// The writer sends each entry to all members, several at a time, and commits them in order. A replica applies a pending
+// The writer sends each entry to all members, several at a time, and commits them in order. A member acknowledges it after the
+// sync of its EntryMark, which follows that of the entry. A replica applies a pending
 // entry on one of three proofs, and drops it only if diskrecord.Record.GetEntryOutcome discards it:
 //
 //   - a commit point of the same writer at or after it (diskrecord.Stamp.ProvesCommitOf);
@@ -48,7 +49,7 @@
 //
 // # Commit limit
 //
-// A log that has lost its third member has a commit limit for a while, and so has one whose members but one refuse entries or are
+// A log of two members has a commit limit, and so has one whose members but one refuse entries or are
 // about to end. The writer then commits an entry only after all members have it and the record has then accepted its stamp.
 // One member can so prove after a restart that it was not rolled back.
 //
@@ -58,10 +59,11 @@
 //  2. Seal the members. A seal may be in memory only, because a new incarnation rejects the old writer too.
 //  3. Wait for one member in its recorded incarnation, any one once the head has reached the commit limit, or any two. The head
 //     is the last consecutive entry that any replica has. If an entry up to it is unreadable, wait for another answer.
+//     A member counts only once the head has reached its mark, and then even if it has lost its files.
 //  4. Store the entries up to the head on all new members. Only then commit diskrecord.OpenLog.
 //
 // A leader closes the log of a dead writer by the same steps, between diskrecord.SuspendWriter and diskrecord.CloseLog.
-// It does so too if all members are about to end, and completes the steps of a takeover that is stuck under that attachment.
+// It does so too if all members but one are about to end, and completes the steps of a takeover that is stuck under that attachment.
 // A writer that has stopped for good needs none of them: its commit point is the head.
 //
 // If a member is leaving and the log stays open, the leader sends its pending entries to the other replicas, and stores its answer

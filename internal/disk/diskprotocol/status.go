@@ -51,7 +51,7 @@ type Status struct {
 	HoleCount int `cbor:"4,keyasint,omitempty"`
 	// Pending has the stamps of the pending entries, in ascending order.
 	Pending []diskrecord.Stamp `cbor:"5,keyasint,omitempty"`
-	// MayLackEntries reports evidence of a rollback or of lost journal records. Such an answer cannot deny an entry.
+	// MayLackEntries reports evidence of a rollback or of lost journal records. Only Mark can then deny an entry.
 	MayLackEntries bool `cbor:"6,keyasint,omitempty"`
 	// IsReadOnly reports that the host cannot store entries, or has no room for a growth that the replica has missed.
 	IsReadOnly bool `cbor:"7,keyasint,omitempty"`
@@ -63,9 +63,8 @@ type Status struct {
 	StoredBytes int64 `cbor:"9,keyasint,omitempty"`
 	// IsDamaged reports a block that is known to be corrupt or unreadable.
 	IsDamaged bool `cbor:"10,keyasint,omitempty"`
-	// RolledBackFrom, unless zero, is a stamp after Applied that the host is known to have applied before a rollback. It is zero
-	// for a replica whose files were lost or damaged, because another member may then be the rolled-back one.
-	RolledBackFrom diskrecord.Stamp `cbor:"15,keyasint,omitzero"`
+	// Mark is zero if the host has recorded no acknowledgement of this replica.
+	Mark EntryMark `cbor:"16,keyasint,omitzero"`
 	// HasOnlyBlockHoles reports that fills have reached the end of the disk for every hole, and have left out some blocks.
 	HasOnlyBlockHoles bool `cbor:"51,keyasint,omitempty"`
 	// HasOnlyShortHoles reports that those blocks are too few in a row to be the rest of an interrupted fill.

@@ -15,7 +15,6 @@
 // leader performs steps 2 and 3 once enough of the recorded replicas have returned.
 // journal/recovery/branches-of-a-log.md has the reasons.
 //
-// Only a source that the operator names may lack the proof of proof.go. That proof assumes that at most one host was rolled back,
-// so old copies of disks go unnoticed on several hosts if they lack only the last two seconds before a crash of those hosts and
-// the VM's host.
+// Only a source that the operator names may lack the proof of proof.go. That proof assumes that at most one host was rolled back
+// together with its marks.
 package diskrecovery

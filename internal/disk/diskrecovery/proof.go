@@ -19,18 +19,55 @@ func (e evidence) isRecordCurrent() bool { return e.isCommitted && !e.record.Log
 
 // isEndProven reports whether no write after those of the record and of its members among reports was acknowledged.
 func (e evidence) isEndProven(reports []diskcopy.Report) bool {
-	log := e.record.Log
+	log, writer := e.record.Log, findLatestWriter(reports)
 	switch {
 	case !e.hasRecord():
 		return false
 	case !log.IsEnabled:
 		return e.isUnconvertedEndProven()
+	case e.mayHaveMissedOpening(writer):
+		return e.countIntactCopies(reports, writer) >= diskrecord.MinCopyCount
 	case e.isLogContradicted(reports):
-		return log.History.IsUndecided && e.isLaterLogConfirmed(reports)
+		return false
 	case !e.isRecordCurrent():
-		return e.isRecordConfirmed()
+		return e.isRecordConfirmed(reports)
 	}
 	return !log.IsOpen() || e.listMemberStatuses(log).CanDenyEntry(log)
+}
+
+// findLatestWriter ignores forks.
+func findLatestWriter(reports []diskcopy.Report) (writer diskrecord.Writer) {
+	for _, report := range reports {
+		if !report.IsForked && report.Last.GetWriter().Compare(writer) > 0 {
+			writer = report.Last.GetWriter()
+		}
+	}
+	return writer
+}
+
+// mayHaveMissedOpening reports whether writer has a later log, whose members the record cannot know, although it is no older than other
+// records that a recovery accepts: it has the attachment of writer, or is undecided and has waited for replicas.
+func (e evidence) mayHaveMissedOpening(writer diskrecord.Writer) bool {
+	return writer.Compare(e.record.Log.Writer) > 0 && (e.record.Log.History.IsUndecided || writer == e.record.GetWriter())
+}
+
+// countIntactCopies counts the listed copies that know of no loss, and whose last write is one of minWriter or later. They stand in
+// for the members of a log that the record does not name.
+func (e evidence) countIntactCopies(reports []diskcopy.Report, minWriter diskrecord.Writer) (count int) {
+	for _, report := range reports {
+		surveyed := e.answers[report.Host].Copy
+		isIntact := surveyed != nil && !surveyed.MayLackEntries && !report.IsForked
+		if isIntact && e.record.HasReplica(report.Host) && report.Last.GetWriter().Compare(minWriter) >= 0 && !e.isBehindMark(report) {
+			count++
+		}
+	}
+	return count
+}
+
+// isBehindMark reports whether the host of report has acknowledged an entry of a later log than any that the copy and the record know.
+func (e evidence) isBehindMark(report diskcopy.Report) bool {
+	marked := e.answers[report.Host].Copy.Mark.GetLastStamp().GetWriter()
+	return marked.Compare(report.Last.GetWriter()) > 0 && marked.Compare(e.record.Log.Writer) > 0
 }
 
 // isUnconvertedEndProven takes a record without a log. Like a conversion, it accepts one replica if every listed host has answered.
@@ -62,21 +99,9 @@ func (e evidence) isLogContradicted(reports []diskcopy.Report) bool {
 	})
 }
 
-// isLaterLogConfirmed takes an undecided record, which has waited for replicas and cannot know the members of a later log.
-// As for a closed log, it needs two intact listed copies, and both must have a write of the latest log among reports.
-func (e evidence) isLaterLogConfirmed(reports []diskcopy.Report) bool {
-	reports = slices.DeleteFunc(slices.Clone(reports), func(report diskcopy.Report) bool { return report.IsForked })
-	writer := slices.MaxFunc(reports, func(a, b diskcopy.Report) int { return a.Last.Compare(b.Last) }).Last.GetWriter()
-	intact := slices.DeleteFunc(reports, func(report diskcopy.Report) bool {
-		surveyed := e.answers[report.Host].Copy
-		return surveyed == nil || surveyed.MayLackEntries || !e.record.HasReplica(report.Host) || report.Last.GetWriter() != writer
-	})
-	return writer.Compare(e.record.Log.Writer) > 0 && len(intact) >= diskrecord.MinCopyCount
-}
-
 // isRecordConfirmed takes a record that may be outdated, so that its commit limit and its answers prove nothing. It needs one copy
 // whose agent has not restarted since it was a member, or two copies.
-func (e evidence) isRecordConfirmed() bool {
+func (e evidence) isRecordConfirmed(reports []diskcopy.Report) bool {
 	if log := e.record.Log; log.IsOpen() {
 		log.HasCommitLimit, log.Answers = false, nil
 		statuses := e.listMemberStatuses(log)
@@ -86,17 +111,11 @@ func (e evidence) isRecordConfirmed() bool {
 		answer, _ := statuses.GetAnswer(log, log.Members[0])
 		return answer.IsFinal
 	}
-	intactCount := 0
-	for _, host := range e.record.ListHosts() {
-		switch surveyed := e.answers[host].Copy; {
-		case surveyed == nil, surveyed.MayLackEntries:
-		case surveyed.LastMember != 0 && surveyed.LastMember == surveyed.Incarnation:
-			return true
-		default:
-			intactCount++
-		}
-	}
-	return intactCount >= diskrecord.MinCopyCount
+	hasRunningMember := slices.ContainsFunc(e.record.ListHosts(), func(host ids.HostID) bool {
+		surveyed := e.answers[host].Copy
+		return surveyed != nil && !surveyed.MayLackEntries && surveyed.LastMember != 0 && surveyed.LastMember == surveyed.Incarnation
+	})
+	return hasRunningMember || e.countIntactCopies(reports, diskrecord.Writer{}) >= diskrecord.MinCopyCount
 }
 
 // listMemberStatuses returns the answers in the form of a takeover's. A member's volume under another host ID answers for that member.
@@ -111,19 +130,15 @@ func (e evidence) listMemberStatuses(log diskrecord.Log) diskpeers.Statuses {
 		if index >= 0 && !log.HasMember(host) && e.answers[log.Members[index].Host].Copy == nil {
 			host = log.Members[index].Host
 		}
-		statuses[host] = convertSurvey(*answer.Copy, answer.HighWaterMark)
+		statuses[host] = convertSurvey(*answer.Copy)
 	}
 	return statuses
 }
 
-func convertSurvey(surveyed diskprotocol.CopySurvey, highWaterMark diskrecord.Stamp) diskprotocol.Status {
-	status := diskprotocol.Status{Incarnation: surveyed.Incarnation, Applied: surveyed.Coverage.Applied, MayLackEntries: surveyed.MayLackEntries}
+func convertSurvey(surveyed diskprotocol.CopySurvey) diskprotocol.Status {
+	status := diskprotocol.Status{Incarnation: surveyed.Incarnation, Applied: surveyed.Coverage.Applied, MayLackEntries: surveyed.MayLackEntries, Mark: surveyed.Mark}
 	for _, pending := range surveyed.Pending {
 		status.Pending = append(status.Pending, pending.Through)
-	}
-	files := replicastore.CopyStatus{IsRolledBack: surveyed.IsRolledBack, LastMember: surveyed.LastMember}
-	if files.HasOlderFiles() && status.Applied.IsBefore(highWaterMark) {
-		status.RolledBackFrom = highWaterMark
 	}
 	return status
 }

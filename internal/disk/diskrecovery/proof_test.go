@@ -24,6 +24,9 @@ func TestProofOfTheLastWrite(t *testing.T) {
 	keepRecord := func(*diskrecord.Record) {}
 	closeLog := func(r *diskrecord.Record) { r.Log.Members = nil }
 	suspendLog := func(r *diskrecord.Record) { r.Log.Members, r.Log.History.IsUndecided = nil, true }
+	attachLaterWriter := func(r *diskrecord.Record) { r.Log.Members, r.Epoch = nil, 2 }
+	restored := restarted
+	restored.Mark.Pending = []diskrecord.Stamp{laterWriter.Coverage.Applied}
 	limitCommits := func(r *diskrecord.Record) { r.Log.HasCommitLimit = true }
 	for name, test := range map[string]struct {
 		copies       copies
@@ -50,6 +53,10 @@ func TestProofOfTheLastWrite(t *testing.T) {
 		"undecided, one copy of a later log":   {copies{1: laterWriter, 2: otherRestarted}, suspendLog, false, false},
 		"undecided, unlisted second copy":      {copies{1: laterWriter, 9: laterWriter}, suspendLog, false, false},
 		"two copies of a later log":            {copies{1: laterWriter, 2: laterWriter}, closeLog, false, false},
+		"two copies of the attachment's log":   {copies{1: laterWriter, 2: laterWriter}, attachLaterWriter, true, true},
+		"one copy of the attachment's log":     {copies{1: laterWriter, 2: otherRestarted}, attachLaterWriter, false, false},
+		"marks of a later log":                 {copies{1: restored, 2: restored}, keepRecord, false, false},
+		"closed log and marks of a later one":  {copies{1: restored, 2: restored}, closeLog, true, false},
 		"no record":                            {copies{1: running, 2: otherRestarted}, func(r *diskrecord.Record) { *r = diskrecord.Record{} }, false, false},
 	} {
 		for isCommitted, expected := range map[bool]bool{true: test.expectedIfCommitted, false: test.expectedOtherwise} {

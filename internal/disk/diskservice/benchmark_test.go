@@ -100,7 +100,7 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		service, err := diskservice.Open(diskservice.Config{
 			FS: vfs.Default, Directory: diskDirectory, CapacityBytes: 64 * benchmarkSizeBytes, Logger: logger,
 			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host, Role: membership.RoleAgent}),
-			GetObjectStore: c.objects.Load,
+			GetObjectStore: c.objects.Load, WitnessPath: filepath.Join(directory, name, "groups", "progress"),
 			RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
 				if c.allowsRebuilds.Load() {
 					return slices.DeleteFunc(slices.Clone(c.hosts), func(host ids.HostID) bool { return slices.Contains(request.Keep, host) })

@@ -22,7 +22,7 @@ import (
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	// WitnessPath is a file outside Directory for the high-water marks of the replicas. If it is empty, only the
+	// WitnessPath is the prefix of the files outside Directory for the marks of the replicas. If it is empty, only the
 	// comparison of replicas detects a rollback.
 	WitnessPath string
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.

@@ -94,7 +94,7 @@ func (r *faultRun) explainUnavailability(running []*testHost, err error) string 
 		r.Logf("%s has %+v", host.name, status)
 		if member, isMember := record.Log.GetMember(host.id); isMember && member.Incarnation == status.Incarnation {
 			survivorCount += diskrecord.MinCopyCount
-		} else if isErased := status.MayLackEntries && status.RolledBackFrom.IsZero(); isMember && !isErased { // Such a member confirms no other.
+		} else if isErased := status.MayLackEntries && status.Mark.IsZero(); isMember && !isErased { // Such a member confirms no other.
 			survivorCount++
 		}
 		for index, values := range r.readStoredValues(host.id, diskrecord.Stamp{}, status.Pending) {

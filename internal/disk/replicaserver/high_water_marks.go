@@ -2,84 +2,125 @@ package replicaserver
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
-	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/wire"
 )
 
-// The file of high-water marks repeats the applied stamp of each local copy outside their directory, which exposes a restored
-// snapshot of that directory. No write waits for it. See journal/disks/volume-snapshots.md. It is
-//
-//	format version (4) | XXH3 of the rest (8) | CBOR of markTable
+// The marks repeat the state of each local copy outside their directory, which exposes a restored snapshot of that directory. The
+// high-water mark is its applied stamp, for which no write waits. The other is a diskprotocol.EntryMark. See journal/disks/entry-marks.md.
 const (
-	markFormatVersion = 2
-	markHeaderSize    = 12
-	// markInterval is the time between two updates of the file.
+	// markInterval is the time between two updates of the high-water marks.
 	markInterval = time.Second
+	// markTimeout is the time for which an append waits for its entry mark.
+	markTimeout = 2 * time.Second
 )
 
 // markTable has Witness.Progress only for a replica of an earlier release. A converted copy may lack those stamps.
 type markTable map[ids.VMID]replicastore.Witness
 
+// markSave is one write of all marks.
+type markSave struct {
+	// done is closed when err is final.
+	done chan struct{}
+	err  error
+}
+
+func newMarkSave() *markSave { return &markSave{done: make(chan struct{})} }
+
+func (s *markSave) hasFailed() bool {
+	select {
+	case <-s.done:
+		return s.err != nil
+	default:
+		return false
+	}
+}
+
 // highWaterMarks is safe for concurrent use.
 type highWaterMarks struct {
 	config Config
 	engine *replicastore.Engine
+	// files belongs to runSaves.
+	files    markFiles
+	saveWake workqueue.Signal
 
 	// mu guards the next fields. A mark outlasts its copy unless this host has deleted that, because its volume may be absent.
-	mu    sync.Mutex
-	table markTable
+	mu      sync.Mutex
+	table   markTable
+	entries map[ids.VMID]diskprotocol.EntryMark
 	// raisedDisk is the disk of the latest call of raiseMark, or zero if resetMark has outdated its status. Those calls do not overlap.
 	raisedDisk ids.VMID
-}
-
-func encodeMarks(table markTable) []byte {
-	body := wire.Encode(table)
-	return append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, markFormatVersion), xxh3.Hash(body)), body...)
-}
-
-func decodeMarks(data []byte) (markTable, error) {
-	switch {
-	case len(data) < markHeaderSize, binary.LittleEndian.Uint64(data[4:]) != xxh3.Hash(data[markHeaderSize:]):
-		return nil, fmt.Errorf("the %d bytes do not match their checksum", len(data))
-	case binary.LittleEndian.Uint32(data) != markFormatVersion:
-		return nil, fmt.Errorf("%w: version is %d, expected %d", wire.ErrUnknownFormat, binary.LittleEndian.Uint32(data), markFormatVersion)
-	}
-	return wire.Decode[markTable](data[markHeaderSize:])
+	// nextSave has not begun. isDirty means that the files may lack a change.
+	nextSave *markSave
+	isDirty  bool
+	// entrySaves has the save that includes each element of entries, apart from those that were only loaded.
+	entrySaves map[ids.VMID]*markSave
 }
 
 // loadHighWaterMarks continues without an unreadable file, because a takeover still compares the replicas with each other.
 func loadHighWaterMarks(config Config, engine *replicastore.Engine) *highWaterMarks {
-	m := &highWaterMarks{config: config, engine: engine, table: markTable{}}
-	if config.HighWaterMarkPath == "" {
+	m := &highWaterMarks{
+		config: config, engine: engine, files: markFiles{fs: config.FS, path: config.HighWaterMarkPath}, saveWake: workqueue.NewSignal(),
+		table: markTable{}, entries: map[ids.VMID]diskprotocol.EntryMark{}, nextSave: newMarkSave(), entrySaves: map[ids.VMID]*markSave{},
+	}
+	if !m.isEnabled() {
 		return m
 	}
-	data, err := durable.ReadFile(config.FS, config.HighWaterMarkPath)
-	if err == nil {
-		var stored markTable
-		stored, err = decodeMarks(data)
-		maps.Copy(m.table, stored)
+	stored, err := m.files.loadMarks()
+	if err != nil {
+		config.Node.Logger.Warn("a file with the recorded progress of the disk replicas is unreadable", "error", err)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Node.Logger.Warn("the recorded progress of the disk replicas is unreadable", "path", config.HighWaterMarkPath, "error", err)
-	}
+	maps.Copy(m.table, stored.Applied)
+	maps.Copy(m.entries, stored.Entries)
 	for _, local := range engine.ListCopies() {
 		m.exposeRollback(local)
 	}
 	return m
+}
+
+func (m *highWaterMarks) isEnabled() bool { return m.config.HighWaterMarkPath != "" }
+
+// markEntry takes a part whose entry the copy has synced, and returns once its mark is durable too. Concurrent calls share one sync, and
+// a repetition waits for the save in flight.
+func (m *highWaterMarks) markEntry(ctx context.Context, part diskprotocol.Append) error {
+	if !m.isEnabled() {
+		return nil
+	}
+	m.mu.Lock()
+	mark, isChanged := m.entries[part.Disk].AddEntry(part)
+	save := m.entrySaves[part.Disk]
+	if isChanged || save == nil || save.hasFailed() {
+		save = m.nextSave
+		m.entries[part.Disk], m.entrySaves[part.Disk], m.isDirty = mark, save, true
+		m.saveWake.Notify()
+	}
+	m.mu.Unlock()
+	select {
+	case <-save.done:
+		return save.err
+	case <-time.After(markTimeout):
+		return fmt.Errorf("%s is not synced after %v: %w: %w", m.files.path, markTimeout, replicastore.ErrStorageSlow, replicastore.ErrStorageFailed)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// getEntryMark returns zero unless the mark belongs to the branch of local.
+func (m *highWaterMarks) getEntryMark(local *replicastore.Copy) diskprotocol.EntryMark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if mark := m.entries[local.GetDisk()]; mark.BranchID == local.GetBranchID() {
+		return mark
+	}
+	return diskprotocol.EntryMark{}
 }
 
 // exposeRollback takes a copy that has just been loaded or created.
@@ -103,19 +144,18 @@ func (m *highWaterMarks) getMark(disk ids.VMID) diskrecord.Stamp {
 func (m *highWaterMarks) resetMark(disk ids.VMID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if delete(m.table, disk); m.raisedDisk == disk {
+	delete(m.table, disk)
+	delete(m.entries, disk)
+	delete(m.entrySaves, disk)
+	if m.isDirty = true; m.raisedDisk == disk {
 		m.raisedDisk = 0
 	}
 }
 
-// raiseMarks returns a copy of the updated table.
-func (m *highWaterMarks) raiseMarks() markTable {
+func (m *highWaterMarks) raiseMarks() {
 	for _, local := range m.engine.ListCopies() {
 		m.raiseMark(local.GetDisk(), local.GetStatus)
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return maps.Clone(m.table)
 }
 
 // raiseMark does not hold mu during getStatus, which waits for the copy's I/O.
@@ -129,24 +169,51 @@ func (m *highWaterMarks) raiseMark(disk ids.VMID, getStatus func() (replicastore
 	// The last records of a read-only copy may not be durable.
 	isValid, mark := err == nil && !status.IsReadOnly && m.raisedDisk == disk, m.table[disk]
 	if applied := status.Coverage.Applied; isValid && (mark.Acknowledged.IsBefore(applied) || !mark.Progress.IsZero()) {
-		m.table[disk] = replicastore.Witness{Acknowledged: applied}
+		m.table[disk], m.isDirty = replicastore.Witness{Acknowledged: applied}, true
 	}
 }
 
-// saveMarks takes the content of the file, and runs until it has saved the state after the end of ctx.
-func (m *highWaterMarks) saveMarks(ctx context.Context, saved markTable) {
-	for isRunning := m.config.HighWaterMarkPath != ""; isRunning; {
-		isRunning = workqueue.SleepWhileActive(ctx, workqueue.AlignDelay(markInterval))
-		table := m.raiseMarks()
-		if maps.Equal(table, saved) {
-			continue
-		}
-		if err := durable.ReplaceFile(m.config.FS, m.config.HighWaterMarkPath, encodeMarks(table)); err != nil {
-			m.config.Node.Logger.Warn("the progress of the disk replicas was not recorded", "path", m.config.HighWaterMarkPath, "error", err)
-		} else {
-			saved = table
-		}
+// runSaves runs until it has saved the state after the end of ctx. Another goroutine raises the high-water marks, because that waits
+// for the I/O of every copy.
+func (m *highWaterMarks) runSaves(ctx context.Context) {
+	if !m.isEnabled() {
+		return
 	}
+	defer m.files.closeFiles()
+	saveCtx, endSaves := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer endSaves()
+		for isRunning := true; isRunning; m.saveWake.Notify() {
+			isRunning = workqueue.SleepWhileActive(ctx, workqueue.AlignDelay(markInterval))
+			m.raiseMarks()
+		}
+	}()
+	for isRunning, hasFailed := true, false; isRunning; {
+		isRunning = m.saveWake.Wait(saveCtx, 0)
+		err := m.saveChanges()
+		if err != nil && !hasFailed {
+			m.config.Node.Logger.Warn("the disk replicas refuse writes until their progress can be recorded", "error", err)
+		}
+		hasFailed = err != nil
+	}
+}
+
+func (m *highWaterMarks) saveChanges() error {
+	m.mu.Lock()
+	if !m.isDirty {
+		m.mu.Unlock()
+		return nil
+	}
+	save, marks := m.nextSave, storedMarks{Applied: maps.Clone(m.table), Entries: maps.Clone(m.entries)}
+	m.nextSave, m.isDirty = newMarkSave(), false
+	m.mu.Unlock()
+	defer close(save.done)
+	if err := m.files.saveMarks(marks); err != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.isDirty, save.err = true, fmt.Errorf("save %s: %w: %w", m.files.path, replicastore.ErrStorageFailed, err)
+	}
+	return save.err
 }
 
 // GetInitialHighWaterMarks returns the marks as of the start of the server. The caller must not modify them.

@@ -97,6 +97,9 @@ func (h *requestHandler) appendPart(ctx context.Context, part diskprotocol.Appen
 	if err = local.MarkImporting(ctx, part.Version, part.IsImporting, part.Committed); err == nil {
 		err = local.Append(ctx, part.Version.GetWriter(), part.Committed, part.Entry)
 	}
+	if err == nil {
+		err = h.replicas.marks.markEntry(ctx, part)
+	}
 	if h.replicas.storageBackoff.observeError(err); errors.Is(err, diskrecord.ErrStaleEpoch) {
 		h.staleWriteCount.Add(int64(len(part.Entry.Blocks) + len(part.Entry.Discards)))
 	}
@@ -116,18 +119,16 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	if err != nil {
 		return diskprotocol.Status{}, err
 	}
+	mark := h.replicas.marks.getEntryMark(local) // It precedes the status, which it could otherwise overtake.
 	status, err := local.GetStatus()
 	if request.MustSeal {
 		status, err = local.Seal(ctx, request.Version.GetWriter())
 		err = errors.Join(err, t.validateTakeover(local))
 	}
 	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
-	described.Backing = t.describeBacking(status)
+	described.Backing, described.Mark = t.describeBacking(status), mark
 	described.IsReadOnly = described.IsReadOnly || h.replicas.engine.GetSyncLatency() >= stalledSyncLatency || !t.tryGrowth(local, request.SizeBytes)
 	described.IsFilling, described.IsReleased = h.replicas.receiver.HasFill(request.Disk), h.replicas.isReleased.Load()
-	if mark := h.replicas.marks.getMark(request.Disk); status.HasOlderFiles() && described.Applied.IsBefore(mark) {
-		described.RolledBackFrom = mark
-	}
 	return described, err
 }
 

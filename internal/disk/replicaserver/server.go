@@ -29,7 +29,7 @@ type Config struct {
 	Node      diskpeers.Node
 	FS        vfs.FS
 	Directory string
-	// HighWaterMarkPath, unless it is empty, names a file outside Directory that exposes a rollback of the latter.
+	// HighWaterMarkPath, unless it is empty, is the prefix of the files outside Directory that expose a rollback of the latter.
 	HighWaterMarkPath string
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
@@ -148,7 +148,7 @@ func Open(config Config) (*Server, error) {
 		replicas.goroutines.Wait()
 	}
 	replicas.goroutines.Go(func() { replicas.wakeFillers(lacking) })
-	replicas.goroutines.Go(func() { replicas.marks.saveMarks(ctx, initialMarks) })
+	replicas.goroutines.Go(func() { replicas.marks.runSaves(ctx) })
 	replicas.goroutines.Go(replicas.runScrub)
 	replicas.goroutines.Go(replicas.runOrphanCollection)
 	replicas.goroutines.Go(replicas.runCheckpoints)

@@ -53,10 +53,11 @@ func (r *replicaSet) surveyCopy(ctx context.Context, request diskprotocol.Survey
 		return nil, err
 	}
 	t.releaseSeal(request.ReleasedSealID)
+	mark := r.marks.getEntryMark(local)
 	status, err := local.GetStatus()
 	return &diskprotocol.CopySurvey{
 		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue, Incarnation: status.Incarnation,
-		MayLackEntries: status.MayLackEntries, IsRolledBack: status.IsRolledBack, LastMember: status.LastMember, FenceEpoch: local.GetLatestEpoch(),
+		MayLackEntries: status.MayLackEntries, IsRolledBack: status.IsRolledBack, LastMember: status.LastMember, FenceEpoch: local.GetLatestEpoch(), Mark: mark,
 	}, err
 }
 

@@ -199,7 +199,7 @@ func TestLostJournalRecordLeavesAnOlderCopyThatCannotDenyEntries(t *testing.T) {
 	})
 }
 
-func TestOnlyAFormerMemberHasOlderFilesUntilItJoinsTheLog(t *testing.T) {
+func TestRollbackIsReportedUntilTheCopyJoinsTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		joinLog := func(c *Copy, setVersion uint64) {
 			members := []diskrecord.Member{{Host: 1, Incarnation: c.GetIncarnation()}}
@@ -213,8 +213,8 @@ func TestOnlyAFormerMemberHasOlderFilesUntilItJoinsTheLog(t *testing.T) {
 			c.ExposeRollback()
 			commitEntries(t, c, makeEntry(1, 1))
 			c = reopenCopy(t, reopenCopy(t, c)) // The second start reads the manifest.
-			if status := getCopyStatus(t, c); !status.MayLackEntries || !status.IsRolledBack || status.HasOlderFiles() != wasMember {
-				t.Errorf("status is %+v, expected a rollback with HasOlderFiles %t", status, wasMember)
+			if status := getCopyStatus(t, c); !status.MayLackEntries || !status.IsRolledBack || (status.LastMember != 0) != wasMember {
+				t.Errorf("status is %+v, expected a rollback with a last membership: %t", status, wasMember)
 			}
 			if joinLog(c, 2); getCopyStatus(t, c).IsRolledBack {
 				t.Error("IsRolledBack is still set after the copy has joined the log")

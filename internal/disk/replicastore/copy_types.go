@@ -46,6 +46,3 @@ type CopyStatus struct {
 	// LastMember is the last incarnation in which the copy has known itself to be a member of the log, or zero.
 	LastMember ids.Incarnation
 }
-
-// HasOlderFiles reports whether the copy is known to be an earlier state of a member. One that was created again has never been a member.
-func (s CopyStatus) HasOlderFiles() bool { return s.IsRolledBack && s.LastMember != 0 }

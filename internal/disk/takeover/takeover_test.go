@@ -31,7 +31,9 @@ func TestEndOfTheLog(t *testing.T) {
 	exposed := makeStatus(restarted, 2)
 	exposed.MayLackEntries = true
 	rolledBack := exposed
-	rolledBack.RolledBackFrom = makeStamp(4)
+	rolledBack.Mark = diskprotocol.EntryMark{Committed: makeStamp(3), Pending: []diskrecord.Stamp{makeStamp(4), makeStamp(6)}}
+	restored := makeStatus(restarted, 3) // No high-water mark exposes it.
+	restored.Mark = rolledBack.Mark
 	for name, test := range map[string]struct {
 		memberCount int
 		statuses    diskpeers.Statuses
@@ -48,6 +50,7 @@ func TestEndOfTheLog(t *testing.T) {
 		"one of two is the rolled-back one": {3, diskpeers.Statuses{1: rolledBack, 2: makeStatus(restarted, 3, 4)}, 0, 4},
 		"both are before its earlier state": {3, diskpeers.Statuses{1: rolledBack, 2: makeStatus(restarted, 3)}, 0, unknownEnd},
 		"two are rolled back":               {3, diskpeers.Statuses{1: rolledBack, 2: rolledBack}, 0, unknownEnd},
+		"two lack only the last entry":      {3, diskpeers.Statuses{1: restored, 2: restored}, 0, unknownEnd},
 		"the second answer is no member":    {2, diskpeers.Statuses{1: makeStatus(restarted, 2), 3: makeStatus(recorded, 2)}, 0, unknownEnd},
 		"the only member has restarted":     {1, diskpeers.Statuses{1: makeStatus(restarted, 2, 3)}, 0, 3},
 		"an entry after a gap":              {3, diskpeers.Statuses{1: makeStatus(recorded, 2, 3, 5)}, 0, 3},

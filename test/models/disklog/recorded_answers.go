@@ -30,7 +30,7 @@ func (m *model) listAnswerSteps(s, next *state, hostIndex int, emit emitFunc) {
 		*next = *s
 		next.budget.answers--
 		next.hosts[hostIndex].fence = max(h.fence, s.record.attachedWriter)
-		next.hosts[hostIndex].answer = recordedAnswer{head: s.findHead(h), isKnown: true, isFinal: isFinal}
+		next.hosts[hostIndex].answer = recordedAnswer{head: max(s.findHead(h), m.findMarkedHead(s, h)), isKnown: true, isFinal: isFinal}
 		next.hosts[receiverIndex].storeEntries(h.pending & getWriterStamps(int(s.record.logWriter)))
 		m.advanceRecordVersion(next)
 		emit(next, describeStep("the record keeps the answer of host %d, whose entries host %d stores", hostIndex, receiverIndex))
@@ -46,14 +46,14 @@ func (s *state) findHead(h *host) stamp {
 	return head
 }
 
-// countRecordedAnswers counts the members that have not answered writerIndex, and whose recorded answer head includes.
+// countRecordedAnswers counts the members that have given writerIndex no answer that counts, and whose recorded answer head includes.
 func (m *model) countRecordedAnswers(s *state, writerIndex int, head stamp) (answerCount, trustedCount int) {
 	for index := range m.hostCount {
 		h := &s.hosts[index]
 		if !h.answer.isKnown || head < h.answer.head && m.mutation != countAnswerBeforeItsHead {
 			continue
 		}
-		if !h.views[writerIndex].hasAnswered {
+		if view := h.views[writerIndex]; !view.hasAnswered || head < view.markedHead {
 			answerCount++
 		}
 		if h.answer.isFinal {
