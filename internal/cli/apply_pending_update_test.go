@@ -20,6 +20,11 @@ func (f pendingUpdateService) SetPendingUpdate(_ context.Context, request *evacv
 	return &evacv1.SetPendingUpdateResponse{}, err
 }
 
+func (f pendingUpdateService) UpdateVM(_ context.Context, request *evacv1.UpdateVMRequest) (*evacv1.UpdateVMResponse, error) {
+	vm, err := f.runStep("update", request.Spec.Name, request.Revision, func(vm *evacv1.VM) { vm.Spec = request.Spec })
+	return &evacv1.UpdateVMResponse{Vm: vm}, err
+}
+
 func (f pendingUpdateService) CreateVM(context.Context, *evacv1.CreateVMRequest) (*evacv1.CreateVMResponse, error) {
 	_, err := f.runStep(f.failingStep, "db", 0, nil)
 	return nil, err
@@ -51,4 +56,13 @@ func TestApplyWithoutAFailedChangeAbandonsItsUpdateOnce(t *testing.T) {
 		runCommand(t, 0, "apply", "-f", writeManifest(t, "driver: process, image: v1, update: {}"))
 	}
 	service.requireSteps(t, "db abandon")
+}
+
+func TestUndoRevertsNoEarlierUpdateAfterOneWithoutARollout(t *testing.T) {
+	service := startPendingUpdateService(t, evacv1.RolloutPhase_ROLLOUT_PHASE_DONE)
+	runCommand(t, 0, "apply", "-f", writeManifest(t, "driver: process, image: v1, priority: 5, update: {}"))
+	if _, message := runCommand(t, exitConflict, "rollout", "undo", "-l", "app=db"); !strings.Contains(message, "has no rollout among the selected VMs") {
+		t.Errorf("the error lacks the cause: %s", message)
+	}
+	service.requireSteps(t, "db select, db update")
 }

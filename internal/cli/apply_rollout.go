@@ -39,10 +39,11 @@ func (s *applier) recordUpdate(ctx context.Context, changes []manifest.Change) (
 	for _, change := range changes {
 		planned[change.Spec.Name] = change
 	}
+	hasRollouts := rollout.FindLatest(s.existing) != nil
 	var requests []*evacv1.SetPendingUpdateRequest
 	for _, entry := range entries {
 		for _, vm := range entry.Members {
-			if request := newPendingUpdateRequest(vm, planned[vm.Spec.Name], id); request != nil {
+			if request := newPendingUpdateRequest(vm, planned[vm.Spec.Name], id); request != nil && (hasRollouts || !request.WithoutRollout) {
 				requests = append(requests, request)
 			}
 		}
@@ -58,14 +59,19 @@ func (s *applier) recordUpdate(ctx context.Context, changes []manifest.Change) (
 
 // newPendingUpdateRequest returns nil if the update id has nothing to record for vm. change is zero for an unchanged VM.
 func newPendingUpdateRequest(vm *evacv1.VM, change manifest.Change, id string) *evacv1.SetPendingUpdateRequest {
+	request := &evacv1.SetPendingUpdateRequest{Name: vm.Spec.Name, VmId: vm.Id, RolloutId: id, RolloutStartTime: vm.Rollout.GetStartTime()}
 	switch unfinishedID := rollout.GetUnfinishedID(vm); {
 	case rollout.IsActive(vm.Rollout), manifest.HasLostDisk(vm): // An undo must still cancel the former. The groups of the latter may not answer.
+		return nil
 	case change.IsInPlace, change.DeletesExistingVM() && vm.Rollout != nil:
-		return &evacv1.SetPendingUpdateRequest{Name: vm.Spec.Name, VmId: vm.Id, RolloutId: id}
+	case change.ChangesSpec:
+		request.WithoutRollout = true
 	case unfinishedID != "":
-		return &evacv1.SetPendingUpdateRequest{Name: vm.Spec.Name, VmId: vm.Id, RolloutId: unfinishedID, Abandoned: true}
+		request.RolloutId, request.Abandoned = unfinishedID, true
+	default:
+		return nil
 	}
-	return nil
+	return request
 }
 
 // rollGroups makes the changes that are in place, group by group, and sets their results in reports.

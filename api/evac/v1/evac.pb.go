@@ -1094,8 +1094,12 @@ type Rollout struct {
 	Image       string                 `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
 	FormerImage string                 `protobuf:"bytes,6,opt,name=former_image,json=formerImage,proto3" json:"former_image,omitempty"`
 	// The snapshot of the former disk. It exists from the phase WRITING on, and is empty if the disk is kept.
-	Snapshot      string `protobuf:"bytes,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Failure       string `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	Snapshot string `protobuf:"bytes,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Failure  string `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Orders the updates: start_time, or for an undo that of the rollout that it reverts.
+	UpdateTime *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
+	// UndoRollout would cancel it, revert the change of its update, or repeat its failed undo.
+	CanUndo       bool `protobuf:"varint,10,opt,name=can_undo,json=canUndo,proto3" json:"can_undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1190,20 @@ func (x *Rollout) GetFailure() string {
 	return ""
 }
 
+func (x *Rollout) GetUpdateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UpdateTime
+	}
+	return nil
+}
+
+func (x *Rollout) GetCanUndo() bool {
+	if x != nil {
+		return x.CanUndo
+	}
+	return false
+}
+
 type PendingUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Rollout.
@@ -1193,9 +1211,11 @@ type PendingUpdate struct {
 	// When it selected the VM. It is unset if only its abandonment was recorded.
 	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// A later manifest no longer has its change of the VM.
-	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// It changes the VM's spec without a rollout.
+	WithoutRollout bool `protobuf:"varint,4,opt,name=without_rollout,json=withoutRollout,proto3" json:"without_rollout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PendingUpdate) Reset() {
@@ -1245,6 +1265,13 @@ func (x *PendingUpdate) GetStartTime() *timestamppb.Timestamp {
 func (x *PendingUpdate) GetAbandoned() bool {
 	if x != nil {
 		return x.Abandoned
+	}
+	return false
+}
+
+func (x *PendingUpdate) GetWithoutRollout() bool {
+	if x != nil {
+		return x.WithoutRollout
 	}
 	return false
 }
@@ -1622,10 +1649,14 @@ type SetPendingUpdateRequest struct {
 	// As in BeginRolloutRequest.
 	RolloutId string `protobuf:"bytes,2,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
 	// It has no effect unless rollout_id is that of the VM's pending update or, without one, of its rollout.
-	Abandoned     bool   `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// As in PendingUpdate.
+	WithoutRollout bool `protobuf:"varint,4,opt,name=without_rollout,json=withoutRollout,proto3" json:"without_rollout,omitempty"`
+	// The start_time of the VM's rollout as the caller has seen it, if it had one. The request has no effect once another has begun.
+	RolloutStartTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=rollout_start_time,json=rolloutStartTime,proto3" json:"rollout_start_time,omitempty"`
+	VmId             string                 `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetPendingUpdateRequest) Reset() {
@@ -1677,6 +1708,20 @@ func (x *SetPendingUpdateRequest) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *SetPendingUpdateRequest) GetWithoutRollout() bool {
+	if x != nil {
+		return x.WithoutRollout
+	}
+	return false
+}
+
+func (x *SetPendingUpdateRequest) GetRolloutStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RolloutStartTime
+	}
+	return nil
 }
 
 func (x *SetPendingUpdateRequest) GetVmId() string {
@@ -11710,7 +11755,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0edrain_end_time\x18\xcc\x03 \x01(\v2\x1a.google.protobuf.TimestampR\fdrainEndTime\x12+\n" +
 	"\arollout\x18\xcd\x03 \x01(\v2\x10.evac.v1.RolloutR\arollout\x12>\n" +
 	"\x0epending_update\x18\xce\x03 \x01(\v2\x16.evac.v1.PendingUpdateR\rpendingUpdate\x12\x1a\n" +
-	"\bimage_id\x18\x9c\x04 \x01(\tR\aimageId\"\x84\x02\n" +
+	"\bimage_id\x18\x9c\x04 \x01(\tR\aimageId\"\xdc\x02\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12+\n" +
@@ -11720,12 +11765,17 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05image\x18\x05 \x01(\tR\x05image\x12!\n" +
 	"\fformer_image\x18\x06 \x01(\tR\vformerImage\x12\x1a\n" +
 	"\bsnapshot\x18\a \x01(\tR\bsnapshot\x12\x18\n" +
-	"\afailure\x18\b \x01(\tR\afailure\"x\n" +
+	"\afailure\x18\b \x01(\tR\afailure\x12;\n" +
+	"\vupdate_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"updateTime\x12\x19\n" +
+	"\bcan_undo\x18\n" +
+	" \x01(\bR\acanUndo\"\xa1\x01\n" +
 	"\rPendingUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
 	"\n" +
 	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"\x8a\x01\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12'\n" +
+	"\x0fwithout_rollout\x18\x04 \x01(\bR\x0ewithoutRollout\"\x8a\x01\n" +
 	"\x0eDrainVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x13\n" +
@@ -11751,12 +11801,14 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"2\n" +
 	"\x13UndoRolloutResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\x7f\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xf2\x01\n" +
 	"\x17SetPendingUpdateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\tR\trolloutId\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x13\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12'\n" +
+	"\x0fwithout_rollout\x18\x04 \x01(\bR\x0ewithoutRollout\x12H\n" +
+	"\x12rollout_start_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x10rolloutStartTime\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\"\x1a\n" +
 	"\x18SetPendingUpdateResponse\"s\n" +
 	"\bEndpoint\x12\x1a\n" +
@@ -12908,269 +12960,271 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	12,  // 20: evac.v1.VM.pending_update:type_name -> evac.v1.PendingUpdate
 	2,   // 21: evac.v1.Rollout.phase:type_name -> evac.v1.RolloutPhase
 	185, // 22: evac.v1.Rollout.start_time:type_name -> google.protobuf.Timestamp
-	185, // 23: evac.v1.PendingUpdate.start_time:type_name -> google.protobuf.Timestamp
-	184, // 24: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
-	10,  // 25: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 26: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
-	184, // 27: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
-	10,  // 28: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
-	184, // 29: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
-	10,  // 30: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
-	3,   // 31: evac.v1.Host.state:type_name -> evac.v1.HostState
-	184, // 32: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	184, // 33: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	184, // 34: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	27,  // 35: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	185, // 36: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	24,  // 37: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	26,  // 38: evac.v1.Host.platform:type_name -> evac.v1.Platform
-	4,   // 39: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	29,  // 40: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	184, // 41: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	172, // 42: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	185, // 43: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	173, // 44: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	185, // 45: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	185, // 46: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	185, // 47: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	185, // 48: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	184, // 49: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	31,  // 50: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	31,  // 51: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	185, // 52: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	38,  // 53: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	38,  // 54: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	38,  // 55: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	8,   // 56: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 57: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	174, // 58: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
-	184, // 59: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
-	51,  // 60: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
-	52,  // 61: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
-	52,  // 62: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
-	184, // 63: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
-	5,   // 64: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
-	184, // 65: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
-	184, // 66: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
-	10,  // 67: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	175, // 68: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 69: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	10,  // 70: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	8,   // 71: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 72: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	8,   // 73: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	10,  // 74: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	65,  // 75: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	8,   // 76: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
-	65,  // 77: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
-	185, // 78: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
-	10,  // 79: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	184, // 80: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	10,  // 81: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	184, // 82: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	10,  // 83: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	10,  // 84: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	184, // 85: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	184, // 86: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	78,  // 87: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
-	79,  // 88: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
-	92,  // 89: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	92,  // 90: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	92,  // 91: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
-	25,  // 92: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	25,  // 93: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	28,  // 94: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	184, // 95: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	25,  // 96: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	25,  // 97: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	25,  // 98: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	184, // 99: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	111, // 100: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	184, // 101: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	184, // 102: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	112, // 103: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	113, // 104: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	112, // 105: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	176, // 106: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	177, // 107: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	178, // 108: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	121, // 109: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	120, // 110: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	179, // 111: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	24,  // 112: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	185, // 113: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	30,  // 114: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	184, // 115: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	184, // 116: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	185, // 117: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	6,   // 118: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
-	127, // 119: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	127, // 120: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	10,  // 121: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	185, // 122: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	136, // 123: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	136, // 124: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	113, // 125: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	10,  // 126: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	136, // 127: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	180, // 128: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
-	10,  // 129: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
-	10,  // 130: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
-	10,  // 131: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
-	7,   // 132: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
-	185, // 133: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
-	145, // 134: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
-	113, // 135: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	10,  // 136: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	185, // 137: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	185, // 138: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
-	184, // 139: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	154, // 140: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	181, // 141: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	182, // 142: evac.v1.HostPoolSpec.options:type_name -> evac.v1.HostPoolSpec.OptionsEntry
-	184, // 143: evac.v1.HostPoolSpec.fallback_after:type_name -> google.protobuf.Duration
-	184, // 144: evac.v1.HostPoolSpec.return_to_spot_after:type_name -> google.protobuf.Duration
-	184, // 145: evac.v1.HostPoolSpec.consolidate_after:type_name -> google.protobuf.Duration
-	184, // 146: evac.v1.HostPoolSpec.join_timeout:type_name -> google.protobuf.Duration
-	184, // 147: evac.v1.HostPoolSpec.skip_failed_for:type_name -> google.protobuf.Duration
-	183, // 148: evac.v1.HostPoolSpec.prices:type_name -> evac.v1.HostPoolSpec.PricesEntry
-	155, // 149: evac.v1.HostPool.spec:type_name -> evac.v1.HostPoolSpec
-	158, // 150: evac.v1.HostPool.instances:type_name -> evac.v1.PoolInstance
-	159, // 151: evac.v1.HostPool.launches:type_name -> evac.v1.PoolLaunch
-	185, // 152: evac.v1.PoolInstance.launch_time:type_name -> google.protobuf.Timestamp
-	185, // 153: evac.v1.PoolLaunch.time:type_name -> google.protobuf.Timestamp
-	155, // 154: evac.v1.PutHostPoolRequest.pool:type_name -> evac.v1.HostPoolSpec
-	157, // 155: evac.v1.ListHostPoolsResponse.pools:type_name -> evac.v1.HostPool
-	156, // 156: evac.v1.HostPoolSpec.PricesEntry.value:type_name -> evac.v1.InstancePrice
-	47,  // 157: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	53,  // 158: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	49,  // 159: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
-	55,  // 160: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	57,  // 161: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	59,  // 162: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	61,  // 163: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	63,  // 164: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	66,  // 165: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	68,  // 166: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	70,  // 167: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	13,  // 168: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
-	15,  // 169: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
-	17,  // 170: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
-	19,  // 171: evac.v1.EvacService.SetPendingUpdate:input_type -> evac.v1.SetPendingUpdateRequest
-	72,  // 172: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	74,  // 173: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	76,  // 174: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	80,  // 175: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
-	82,  // 176: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
-	84,  // 177: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	86,  // 178: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	88,  // 179: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	90,  // 180: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	128, // 181: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	130, // 182: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	132, // 183: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	134, // 184: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	137, // 185: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	139, // 186: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	141, // 187: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	143, // 188: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	150, // 189: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	146, // 190: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
-	148, // 191: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
-	93,  // 192: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
-	95,  // 193: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
-	97,  // 194: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
-	160, // 195: evac.v1.EvacService.PutHostPool:input_type -> evac.v1.PutHostPoolRequest
-	162, // 196: evac.v1.EvacService.ListHostPools:input_type -> evac.v1.ListHostPoolsRequest
-	164, // 197: evac.v1.EvacService.PauseHostPool:input_type -> evac.v1.PauseHostPoolRequest
-	166, // 198: evac.v1.EvacService.DeleteHostPool:input_type -> evac.v1.DeleteHostPoolRequest
-	168, // 199: evac.v1.EvacService.TerminatePoolInstance:input_type -> evac.v1.TerminatePoolInstanceRequest
-	99,  // 200: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	101, // 201: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	103, // 202: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	105, // 203: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	107, // 204: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	109, // 205: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	118, // 206: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	152, // 207: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	114, // 208: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	116, // 209: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	122, // 210: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	32,  // 211: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	34,  // 212: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	36,  // 213: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	39,  // 214: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	41,  // 215: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	43,  // 216: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	45,  // 217: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	124, // 218: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	48,  // 219: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	54,  // 220: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	50,  // 221: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
-	56,  // 222: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	58,  // 223: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	60,  // 224: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	62,  // 225: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	64,  // 226: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	67,  // 227: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	69,  // 228: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	71,  // 229: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	14,  // 230: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
-	16,  // 231: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
-	18,  // 232: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
-	20,  // 233: evac.v1.EvacService.SetPendingUpdate:output_type -> evac.v1.SetPendingUpdateResponse
-	73,  // 234: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	75,  // 235: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	77,  // 236: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	81,  // 237: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
-	83,  // 238: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
-	85,  // 239: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	87,  // 240: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	89,  // 241: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	91,  // 242: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	129, // 243: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	131, // 244: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	133, // 245: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	135, // 246: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	138, // 247: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	140, // 248: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	142, // 249: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	144, // 250: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	151, // 251: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	147, // 252: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
-	149, // 253: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
-	94,  // 254: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
-	96,  // 255: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
-	98,  // 256: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
-	161, // 257: evac.v1.EvacService.PutHostPool:output_type -> evac.v1.PutHostPoolResponse
-	163, // 258: evac.v1.EvacService.ListHostPools:output_type -> evac.v1.ListHostPoolsResponse
-	165, // 259: evac.v1.EvacService.PauseHostPool:output_type -> evac.v1.PauseHostPoolResponse
-	167, // 260: evac.v1.EvacService.DeleteHostPool:output_type -> evac.v1.DeleteHostPoolResponse
-	169, // 261: evac.v1.EvacService.TerminatePoolInstance:output_type -> evac.v1.TerminatePoolInstanceResponse
-	100, // 262: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	102, // 263: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	104, // 264: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	106, // 265: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	108, // 266: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	110, // 267: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	119, // 268: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	153, // 269: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	115, // 270: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	117, // 271: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	123, // 272: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	33,  // 273: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	35,  // 274: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	37,  // 275: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	40,  // 276: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	42,  // 277: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	44,  // 278: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	46,  // 279: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	125, // 280: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	219, // [219:281] is the sub-list for method output_type
-	157, // [157:219] is the sub-list for method input_type
-	157, // [157:157] is the sub-list for extension type_name
-	157, // [157:157] is the sub-list for extension extendee
-	0,   // [0:157] is the sub-list for field type_name
+	185, // 23: evac.v1.Rollout.update_time:type_name -> google.protobuf.Timestamp
+	185, // 24: evac.v1.PendingUpdate.start_time:type_name -> google.protobuf.Timestamp
+	184, // 25: evac.v1.DrainVMRequest.timeout:type_name -> google.protobuf.Duration
+	10,  // 26: evac.v1.DrainVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 27: evac.v1.BeginRolloutRequest.spec:type_name -> evac.v1.VMSpec
+	184, // 28: evac.v1.BeginRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 29: evac.v1.BeginRolloutResponse.vm:type_name -> evac.v1.VM
+	184, // 30: evac.v1.UndoRolloutRequest.drain_timeout:type_name -> google.protobuf.Duration
+	10,  // 31: evac.v1.UndoRolloutResponse.vm:type_name -> evac.v1.VM
+	185, // 32: evac.v1.SetPendingUpdateRequest.rollout_start_time:type_name -> google.protobuf.Timestamp
+	3,   // 33: evac.v1.Host.state:type_name -> evac.v1.HostState
+	184, // 34: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	184, // 35: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	184, // 36: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	27,  // 37: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	185, // 38: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	24,  // 39: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	26,  // 40: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	4,   // 41: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	29,  // 42: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	184, // 43: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	172, // 44: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	185, // 45: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	173, // 46: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	185, // 47: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	185, // 48: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	185, // 49: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	185, // 50: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	184, // 51: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	31,  // 52: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	31,  // 53: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	185, // 54: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	38,  // 55: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	38,  // 56: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	38,  // 57: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	8,   // 58: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 59: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	174, // 60: evac.v1.ListVMActivityRequest.labels:type_name -> evac.v1.ListVMActivityRequest.LabelsEntry
+	184, // 61: evac.v1.ListVMActivityRequest.interval:type_name -> google.protobuf.Duration
+	51,  // 62: evac.v1.ListVMActivityResponse.vms:type_name -> evac.v1.VMActivity
+	52,  // 63: evac.v1.VMActivity.total:type_name -> evac.v1.VMCounters
+	52,  // 64: evac.v1.VMActivity.recent:type_name -> evac.v1.VMCounters
+	184, // 65: evac.v1.VMActivity.interval:type_name -> google.protobuf.Duration
+	5,   // 66: evac.v1.VMActivity.probe:type_name -> evac.v1.ProbeState
+	184, // 67: evac.v1.VMCounters.cpu_time:type_name -> google.protobuf.Duration
+	184, // 68: evac.v1.VMCounters.disk_time:type_name -> google.protobuf.Duration
+	10,  // 69: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	175, // 70: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 71: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	10,  // 72: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	8,   // 73: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 74: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	8,   // 75: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	10,  // 76: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	65,  // 77: evac.v1.ReplaceVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	8,   // 78: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	65,  // 79: evac.v1.DeleteVMResponse.deletion:type_name -> evac.v1.DeletionOutcome
+	185, // 80: evac.v1.DeletionOutcome.retention_end_time:type_name -> google.protobuf.Timestamp
+	10,  // 81: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	184, // 82: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 83: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	184, // 84: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	10,  // 85: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	10,  // 86: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	184, // 87: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	184, // 88: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	78,  // 89: evac.v1.RecoverGroupsResponse.plans:type_name -> evac.v1.RecoveryPlan
+	79,  // 90: evac.v1.RecoveryPlan.copies:type_name -> evac.v1.RecoveryCopy
+	92,  // 91: evac.v1.CreateAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	92,  // 92: evac.v1.ListAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	92,  // 93: evac.v1.DeleteAddressPoolsResponse.pools:type_name -> evac.v1.AddressPool
+	25,  // 94: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	25,  // 95: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	28,  // 96: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	184, // 97: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	25,  // 98: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	25,  // 99: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	25,  // 100: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	184, // 101: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	111, // 102: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	184, // 103: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	184, // 104: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	112, // 105: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	113, // 106: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	112, // 107: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	176, // 108: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	177, // 109: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	178, // 110: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	121, // 111: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	120, // 112: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	179, // 113: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	24,  // 114: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	185, // 115: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	30,  // 116: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	184, // 117: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	184, // 118: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	185, // 119: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	6,   // 120: evac.v1.Snapshot.state:type_name -> evac.v1.SnapshotState
+	127, // 121: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	127, // 122: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	10,  // 123: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	185, // 124: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	136, // 125: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	136, // 126: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	113, // 127: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 128: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	136, // 129: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	180, // 130: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	10,  // 131: evac.v1.ListBackupsResponse.copied_vms:type_name -> evac.v1.VM
+	10,  // 132: evac.v1.ListBackupsResponse.earlier_vms:type_name -> evac.v1.VM
+	10,  // 133: evac.v1.ListBackupsResponse.deleted_vms:type_name -> evac.v1.VM
+	7,   // 134: evac.v1.RetainedObjects.reason:type_name -> evac.v1.RetentionReason
+	185, // 135: evac.v1.RetainedObjects.end_time:type_name -> google.protobuf.Timestamp
+	145, // 136: evac.v1.ListRetainedObjectsResponse.retained:type_name -> evac.v1.RetainedObjects
+	113, // 137: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	10,  // 138: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	185, // 139: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	185, // 140: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	184, // 141: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	154, // 142: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	181, // 143: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	182, // 144: evac.v1.HostPoolSpec.options:type_name -> evac.v1.HostPoolSpec.OptionsEntry
+	184, // 145: evac.v1.HostPoolSpec.fallback_after:type_name -> google.protobuf.Duration
+	184, // 146: evac.v1.HostPoolSpec.return_to_spot_after:type_name -> google.protobuf.Duration
+	184, // 147: evac.v1.HostPoolSpec.consolidate_after:type_name -> google.protobuf.Duration
+	184, // 148: evac.v1.HostPoolSpec.join_timeout:type_name -> google.protobuf.Duration
+	184, // 149: evac.v1.HostPoolSpec.skip_failed_for:type_name -> google.protobuf.Duration
+	183, // 150: evac.v1.HostPoolSpec.prices:type_name -> evac.v1.HostPoolSpec.PricesEntry
+	155, // 151: evac.v1.HostPool.spec:type_name -> evac.v1.HostPoolSpec
+	158, // 152: evac.v1.HostPool.instances:type_name -> evac.v1.PoolInstance
+	159, // 153: evac.v1.HostPool.launches:type_name -> evac.v1.PoolLaunch
+	185, // 154: evac.v1.PoolInstance.launch_time:type_name -> google.protobuf.Timestamp
+	185, // 155: evac.v1.PoolLaunch.time:type_name -> google.protobuf.Timestamp
+	155, // 156: evac.v1.PutHostPoolRequest.pool:type_name -> evac.v1.HostPoolSpec
+	157, // 157: evac.v1.ListHostPoolsResponse.pools:type_name -> evac.v1.HostPool
+	156, // 158: evac.v1.HostPoolSpec.PricesEntry.value:type_name -> evac.v1.InstancePrice
+	47,  // 159: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	53,  // 160: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	49,  // 161: evac.v1.EvacService.ListVMActivity:input_type -> evac.v1.ListVMActivityRequest
+	55,  // 162: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	57,  // 163: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	59,  // 164: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	61,  // 165: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	63,  // 166: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	66,  // 167: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	68,  // 168: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	70,  // 169: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	13,  // 170: evac.v1.EvacService.DrainVM:input_type -> evac.v1.DrainVMRequest
+	15,  // 171: evac.v1.EvacService.BeginRollout:input_type -> evac.v1.BeginRolloutRequest
+	17,  // 172: evac.v1.EvacService.UndoRollout:input_type -> evac.v1.UndoRolloutRequest
+	19,  // 173: evac.v1.EvacService.SetPendingUpdate:input_type -> evac.v1.SetPendingUpdateRequest
+	72,  // 174: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	74,  // 175: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	76,  // 176: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	80,  // 177: evac.v1.EvacService.DismissMissingVM:input_type -> evac.v1.DismissMissingVMRequest
+	82,  // 178: evac.v1.EvacService.DeleteForkedCopy:input_type -> evac.v1.DeleteForkedCopyRequest
+	84,  // 179: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	86,  // 180: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	88,  // 181: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	90,  // 182: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	128, // 183: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	130, // 184: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	132, // 185: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	134, // 186: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	137, // 187: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	139, // 188: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	141, // 189: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	143, // 190: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	150, // 191: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	146, // 192: evac.v1.EvacService.ListRetainedObjects:input_type -> evac.v1.ListRetainedObjectsRequest
+	148, // 193: evac.v1.EvacService.DeleteRetainedObjects:input_type -> evac.v1.DeleteRetainedObjectsRequest
+	93,  // 194: evac.v1.EvacService.CreateAddressPools:input_type -> evac.v1.CreateAddressPoolsRequest
+	95,  // 195: evac.v1.EvacService.ListAddressPools:input_type -> evac.v1.ListAddressPoolsRequest
+	97,  // 196: evac.v1.EvacService.DeleteAddressPools:input_type -> evac.v1.DeleteAddressPoolsRequest
+	160, // 197: evac.v1.EvacService.PutHostPool:input_type -> evac.v1.PutHostPoolRequest
+	162, // 198: evac.v1.EvacService.ListHostPools:input_type -> evac.v1.ListHostPoolsRequest
+	164, // 199: evac.v1.EvacService.PauseHostPool:input_type -> evac.v1.PauseHostPoolRequest
+	166, // 200: evac.v1.EvacService.DeleteHostPool:input_type -> evac.v1.DeleteHostPoolRequest
+	168, // 201: evac.v1.EvacService.TerminatePoolInstance:input_type -> evac.v1.TerminatePoolInstanceRequest
+	99,  // 202: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	101, // 203: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	103, // 204: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	105, // 205: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	107, // 206: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	109, // 207: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	118, // 208: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	152, // 209: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	114, // 210: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	116, // 211: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	122, // 212: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	32,  // 213: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	34,  // 214: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	36,  // 215: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	39,  // 216: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	41,  // 217: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	43,  // 218: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	45,  // 219: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	124, // 220: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	48,  // 221: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	54,  // 222: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	50,  // 223: evac.v1.EvacService.ListVMActivity:output_type -> evac.v1.ListVMActivityResponse
+	56,  // 224: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	58,  // 225: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	60,  // 226: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	62,  // 227: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	64,  // 228: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	67,  // 229: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	69,  // 230: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	71,  // 231: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	14,  // 232: evac.v1.EvacService.DrainVM:output_type -> evac.v1.DrainVMResponse
+	16,  // 233: evac.v1.EvacService.BeginRollout:output_type -> evac.v1.BeginRolloutResponse
+	18,  // 234: evac.v1.EvacService.UndoRollout:output_type -> evac.v1.UndoRolloutResponse
+	20,  // 235: evac.v1.EvacService.SetPendingUpdate:output_type -> evac.v1.SetPendingUpdateResponse
+	73,  // 236: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	75,  // 237: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	77,  // 238: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	81,  // 239: evac.v1.EvacService.DismissMissingVM:output_type -> evac.v1.DismissMissingVMResponse
+	83,  // 240: evac.v1.EvacService.DeleteForkedCopy:output_type -> evac.v1.DeleteForkedCopyResponse
+	85,  // 241: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	87,  // 242: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	89,  // 243: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	91,  // 244: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	129, // 245: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	131, // 246: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	133, // 247: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	135, // 248: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	138, // 249: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	140, // 250: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	142, // 251: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	144, // 252: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	151, // 253: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	147, // 254: evac.v1.EvacService.ListRetainedObjects:output_type -> evac.v1.ListRetainedObjectsResponse
+	149, // 255: evac.v1.EvacService.DeleteRetainedObjects:output_type -> evac.v1.DeleteRetainedObjectsResponse
+	94,  // 256: evac.v1.EvacService.CreateAddressPools:output_type -> evac.v1.CreateAddressPoolsResponse
+	96,  // 257: evac.v1.EvacService.ListAddressPools:output_type -> evac.v1.ListAddressPoolsResponse
+	98,  // 258: evac.v1.EvacService.DeleteAddressPools:output_type -> evac.v1.DeleteAddressPoolsResponse
+	161, // 259: evac.v1.EvacService.PutHostPool:output_type -> evac.v1.PutHostPoolResponse
+	163, // 260: evac.v1.EvacService.ListHostPools:output_type -> evac.v1.ListHostPoolsResponse
+	165, // 261: evac.v1.EvacService.PauseHostPool:output_type -> evac.v1.PauseHostPoolResponse
+	167, // 262: evac.v1.EvacService.DeleteHostPool:output_type -> evac.v1.DeleteHostPoolResponse
+	169, // 263: evac.v1.EvacService.TerminatePoolInstance:output_type -> evac.v1.TerminatePoolInstanceResponse
+	100, // 264: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	102, // 265: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	104, // 266: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	106, // 267: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	108, // 268: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	110, // 269: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	119, // 270: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	153, // 271: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	115, // 272: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	117, // 273: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	123, // 274: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	33,  // 275: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	35,  // 276: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	37,  // 277: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	40,  // 278: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	42,  // 279: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	44,  // 280: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	46,  // 281: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	125, // 282: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	221, // [221:283] is the sub-list for method output_type
+	159, // [159:221] is the sub-list for method input_type
+	159, // [159:159] is the sub-list for extension type_name
+	159, // [159:159] is the sub-list for extension extendee
+	0,   // [0:159] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

@@ -42,6 +42,8 @@ type Change struct {
 	Existing *evacv1.VM
 	// IsInPlace reports a rollout. It is set for ActionRoll, and for an ActionReplace of only the image.
 	IsInPlace bool
+	// ChangesSpec reports that the spec of Existing differs, other than by MemberLabel.
+	ChangesSpec bool
 }
 
 // ListChanges returns the changes in the order of desired, followed by the deletions. A VM is deleted
@@ -154,6 +156,7 @@ func CompareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("publish", slices.Equal(old.Publish, spec.Publish), old.Publish, spec.Publish)
 	found.compareField("outbound", old.Outbound == spec.Outbound, `"`+old.Outbound+`"`, `"`+spec.Outbound+`"`)
 	found.compareField("priority", old.Priority == spec.Priority, old.Priority, spec.Priority)
+	changesSpec := len(found) > 0 || old.AntiAffinityGroup != spec.AntiAffinityGroup || !maps.Equal(omitMemberLabel(old.Labels), omitMemberLabel(spec.Labels))
 	found.compareField("labels", maps.Equal(old.Labels, spec.Labels), formatPairs(old.Labels), formatPairs(spec.Labels))
 	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)
 	var action Action
@@ -173,7 +176,7 @@ func CompareVM(desired VM, existing *evacv1.VM) Change {
 	case len(found) > 0:
 		action = ActionUpdate
 	}
-	return Change{desired, action, strings.Join(found, ", "), existing, isInPlace}
+	return Change{desired, action, strings.Join(found, ", "), existing, isInPlace, changesSpec}
 }
 
 func hasUnfinishedImport(vm *evacv1.VM) bool {

@@ -24,6 +24,12 @@ const SurgeLabel = "evac-surge-of"
 // member when the group's labels change.
 const MemberLabel = "evac-member-of"
 
+func omitMemberLabel(labels map[string]string) map[string]string {
+	labels = maps.Clone(labels)
+	delete(labels, MemberLabel)
+	return labels
+}
+
 // Group is one entry of a manifest.
 type Group struct {
 	// Spec has the entry's name.
@@ -138,17 +144,21 @@ func parseShare(parser *yamlfile.Parser, v yamlfile.Value, vmCount int, round fu
 	return max(int(round(percentage*float64(vmCount)/100)), 1)
 }
 
-// ResolveMembers returns the VMs of m. A group with a policy keeps the numbers that it has: it grows by the lowest free
-// ones, and shrinks by the VMs that have the fewest clients. countClients is called only if pruneLabels select a surplus.
+// ResolveMembers returns the VMs of m. A group keeps the numbers that it has: it grows by the lowest free ones, and shrinks by the
+// highest or, with a policy, by the VMs that have the fewest clients. countClients is called only if pruneLabels select a surplus.
 func (m Manifest) ResolveMembers(existing []*evacv1.VM, pruneLabels map[string]string, countClients func([]*evacv1.VM) map[string]int) (vms []VM) {
 	owners := map[string]*Group{}
 	for _, vm := range m.VMs {
 		owners[vm.Spec.Name] = vm.Group
 	}
 	for _, group := range m.Groups {
-		if !group.HasPolicy() || group.Count < 0 {
+		if group.Count < 0 {
 			vms = append(vms, group.listVMs()...)
 			continue
+		}
+		pruneLabels := pruneLabels
+		if !group.HasPolicy() {
+			pruneLabels = nil // No member then differs from another but by its number.
 		}
 		members := group.listMembers(existing, owners, pruneLabels)
 		var clientCounts map[string]int
@@ -177,9 +187,7 @@ func (g *Group) listMembers(existing []*evacv1.VM, owners map[string]*Group, pru
 	}
 	return append(members, slices.DeleteFunc(candidates, func(vm *evacv1.VM) bool {
 		matchesSpec := func(spec *evacv1.VMSpec) bool {
-			labels := maps.Clone(spec.Labels)
-			delete(labels, MemberLabel)
-			return vm.Spec.Image == spec.Image && maps.Equal(vm.Spec.Labels, labels)
+			return vm.Spec.Image == spec.Image && maps.Equal(vm.Spec.Labels, omitMemberLabel(spec.Labels))
 		}
 		return !matchesSpec(g.Spec) && !slices.ContainsFunc(members, func(member *evacv1.VM) bool { return matchesSpec(member.Spec) })
 	})...)

@@ -50,7 +50,9 @@ func TestChangesOfAGroup(t *testing.T) {
 	}{
 		// a-1, a-2 and a-5 exist, with 3, 0 and 1 clients.
 		{keys: unchanged + "count: 3, update: {}", isPruning: true},
-		{keys: unchanged + "count: 3", isPruning: true, expected: "create a-3, delete a-5"},
+		{keys: unchanged + "count: 3", isPruning: true},
+		{keys: unchanged + "count: 2", isPruning: true, expected: "delete a-5"},
+		{unchanged + "count: 3", true, func(vms []*evacv1.VM) { delete(vms[2].Spec.Labels, MemberLabel) }, "create a-3, delete a-5"},
 		{keys: unchanged + "count: 5, update: {}", expected: "create a-3, create a-4, update a-5"},
 		{keys: unchanged + "count: 2, update: {}", isPruning: true, expected: "drain a-2"},
 		{keys: unchanged + "count: 1, update: {}", isPruning: true, expected: "drain a-2, drain a-5"},

@@ -7,9 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
-	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/supervisor"
@@ -62,7 +60,7 @@ func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeByt
 // BeginRestart restarts the guest of observed, if precondition accepts the VM's record and the next guest fits on some
 // host. That room is held until ctx ends or, after a success, until the caller calls releaseRoom.
 func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record, shutdownTimeout time.Duration, precondition Precondition) (_ vmrecord.Record, releaseRoom func(), err error) {
-	if releaseRoom, err = p.reserveNextGuest(ctx, observed); err != nil {
+	if releaseRoom, err = p.reserveNextGuest(ctx, observed, observed.GetDesiredSpec()); err != nil {
 		return observed, nil, fmt.Errorf("VM %s keeps running, because its next guest fits on no host: %w", observed.Spec.Name, err)
 	}
 	record, err := p.ChangeRecord(ctx, observed.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
@@ -79,12 +77,11 @@ func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record
 // reserveNextGuest keeps growth out of the evacuation reserve. It reserves under the VM's own ID, so that the
 // placement after the shutdown finds the room, and no other VM does. The guest's own room is not certain either: its
 // host may be closed, or another VM may wait for memory.
-func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Record) (releaseRoom func(), err error) {
-	current, desired := record.Spec, record.GetDesiredSpec()
+func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Record, desired vmrecord.Spec) (releaseRoom func(), err error) {
 	if !record.Booted {
 		return func() {}, nil
 	}
-	demand := supervisor.GetDemand(vmrecord.Record{ID: record.ID, Spec: desired}, desired.MemoryBytes <= current.MemoryBytes)
+	demand := supervisor.GetDemand(vmrecord.Record{ID: record.ID, Spec: desired}, desired.MemoryBytes <= record.Spec.MemoryBytes)
 	demand.ReplacedVM, demand.AntiAffinityGroup = record.ID, ""
 	owner, err := p.Placer.ReserveMemoryOn(ctx, record.Owner.Host, demand)
 	if err != nil {
@@ -100,43 +97,4 @@ func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Reco
 			p.Placer.CancelReservation(ctx, owner.Host, demand.VM)
 		}
 	}, nil
-}
-
-// rolloutSnapshotCount covers the former content of a disk and, before a rollback, what the new guest has written.
-const rolloutSnapshotCount = 2
-
-func (p *Provisioner) validateFreePins(ctx context.Context, vm ids.VMID) error {
-	disk, err := diskrecord.Type.Read(ctx, p.Groups, vm)
-	if err == nil && disk.Checkpoints.CountFreePins() < rolloutSnapshotCount {
-		return fmt.Errorf("a rollout takes up to %d snapshots, and the limit is %d; delete some with evac vm snapshot delete: %w", rolloutSnapshotCount, diskrecord.MaxPinCount, diskrecord.ErrTooManyPins)
-	}
-	return err
-}
-
-// BeginRollout gives rollout to a VM whose record precondition accepts, which must require the revision of entry. A larger
-// disk is allocated first, and stays after a rollback.
-func (p *Provisioner) BeginRollout(ctx context.Context, entry catalog.Entry, rollout vmrecord.Rollout, drainTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
-	err := p.Disks.ValidateNotLost(ctx, entry.Record.ID)
-	if err == nil && rollout.Source != "" {
-		err = p.validateFreePins(ctx, entry.Record.ID)
-	}
-	if err != nil {
-		return entry.Record, fmt.Errorf("VM %s is unchanged: %w", entry.Record.Spec.Name, err)
-	}
-	if grown := entry.Record.GetDesiredSpec(); rollout.Spec.DiskBytes > grown.DiskBytes {
-		grown.DiskBytes = rollout.Spec.DiskBytes
-		updated, err := p.UpdateSpec(ctx, entry, grown, precondition)
-		if err != nil {
-			return updated, err
-		}
-		precondition = func(record vmrecord.Record) error {
-			if record.ChangeCount != updated.ChangeCount {
-				return fmt.Errorf("the disk of VM %s has grown, but the VM changed before its rollout began: %w", record.Spec.Name, vmrecord.ErrConflict)
-			}
-			return nil
-		}
-	}
-	return p.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
-		return vmrecord.BeginRollout(record.Revision, rollout, drainTimeout), precondition(record)
-	})
 }

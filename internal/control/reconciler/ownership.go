@@ -202,7 +202,7 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, info m
 		return fmt.Errorf("confirm the name and address of VM %s: %w", record.Spec.Name, err)
 	}
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
-	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
+	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced || record.IsDisplacedByRollout())
 	demand.AvoidedHost, demand.AllowsRelocation = findFailedHost(record), demand.Displaced
 	owner, err := r.reserveMemory(ctx, record, info, demand)
 	if errors.Is(err, placement.ErrNoCapacity) && record.CanDeferResources() {

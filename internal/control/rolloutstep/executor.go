@@ -117,6 +117,9 @@ func (e *Executor) runStepWithinPhase(ctx context.Context, record vmrecord.Recor
 		for workqueue.SleepWhileActive(ctx, pollInterval) && !hasPhaseEnded() {
 		}
 	}()
+	if chosen.action > actionAdvance && record.Rollout.WasRunning {
+		defer e.provisioner.HoldFormerMemory(ctx, record)()
+	}
 	if err := e.runStep(ctx, record, chosen); !hasPhaseEnded() {
 		return err
 	}

@@ -46,7 +46,7 @@ const (
 	// actionWait lasts until the record changes, and actionPoll until the next poll of the guest.
 	actionWait action = iota
 	actionPoll
-	// actionAdvance only enters the next phase, and actionSaveDisk takes the snapshot before that.
+	// actionAdvance only enters the next phase, and actionSaveDisk takes the snapshot before that. The actions after actionAdvance copy the disk.
 	actionAdvance
 	actionSaveDisk
 	actionWriteSource
@@ -88,7 +88,7 @@ func chooseStep(record *vmrecord.Record, guest supervisor.Readiness, now time.Ti
 func judgeGuest(record *vmrecord.Record, guest supervisor.Readiness, now time.Time) step {
 	failure := findGuestFailure(record, guest)
 	hasRunLongEnough := record.Spec.Probe.Port != 0 || now.Sub(record.BootTime).Abs() >= minRunTime
-	switch age, timeout := now.Sub(record.Rollout.PhaseTime), readinessTimeout+record.Spec.Probe.StartTimeout; {
+	switch age, timeout := now.Sub(findAttemptTime(record)), readinessTimeout+record.Spec.Probe.StartTimeout; {
 	case failure != "":
 	case record.Booted && guest.IsReady && hasRunLongEnough:
 		return step{action: actionAdvance, next: vmrecord.RolloutDone}
@@ -103,6 +103,16 @@ func judgeGuest(record *vmrecord.Record, guest supervisor.Readiness, now time.Ti
 		return step{actionAdvance, vmrecord.RolloutFailed, failure}
 	}
 	return step{actionAdvance, vmrecord.RolloutRollingBack, failure}
+}
+
+// findAttemptTime returns when the verification began, or began again because the new guest had lost its host.
+func findAttemptTime(record *vmrecord.Record) time.Time {
+	for _, event := range slices.Backward(record.Events) {
+		if event.Type == vmrecord.EventEvicted && event.Time.After(record.Rollout.PhaseTime) {
+			return event.Time
+		}
+	}
+	return record.Rollout.PhaseTime
 }
 
 // findGuestFailure returns the empty string for a guest that only its host has failed.
@@ -140,12 +150,4 @@ func chooseStepAfterFailure(phase vmrecord.RolloutPhase, duration time.Duration,
 		return step{actionAdvance, ChooseRollbackPhase(phase), fmt.Sprintf("%.500s", err)}
 	}
 	return step{}
-}
-
-// CanUndo reports whether an undo has an effect. It cancels an active rollout, reverts one that has left its change, and repeats a failed undo.
-func CanUndo(rollout *vmrecord.Rollout) bool {
-	if rollout.IsUndo {
-		return rollout.Phase == vmrecord.RolloutRolledBack || rollout.Phase == vmrecord.RolloutFailed
-	}
-	return rollout.Phase != vmrecord.RolloutRollingBack && rollout.Phase != vmrecord.RolloutRolledBack
 }

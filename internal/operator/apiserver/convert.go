@@ -56,7 +56,7 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
 	owner, _ := s.Members.GetMember(record.Owner.Host)
 	vm.Restarting, vm.HostZone, vm.HomeZone = record.IsRestarting, owner.Zone, s.Catalog.GetAddressPools().GetHomeZone(record.Address)
-	vm.DrainEndTime, vm.Rollout = convertOptionalTime(record.Drain.EndTime), convertRollout(record.Rollout)
+	vm.DrainEndTime, vm.Rollout = convertOptionalTime(record.Drain.EndTime), convertRollout(record)
 	vm.PendingUpdate = convertPendingUpdate(record.PendingUpdate)
 	if id := image.GetOriginID(record); id != 0 {
 		vm.ImageId = formatImageID(id)

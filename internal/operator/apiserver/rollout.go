@@ -17,21 +17,28 @@ import (
 	"evac/internal/control/rolloutstep"
 )
 
-func convertRollout(rollout *vmrecord.Rollout) *evacv1.Rollout {
+func convertRollout(record vmrecord.Record) *evacv1.Rollout {
+	rollout := record.Rollout
 	if rollout == nil {
 		return nil
 	}
-	return &evacv1.Rollout{
+	converted := &evacv1.Rollout{
 		Id: rollout.ID, Undo: rollout.IsUndo, Phase: evacv1.RolloutPhase(rollout.Phase), StartTime: convertOptionalTime(rollout.StartTime),
 		Image: rollout.Image, FormerImage: rollout.FormerSpec.Image, Snapshot: rollout.Snapshot, Failure: rollout.Failure,
+		UpdateTime: convertOptionalTime(rollout.GetUpdateTime()), CanUndo: rollout.CanUndo(),
 	}
+	if !rollout.IsUndo {
+		target := record.GetUndoTarget()
+		converted.FormerImage, converted.Snapshot = target.Former.Image, target.Snapshot
+	}
+	return converted
 }
 
 func convertPendingUpdate(update vmrecord.PendingUpdate) *evacv1.PendingUpdate {
 	if update.ID == "" {
 		return nil
 	}
-	return &evacv1.PendingUpdate{Id: update.ID, StartTime: convertOptionalTime(update.StartTime), Abandoned: update.IsAbandoned}
+	return &evacv1.PendingUpdate{Id: update.ID, StartTime: convertOptionalTime(update.StartTime), Abandoned: update.IsAbandoned, WithoutRollout: update.HasNoRollout}
 }
 
 // newRolloutSnapshotName returns a name that no snapshot of an earlier content has.
@@ -66,7 +73,12 @@ func (s *Server) SetPendingUpdate(ctx context.Context, request *evacv1.SetPendin
 	if err != nil {
 		return nil, err
 	}
-	record, err := vmrecord.Type.Propose(ctx, s.Groups, entry.Record.ID, vmrecord.SetPendingUpdate(request.RolloutId, request.Abandoned))
+	update := vmrecord.PendingUpdate{ID: request.RolloutId, IsAbandoned: request.Abandoned, HasNoRollout: request.WithoutRollout}
+	var rolloutTime time.Time
+	if request.RolloutStartTime != nil {
+		rolloutTime = request.RolloutStartTime.AsTime()
+	}
+	record, err := vmrecord.Type.Propose(ctx, s.Groups, entry.Record.ID, vmrecord.SetPendingUpdate(update, rolloutTime))
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +111,7 @@ func (s *Server) BeginRollout(ctx context.Context, request *evacv1.BeginRolloutR
 		return nil, err
 	}
 	rollout.Spec = new(spec.WithSlotsOf(entry.Record.Spec))
-	rollout.AppliedSpec = rollout.Spec
+	rollout.AppliedSpec, rollout.Target = rollout.Spec, entry.Record.GetEarlierChange(rollout.ID)
 	if entry.Record, err = s.Provisioner.BeginRollout(ctx, entry, rollout, request.DrainTimeout.AsDuration(), precondition); err != nil {
 		return nil, err
 	}
@@ -127,7 +139,7 @@ func (s *Server) UndoRollout(ctx context.Context, request *evacv1.UndoRolloutReq
 	switch rollout := entry.Record.Rollout; {
 	case rollout == nil:
 		err = newError(connect.CodeFailedPrecondition, "VM %s has had no rollout", request.Name)
-	case !rolloutstep.CanUndo(rollout):
+	case !rollout.CanUndo():
 	case rollout.IsActive(), rollout.Phase == vmrecord.RolloutFailed && rollout.Source != "" && entry.Record.HasUnfinishedImport():
 		entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
 			return vmrecord.AdvanceRollout(record.Revision, rolloutstep.ChooseRollbackPhase(rollout.Phase), "an operator has canceled it"), precondition(record)
@@ -150,7 +162,7 @@ func (s *Server) beginUndo(ctx context.Context, entry catalog.Entry, drainTimeou
 	}
 	hasFailedInService := undone.Phase == vmrecord.RolloutFailed && undone.WasRunning
 	rollout := vmrecord.Rollout{
-		ID: undone.ID, IsUndo: true, Spec: new(target.RevertSpec(record.GetDesiredSpec()).WithSlotsOf(record.Spec)), Target: target,
+		ID: undone.ID, IsUndo: true, UndoneTime: undone.GetUpdateTime(), Spec: new(target.RevertSpec(record.GetDesiredSpec()).WithSlotsOf(record.Spec)), Target: target,
 		ShouldRun: record.Intent == vmrecord.IntentRunning || record.IsRestarting || hasFailedInService,
 	}
 	if target.Snapshot != "" {

@@ -20,10 +20,10 @@ func HashSpec(spec *evacv1.VMSpec) string {
 	return fmt.Sprintf("%08x", uint32(xxh3.Hash(data)))
 }
 
-// FindLatest returns the rollout of vms that has begun last, or nil.
+// FindLatest returns a rollout of the latest update of vms, or nil.
 func FindLatest(vms []*evacv1.VM) (latest *evacv1.Rollout) {
 	for _, vm := range vms {
-		if vm.Rollout != nil && (latest == nil || vm.Rollout.StartTime.AsTime().After(latest.StartTime.AsTime())) {
+		if vm.Rollout != nil && (latest == nil || vm.Rollout.UpdateTime.AsTime().After(latest.UpdateTime.AsTime())) {
 			latest = vm.Rollout
 		}
 	}
@@ -38,13 +38,13 @@ type Entry struct {
 }
 
 // FindSupersedingID returns the ID of an update that has selected one of vms after their latest rollout began, or "". That
-// update has no rollout among them, because it has ended before the first, or because those VMs were deleted.
+// update has no rollout among them, because it needed none or has ended before the first, or because those VMs were deleted.
 func FindSupersedingID(vms []*evacv1.VM) string {
 	latest := FindLatest(vms)
 	for _, vm := range vms {
 		if pending := vm.PendingUpdate; pending.GetStartTime() == nil || pending.Id == latest.GetId() {
 			continue
-		} else if vm.Rollout.GetId() == latest.GetId() || pending.StartTime.AsTime().After(latest.StartTime.AsTime()) { // One record's order needs no clock.
+		} else if vm.Rollout.GetId() == latest.GetId() || pending.StartTime.AsTime().After(latest.UpdateTime.AsTime()) { // One record's order needs no clock.
 			return pending.Id
 		}
 	}
@@ -54,7 +54,7 @@ func FindSupersedingID(vms []*evacv1.VM) string {
 // GetUnfinishedID returns the ID of the update that has selected vm, and was neither completed for it nor abandoned, or "".
 func GetUnfinishedID(vm *evacv1.VM) string {
 	switch {
-	case vm.PendingUpdate.GetAbandoned():
+	case vm.PendingUpdate.GetAbandoned(), vm.PendingUpdate.GetWithoutRollout():
 		return ""
 	case vm.PendingUpdate != nil:
 		return vm.PendingUpdate.Id

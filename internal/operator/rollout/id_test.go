@@ -14,7 +14,7 @@ func newPendingUpdate(id string, second int64) *evacv1.PendingUpdate {
 }
 
 func TestFindSupersedingID(t *testing.T) {
-	latest := &evacv1.Rollout{Id: "x", StartTime: &timestamppb.Timestamp{Seconds: 10}}
+	latest := &evacv1.Rollout{Id: "x", UpdateTime: &timestamppb.Timestamp{Seconds: 10}}
 	for name, test := range map[string]struct {
 		vms      []*evacv1.VM
 		expected string
@@ -40,7 +40,7 @@ func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
 		entries []Entry
 	}
 	roll := func(vm *evacv1.VM, id string, second int64, phase evacv1.RolloutPhase) {
-		vm.Rollout = &evacv1.Rollout{Id: id, StartTime: &timestamppb.Timestamp{Seconds: second}, Phase: phase, Image: "v2", FormerImage: vm.Spec.Image}
+		vm.Rollout = &evacv1.Rollout{Id: id, UpdateTime: &timestamppb.Timestamp{Seconds: second}, Phase: phase, Image: "v2", FormerImage: vm.Spec.Image}
 		if vm.PendingUpdate = nil; phase == done {
 			vm.Spec.Image = "v2"
 		}
@@ -71,6 +71,10 @@ func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
 			roll(f.a[1], id, 11, done)
 			roll(f.b[0], id, 12, done)
 			f.entries[0].Outdated, f.entries[1].Outdated = nil, f.b[1:]
+		}, false},
+		"finished, and a VM with only new settings was resized": {func(f fleet, id string) {
+			roll(f.a[1], id, 11, done)
+			f.b[0].PendingUpdate.WithoutRollout, f.entries[0].Outdated = true, nil
 		}, false},
 		"outdated VMs were created later": {func(f fleet, _ string) {
 			f.a[1].PendingUpdate, f.b[0].PendingUpdate = nil, nil

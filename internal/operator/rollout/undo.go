@@ -10,14 +10,7 @@ import (
 
 // needsUndo reports whether vm has the change of the rolling update id, or is about to get it. It still has that after a failed undo.
 func needsUndo(vm *evacv1.VM, id string) bool {
-	phase := vm.Rollout.GetPhase()
-	switch {
-	case vm.Rollout.GetId() != id:
-		return false
-	case vm.Rollout.Undo:
-		return phase == evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK || phase == evacv1.RolloutPhase_ROLLOUT_PHASE_FAILED
-	}
-	return phase != evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLING_BACK && phase != evacv1.RolloutPhase_ROLLOUT_PHASE_ROLLED_BACK
+	return vm.Rollout.GetId() == id && vm.Rollout.GetCanUndo()
 }
 
 // KeepsUndoneImage reports whether vm has an image that the update id has given to one of vms, and has no former disk to return to.

@@ -77,7 +77,7 @@ func (r *Record) dispatchCommand(command Command) error {
 	case operationAdvanceRollout:
 		return r.advanceRollout(command)
 	case operationSetPendingUpdate:
-		return r.setPendingUpdate(command.PendingUpdate)
+		return r.setPendingUpdate(command)
 	case operationRestart:
 		return r.beginRestart(command)
 	case operationExpectShutdown:

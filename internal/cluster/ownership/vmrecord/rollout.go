@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-const slowCopyTime = 15 * time.Minute
+const (
+	slowCopyTime = 15 * time.Minute
+	// recoveryFailure is the Rollout.Failure after a forced recovery.
+	recoveryFailure = "a forced recovery has interrupted it"
+)
 
 // RolloutPhase is the progress of a Rollout.
 type RolloutPhase uint8
@@ -66,10 +70,15 @@ type Rollout struct {
 	HasStarted bool `cbor:"15,keyasint,omitempty"`
 	// Failure is empty unless the rollout has failed or was canceled.
 	Failure string `cbor:"16,keyasint,omitempty"`
-	// Target lets an undo be repeated after its failure. It is nil for other rollouts, and for an undo of version 4.
+	// Target lets an undo be repeated after its failure, and is nil for one of version 4. Another rollout has it if an earlier
+	// one with the same ID has changed the VM.
 	Target *UndoTarget `cbor:"17,keyasint,omitempty"`
 	// AppliedSpec repeats Spec, and outlasts the rollout. It is nil for an undo, and for a rollout of version 4.
 	AppliedSpec *Spec `cbor:"18,keyasint,omitempty"`
+	// UndoneTime is the GetUpdateTime of the rollout that an undo reverts.
+	UndoneTime time.Time `cbor:"19,keyasint,omitzero"`
+	// FormerNextSpec is the Record.NextSpec that was pending beside FormerSpec.
+	FormerNextSpec *Spec `cbor:"20,keyasint,omitempty"`
 }
 
 // IsActive accepts nil.
@@ -98,8 +107,17 @@ func (r *Record) IsKeptDownByRollout(now time.Time) bool {
 		return now.Sub(r.Rollout.PhaseTime) > slowCopyTime
 	case RolloutFailed:
 		return !r.ChangeTime.After(r.Rollout.PhaseTime)
+	case RolloutRolledBack:
+		return r.Rollout.Failure == recoveryFailure && !r.ChangeTime.After(r.Rollout.PhaseTime)
 	}
 	return false
+}
+
+// IsDisplacedByRollout reports a VM that is to boot in the memory that its rollout has taken from it.
+func (r *Record) IsDisplacedByRollout() bool {
+	rollout := r.Rollout
+	return rollout != nil && rollout.WasRunning && r.Spec.MemoryBytes <= rollout.FormerSpec.MemoryBytes &&
+		(rollout.Phase == RolloutVerifying || rollout.Phase == RolloutRolledBack && !r.ChangeTime.After(rollout.PhaseTime))
 }
 
 // BeginRollout gives rollout to the VM with the given revision, whose guest drains for at most drainTimeout. The record
@@ -202,6 +220,7 @@ func (r *Record) advanceRollout(command Command) error {
 	case next == RolloutRolledBack:
 		if !r.HasOwner() {
 			r.replaceSpec(*rollout.FormerSpec)
+			r.restoreNextSpec(rollout.FormerNextSpec)
 		}
 		r.resumeAfterRollout(rollout.WasRunning)
 	}
@@ -213,6 +232,17 @@ func (r *Record) advanceRollout(command Command) error {
 func (r *Record) replaceSpec(spec Spec) {
 	spec.Name, spec.DiskBytes = r.Spec.Name, r.GetDesiredSpec().DiskBytes
 	r.Spec, r.NextSpec, r.FormerSpec = spec, nil, nil
+}
+
+// restoreNextSpec follows replaceSpec, and makes the resources of next pending again. next may be nil.
+func (r *Record) restoreNextSpec(next *Spec) {
+	if next == nil {
+		return
+	}
+	pending := *next
+	if pending.DiskBytes = r.Spec.DiskBytes; !r.Spec.WithResources(pending).Equal(r.Spec) {
+		r.NextSpec = &pending
+	}
 }
 
 // resumeAfterRollout lets the current guest continue unless it is shutting down, and otherwise boots the next one.
@@ -232,7 +262,7 @@ func (r *Record) abandonRollout(now time.Time) {
 		return
 	}
 	rollout, phase := *r.Rollout, RolloutFailed
-	if rollout.Failure = "a forced recovery has interrupted it"; rollout.Phase == RolloutDraining {
+	if rollout.Failure = recoveryFailure; rollout.Phase == RolloutDraining {
 		phase = RolloutRolledBack
 	}
 	r.setRolloutPhase(rollout, phase, now)

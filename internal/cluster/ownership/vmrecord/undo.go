@@ -1,8 +1,10 @@
 package vmrecord
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
+	"time"
 )
 
 // UndoTarget is what an undo gives a VM.
@@ -14,13 +16,40 @@ type UndoTarget struct {
 	Snapshot string `cbor:"3,keyasint,omitempty"`
 }
 
-// GetUndoTarget takes a record with a rollout. It returns nil after an undo of version 4.
+// GetUpdateTime orders the updates of different VMs. An undo does not make its update a later one.
+func (r *Rollout) GetUpdateTime() time.Time { return cmp.Or(r.UndoneTime, r.StartTime) }
+
+// CanUndo reports whether an undo has an effect. It cancels an active rollout, reverts the change that the update has left, and
+// repeats a failed undo.
+func (r *Rollout) CanUndo() bool {
+	if r.Phase == RolloutRolledBack {
+		return r.IsUndo || r.Target != nil
+	} else if r.IsUndo {
+		return r.Phase == RolloutFailed
+	}
+	return r.Phase != RolloutRollingBack
+}
+
+// GetEarlierChange returns the Rollout.Target for a further rollout of the update id, which is nil unless that has changed the VM.
+func (r *Record) GetEarlierChange(id string) *UndoTarget {
+	if r.Rollout == nil || r.Rollout.ID != id || r.Rollout.IsUndo || !r.Rollout.CanUndo() {
+		return nil
+	}
+	return r.GetUndoTarget()
+}
+
+// GetUndoTarget takes a record with a rollout, and returns the state before the first one of that update. It returns nil after an undo of version 4.
 func (r *Record) GetUndoTarget() *UndoTarget {
 	rollout := r.Rollout
-	if rollout.IsUndo {
+	if rollout.IsUndo || rollout.Phase == RolloutRolledBack && rollout.Target != nil {
 		return rollout.Target
 	}
 	target := &UndoTarget{Former: *rollout.FormerSpec, Applied: r.GetDesiredSpec(), Snapshot: rollout.Snapshot}
+	if earlier := rollout.Target; earlier != nil {
+		target.Former, target.Snapshot = earlier.Former, cmp.Or(earlier.Snapshot, target.Snapshot)
+	} else if rollout.FormerNextSpec != nil {
+		target.Former = target.Former.WithResources(*rollout.FormerNextSpec)
+	}
 	if rollout.AppliedSpec != nil {
 		target.Applied = *rollout.AppliedSpec
 	} else { // Any setting may be that rollout's. Reverting these two could delete snapshots or admit clients.

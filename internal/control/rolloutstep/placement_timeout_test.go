@@ -6,7 +6,6 @@ import (
 
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
-	"evac/internal/testing/knownbug"
 )
 
 func TestPlacementTimeoutCountsFromTheFailureOfTheHost(t *testing.T) {
@@ -16,9 +15,7 @@ func TestPlacementTimeoutCountsFromTheFailureOfTheHost(t *testing.T) {
 		Events:  []vmrecord.Event{{Type: vmrecord.EventEvicted, Cause: vmrecord.CauseHostFailure, Time: now}},
 		Rollout: &vmrecord.Rollout{Phase: vmrecord.RolloutVerifying, PhaseTime: now.Add(-placementTimeout - time.Second), ShouldRun: true},
 	}
-	knownbug.ExpectFailure(t, "host-failure-rolls-update-back", func(t testing.TB) {
-		if actual := judgeGuest(&record, supervisor.Readiness{}, now); actual.action != actionPoll {
-			t.Errorf("the step is %+v just after the host's failure, expected a poll", actual)
-		}
-	})
+	if actual := judgeGuest(&record, supervisor.Readiness{}, now); actual.action != actionPoll {
+		t.Errorf("the step is %+v just after the host's failure, expected a poll", actual)
+	}
 }

@@ -1,0 +1,15 @@
+package vmrecord
+
+import (
+	"testing"
+	"time"
+)
+
+func TestForcedRecoveryAfterARolloutsDrainStartsOrReportsTheVM(t *testing.T) {
+	r := newRolloutRecord(t)
+	requireApplied(t, r, Release(r.Epoch, "", ""), nil)
+	requireApplied(t, r, ApplyRecovery(1000, RecoveryOutcome{}), nil)
+	if r.Intent != IntentRunning && !r.IsKeptDownByRollout(time.Now()) {
+		t.Errorf("the VM has the intent %v in the phase %v, and is not reported", r.Intent, r.Rollout.Phase)
+	}
+}

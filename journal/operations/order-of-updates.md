@@ -1,0 +1,21 @@
+# An undo took the wrong update for the latest
+
+Independent tests of the operator's tools and of the clients (models) found five more faults after [pending updates](pending-updates.md). The first four exited with 0.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| After an apply that changed only `priority`, the undo gave the VM its disk from before the last image. | Only rollouts and replacements were recorded as updates. | Every change of an existing VM's spec is recorded, once the cluster has had a rollout. The undo then refuses. |
+| After the undo of one VM of an old update, the next undo reverted that update for all VMs. | Updates were ordered by their rollouts' start, which an undo renews. | An undo inherits the time of the rollout that it reverts. |
+| A repetition that also raised the memory of a completed VM made the undo leave that VM on the new image. | The second rollout overwrote the only record of the former disk. | A further rollout of one update carries the earlier target, also through its own rollback. |
+| Removing the key `update` made `--prune` delete a member and create an empty one. | The label `evac-member-of` counted only with a policy. | It always counts. A test had asserted the deletion, and now asserts it only for a VM without the label. |
+| A delayed request of a failed apply blocked the undo of the next one. | `SetPendingUpdate` had no precondition. | It names the rollout that its caller has seen. A revision would have failed an apply for any unrelated change. |
+
+An apply that only creates, deletes, starts or stops VMs is no update, so that scaling does not block an undo.
+The rule for whether an undo has an effect existed in the client and in the cluster. The API now reports it as `can_undo`.
+
+**Considered.** A new ID for the repetition in the third row would have been simpler, but the undo would then have reverted half of what the operator regards as one release.
+
+**Cost.** One Raft write for each VM whose settings an apply changes. Such an apply changes nothing while the group of one of those VMs has no leader.
+
+**Tests.** `TestUndoRevertsNoEarlierUpdateAfterOneWithoutARollout`, `TestPendingUpdateLastsUntilTheNextRollout`, the simulations `TestUndoOfOneVMMakesNoEarlierUpdateTheLatest` and `TestUndoRevertsAllRolloutsOfOneUpdate`, and the scripts
+`undo-after-settings-reverts-earlier-update`, `undo-of-one-vm-reorders-updates`, `second-rollout-loses-undo-target`, `prune-without-update-replaces-member` and `delayed-pending-update-blocks-undo`.
