@@ -61,11 +61,12 @@ func (c *Client) servePools() {
 }
 
 // FetchAddressPools returns the later of known and the copy of agent. It works while the catalog is unavailable.
-func FetchAddressPools(ctx context.Context, t *transport.Transport, agent ids.HostID, known PoolCopy) PoolCopy {
-	if fetched, err := poolsMethod.Call(ctx, t, agent, known.Revision); err == nil && fetched.Revision > known.Revision {
-		return fetched
+func FetchAddressPools(ctx context.Context, t *transport.Transport, agent ids.HostID, known PoolCopy) (_ PoolCopy, hasAnswer bool) {
+	fetched, err := poolsMethod.Call(ctx, t, agent, known.Revision)
+	if err == nil && fetched.Revision > known.Revision {
+		return fetched, true
 	}
-	return known
+	return known, err == nil
 }
 
 // AddressScope limits an allocation. The zero value is the whole VM network.

@@ -24,6 +24,12 @@ func (g Gateway) CheckReady(context.Context) error {
 	if stats.AgentCount == 0 {
 		return errors.New("the gateway knows no live agent")
 	}
+	if stats.Pools.Degradation != "" {
+		return errors.New("the gateway is degraded: " + stats.Pools.Degradation)
+	}
+	if stats.Pools.IsStarting {
+		return errors.New("the gateway cannot take over from another yet")
+	}
 	return nil
 }
 
@@ -35,6 +41,7 @@ func (g Gateway) Collect(samples chan<- prometheus.Metric) {
 	sendGauge(samples, "evac_gateway_fence_blocked_agents", "Agents that reach the packet port but not the fence port.", stats.FenceBlockedAgentCount)
 	sendGauge(samples, "evac_gateway_leased_routes", "Routes with an owner and a valid lease.", stats.RouteCount)
 	sendFlag(samples, "evac_gateway_forwarding", "0 while the kernel's configuration keeps packets from clients or VMs.", stats.ForwardingFailure == "")
+	sendFlag(samples, "evac_gateway_degraded", "1 while the gateway has a defect, or is later or lossier than another.", stats.Pools.Degradation != "")
 	sendCounter(samples, "evac_gateway_repairs_total", "Restorations of the kernel's configuration.", stats.RepairCount)
 	sendCounter(samples, "evac_gateway_forwarded_packets_total", "IP packets forwarded in either direction.", stats.ForwardedPackets)
 	sendCounter(samples, "evac_gateway_datagrams_total", "Overlay datagrams sent and received.", stats.Datagrams)

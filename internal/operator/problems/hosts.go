@@ -102,6 +102,8 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	}
 	if failure := host.Gateway.ForwardingFailure; failure != "" {
 		f.addProblem(KindGatewayNotForwarding, SubjectHost, name, "%s", failure)
+	} else if reason := host.Gateway.Pools.Degradation; reason != "" {
+		f.addProblem(KindGatewayDegraded, SubjectHost, name, "%s", reason)
 	}
 	if count := host.Gateway.FenceBlockedAgentCount; count > 0 {
 		f.addProblem(KindFencePortBlocked, SubjectHost, name, "%d agents reach the gateway's packet port but not its fence port", count)

@@ -27,6 +27,7 @@ const (
 	KindDeadlineAtRisk       Kind = "deadline_at_risk"
 	KindDiskAtLastCopy       Kind = "disk_at_last_copy"
 	KindGatewayNotForwarding Kind = "gateway_not_forwarding"
+	KindGatewayDegraded      Kind = "gateway_degraded"
 	KindHostUnreachable      Kind = "host_unreachable"
 	KindTooFewHosts          Kind = "too_few_hosts"
 	KindNoticeTooShort       Kind = "notice_too_short"
@@ -119,6 +120,7 @@ var Definitions = []Definition{
 	{KindDeadlineAtRisk, SeverityCritical, "nothing helps within the notice; afterwards check the other hosts with evac host plan"},
 	{KindDiskAtLastCopy, SeverityCritical, "add hosts, and do not restart or drain the remaining holders"},
 	{KindGatewayNotForwarding, SeverityCritical, "remove the gateway from the clients' route, and repair its network configuration"},
+	{KindGatewayDegraded, SeverityWarning, "repair the gateway's machine or network, or add gateways; with pool hooks, its address pools move to better gateways"},
 	{KindHostUnreachable, SeverityWarning, "check the host, its log and its links; the VMs and replicas of a failed agent are replaced without an operator"},
 	{convertKind(health.KindGatewaysUnreachable), SeverityWarning, "check the routes, the firewall and the MTU between the host and the gateways"},
 	{convertKind(health.KindGatewayUnreachable), SeverityWarning, "check those gateways, and the routes, the firewall and the MTU toward them"},

@@ -171,9 +171,13 @@ func buildGatewayConfig(index int, authority *pki.Authority) Config {
 
 // startGateway starts gateway number index, from 0. The latest gateway gets the clients' route.
 func (c *testCluster) startGateway(index int) (stop func()) {
+	return c.runGateway(index, buildGatewayConfig(index, c.authority))
+}
+
+func (c *testCluster) runGateway(index int, config Config) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() { result <- Run(ctx, buildGatewayConfig(index, c.authority)) }()
+	go func() { result <- Run(ctx, config) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-result; err != nil {

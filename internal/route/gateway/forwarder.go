@@ -24,6 +24,7 @@ type forwarder struct {
 	table               *routelease.Table
 	path                *kernelPath
 	guestFilter         *guestfilter.Filter
+	prober              *serviceProber
 	// packetHeld is ready after a packet was put on hold.
 	packetHeld chan struct{}
 
@@ -42,7 +43,7 @@ type forwarder struct {
 func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *routelease.Client, probes *probeMonitor, path *kernelPath) *forwarder {
 	f := &forwarder{
 		socket: socket, fenceSocket: fenceSocket, leases: leases, table: leases.GetTable(), path: path,
-		packetHeld: make(chan struct{}, 1),
+		packetHeld: make(chan struct{}, 1), prober: newServiceProber(),
 	}
 	f.fences.table, f.fences.probes, f.fences.receiver = f.table, probes, fenceSocket.NewReceiver(0)
 	for index, queue := range device {

@@ -30,8 +30,8 @@
 // client's packet or a test packet (see kernelPath).
 //
 // The gateway exits if its device is deleted. It is not ready while another route takes the VM network's first address or
-// the firewall drops forwarded packets. If no packet has passed since its start, it logs that and stays ready, but agents
-// prefer other gateways. While another program has port 53, it serves no DNS.
+// the firewall drops forwarded packets. If no packet has passed since its start, agents and pools prefer other gateways.
+// So do pools while it has no route to known clients (clientRoutes), serves no DNS, or is late or lossy (serviceProber).
 package gateway
 
 import (
@@ -215,8 +215,8 @@ func Run(ctx context.Context, config Config) error {
 
 	f := newForwarder(device, socket, fenceSocket, leases, probes, path)
 	f.guestFilter = guestfilter.New(members, config.GuestAllowed)
-	names := &directory.Server{Directory: &directory.Directory{}, Upstream: config.DNSUpstream, Network: vmNetwork, AllowsResolver: f.guestFilter.AllowsResolver}
-	claimer := f.newPoolClaimer(config, peers, members, names.Directory, logger)
+	names := &nameServer{Server: directory.Server{Directory: &directory.Directory{}, Upstream: config.DNSUpstream, Network: vmNetwork, AllowsResolver: f.guestFilter.AllowsResolver}}
+	claimer := f.newPoolClaimer(config, peers, members, names, logger)
 	getStats := func() Stats {
 		stats := f.getStats()
 		stats.ExpiryFilterFailure, stats.Pools = filterFailure, claimer.GetStatus()
@@ -245,7 +245,11 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	workers.Go(func() error {
-		serveNames(workerCtx, path, names, logger)
+		names.serveNames(workerCtx, path.dnsAddress, logger)
+		return nil
+	})
+	workers.Go(func() error {
+		f.prober.runProbes(workerCtx, members, f.shards[0].writer)
 		return nil
 	})
 	workers.Go(func() error { return versions.FollowVersion(workerCtx) })

@@ -41,6 +41,7 @@ func TestPacketWaitsForRouteOfNewVM(t *testing.T) {
 	if device, err := net.InterfaceByName("evac0"); err != nil || device.MTU != driver.MTU {
 		t.Errorf("device is %+v, error %v", device, err)
 	}
+	c.agents[0].endpoint.SendEcho(c.agents[1].id, nil) // It waits for the writer, which counts a batch after sending it.
 	if sent := c.agents[0].transport.GetScheduler().GetSentBytes(linksched.ClassGuestIO); sent < 10*driver.MTU {
 		t.Errorf("scheduler counted %d overlay bytes", sent)
 	}

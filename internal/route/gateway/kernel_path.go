@@ -31,6 +31,8 @@ const (
 	linkAlias = "evac gateway"
 	// protocolExperimental is reserved for tests by RFC 3692.
 	protocolExperimental = 253
+
+	unprovenPathDefect = "its kernel has forwarded no test packet and no client's packet; the firewall's forward chain must accept packets from its TUN device to that device"
 )
 
 // kernelPath keeps the kernel forwarding between the TUN device and the clients.
@@ -38,7 +40,7 @@ const (
 // It restores the settings that it owns. The firewall is the operator's, so it is only tested: a packet from
 // and to the VM network's first address, which no VM has, is written to the device and must come back.
 // A firewall may forbid just that, so a loss is a failure only if a test has passed before and no client's packet
-// arrives. Until either kind of packet has arrived, the gateway stays ready for clients, but agents prefer the others.
+// arrives. Until either kind of packet has arrived, the gateway stays ready for clients, but agents and pools prefer the others.
 type kernelPath struct {
 	queue      *tunQueue
 	linkIndex  int
@@ -46,6 +48,13 @@ type kernelPath struct {
 	network    netip.Prefix
 	dnsAddress netip.Addr
 	public     *publicAddresses
+
+	clients clientRoutes
+
+	// isUnproven is set while test packets are lost and no packet has passed yet.
+	isUnproven atomic.Bool
+	// isAvoided makes the agents prefer other gateways.
+	isAvoided atomic.Bool
 
 	hasTestPassed, hasInput atomic.Bool
 	repairCount             atomic.Int64
@@ -154,6 +163,7 @@ func (p *kernelPath) checkPath() (hasRepaired bool, err error) {
 	} else if p.lostTestCount++; p.lostTestCount > maxLostTestCount && p.hasTestPassed.Load() {
 		err = fmt.Errorf("the kernel has stopped forwarding test packets from %s to %[1]s; check the firewall's forward chain", link.Attrs().Name)
 	}
+	p.isUnproven.Store(!p.hasForwarded && p.lostTestCount > 0)
 	p.queue.writeWithTrailer(nil, buildTestPacket(p.network.Addr()), noExpiry)
 	return hasRepaired, err
 }
@@ -173,7 +183,11 @@ func (p *kernelPath) recordInput(source, destination netip.Addr) bool {
 		p.hasTestPassed.Store(true)
 	}
 	// An answer of the DNS server is local output, which passes no forward chain.
-	if (isForVM && source != p.dnsAddress || isTest) && !p.hasInput.Load() {
+	isFromClient := isForVM && source != p.dnsAddress
+	if isFromClient {
+		p.clients.recordClient(source)
+	}
+	if (isFromClient || isTest) && !p.hasInput.Load() {
 		p.hasInput.Store(true)
 	}
 	return isForVM
@@ -199,6 +213,9 @@ func (p *kernelPath) runChecks(ctx context.Context, leases *routelease.Client, l
 			if state = routelease.GatewayFailed; p.lostTestCount == maxLostTestCount+1 {
 				logger.Warn("the kernel has forwarded no test packet and no client's packet, so agents prefer other gateways; check the firewall's forward chain")
 			}
+		}
+		if p.isAvoided.Load() {
+			state = routelease.GatewayFailed
 		}
 		leases.SetState(state)
 		p.failure.Store(failure)

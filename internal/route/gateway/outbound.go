@@ -54,6 +54,8 @@ func (s *shard) handleMessageLocked(message tunnel.Message) {
 	case tunnel.KindPing:
 		s.sendClock(message.From)
 		s.writer.AppendControl(message.From, message.Record)
+	case tunnel.KindServiceProbe:
+		s.prober.recordAnswer(message.From, int64(message.Epoch))
 	case tunnel.KindEcho:
 		s.writer.AppendControl(message.From, message.Record)
 	case tunnel.KindRedirect:

@@ -78,6 +78,9 @@ func (e *Endpoint) handleControlMessage(message tunnel.Message) {
 		if handler := e.echoHandler.Load(); handler != nil {
 			(*handler)(message.From, message.Payload)
 		}
+	case tunnel.KindServiceProbe:
+		e.writer.AppendControl(message.From, message.Record)
+		e.writer.Flush()
 	case tunnel.KindPing:
 		e.gateways.recordPingReply(message.From, message.Epoch)
 	case tunnel.KindClock:

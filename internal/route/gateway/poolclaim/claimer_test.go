@@ -23,16 +23,29 @@ type testGateway struct {
 	*Claimer
 	id   ids.HostID
 	name string
+	stop func()
 	// isolationTime is nil while the gateway reaches the cluster.
 	isolationTime atomic.Pointer[time.Time]
 	isHookBroken  atomic.Bool
 	hookDuration  atomic.Int64
+	// getMeasurement is nil for a healthy gateway.
+	getMeasurement atomic.Pointer[func() Measurement]
+}
+
+var healthyMeasurement = Measurement{MinDelay: 200 * time.Microsecond, MedianDelay: 300 * time.Microsecond}
+
+func (g *testGateway) measureService(Reference) Measurement {
+	if getMeasurement := g.getMeasurement.Load(); getMeasurement != nil {
+		return (*getMeasurement)()
+	}
+	return healthyMeasurement
 }
 
 // testRouter is the network of gateways a1, a2 and b1, with four pools in zone a and four in zone b.
 type testRouter struct {
 	t        *testing.T
 	network  *simnet.Network
+	members  *membership.Static
 	pools    addresspool.Set
 	gateways map[string]*testGateway
 
@@ -48,25 +61,26 @@ func runWithGateways(t *testing.T, test func(r *testRouter)) {
 	runWithRoutes(t, 1, initialRoutes, test)
 }
 
-// runWithRoutes starts the gateways that routes names, which must result in those routes.
+// runWithRoutes starts the gateways that routes names, with a pool in the zone of each element, which must result in those routes.
 func runWithRoutes(t *testing.T, seed uint64, routes []string, test func(r *testRouter)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &testRouter{t: t, network: simnet.New(seed), gateways: map[string]*testGateway{}, routes: map[netip.Prefix]string{}}
 		defer r.network.Close()
-		for zone, prefix := range map[string]string{"a": "10.200.0.0/24", "b": "10.200.1.0/24"} {
-			added, _ := addresspool.SplitPrefix(netip.MustParsePrefix(prefix), zone)
+		for index, name := range routes {
+			added, _ := addresspool.SplitPrefix(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 200, byte(index / 4), byte(index % 4 * 64)}), 26), name[:1])
 			r.pools, _ = r.pools.AddPools(added)
 		}
-		members := membership.NewStatic()
+		r.members = membership.NewStatic()
 		for index, name := range slices.Compact(slices.Clone(routes)) {
-			r.gateways[name] = r.addGateway(members, ids.HostID(index+1), name)
+			r.gateways[name] = r.addGateway(ids.HostID(index+1), name)
 		}
-		var runs sync.WaitGroup
-		defer runs.Wait()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
+		defer func() {
+			for _, g := range r.gateways {
+				g.stop()
+			}
+		}()
 		for _, g := range r.gateways {
-			runs.Go(func() { g.Run(ctx) })
+			g.start(t.Context())
 		}
 		r.requireRoutesAfter(time.Second, routes...)
 		r.takeCounts()
@@ -74,14 +88,24 @@ func runWithRoutes(t *testing.T, seed uint64, routes []string, test func(r *test
 	})
 }
 
-func (r *testRouter) addGateway(members *membership.Static, id ids.HostID, name string) *testGateway {
+func (g *testGateway) start(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var run sync.WaitGroup
+	run.Go(func() { g.Run(ctx) })
+	g.stop = func() {
+		cancel()
+		run.Wait()
+	}
+}
+
+func (r *testRouter) addGateway(id ids.HostID, name string) *testGateway {
 	peers, err := r.network.NewTransport(id)
 	if err != nil {
 		r.t.Fatal(err)
 	}
 	g := &testGateway{id: id, name: name}
 	g.Claimer = New(Config{
-		Transport: peers, Members: members.Join(membership.Member{ID: id, Name: name, Zone: name[:1], Role: membership.RoleGateway}),
+		Transport: peers, Members: r.members.Join(membership.Member{ID: id, Name: name, Zone: name[:1], Role: membership.RoleGateway}),
 		RunHook: func(ctx context.Context, pool addresspool.Pool) error {
 			if err := workqueue.Sleep(ctx, time.Duration(g.hookDuration.Load())); err != nil || g.isHookBroken.Load() {
 				return errors.New("access denied")
@@ -98,9 +122,9 @@ func (r *testRouter) addGateway(members *membership.Static, id ids.HostID, name 
 			isolationTime := g.isolationTime.Load()
 			return isolationTime == nil || time.Since(*isolationTime) < maxAge
 		},
-		IsForwarding: func() bool { return true }, OnRound: func(addresspool.Ranges) {}, Logger: slog.New(slog.DiscardHandler),
+		IsForwarding: func() bool { return true }, Measure: g.measureService, OnRound: func(Status) {}, Logger: slog.New(slog.DiscardHandler),
 	})
-	g.pools.Pools = r.pools
+	g.pools.Pools, g.hasPools = r.pools, true
 	return g
 }
 

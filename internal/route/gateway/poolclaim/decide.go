@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// rebalanceDelay is how long the set of ready gateways must be unchanged before a pool leaves a ready one.
-	rebalanceDelay = 10 * time.Second
 	// refreshInterval bounds the life of a wrong route that no gateway can see, as after a router's restart.
 	refreshInterval = time.Minute
 	// retryDelay follows a failed hook, and failureRetention is how long the pool then prefers other gateways.
@@ -21,7 +19,7 @@ const (
 	failureRetention = 30 * time.Second
 )
 
-// claim is the history of one gateway's hook for one pool. Its times are on that gateway's wall clock.
+// claim is the history of one gateway's hook for one pool. Its times are on the sharedClock.
 type claim struct {
 	// SuccessTime is the start of the latest run that succeeded, or zero. It is after every claim known at that start, whatever the clocks.
 	SuccessTime time.Time `cbor:"1,keyasint,omitzero"`
@@ -29,6 +27,10 @@ type claim struct {
 	EndTime time.Time `cbor:"2,keyasint,omitzero"`
 	// Failure is empty if that run succeeded.
 	Failure string `cbor:"3,keyasint,omitempty"`
+	// ArrivalTime is when the gateway has taken the pool from another. ReleaseCount is the number of times in a row that
+	// a degraded gateway had then released it.
+	ArrivalTime  time.Time `cbor:"4,keyasint,omitzero"`
+	ReleaseCount int       `cbor:"5,keyasint,omitempty"`
 }
 
 func (c claim) hasFailedSince(start time.Time) bool { return c.Failure != "" && c.EndTime.After(start) }
@@ -43,7 +45,18 @@ type report struct {
 	// ReadyPeers holds the peers that have answered with IsReady in the gateway's latest round.
 	ReadyPeers []ids.HostID `cbor:"5,keyasint,omitempty"`
 	// Incarnation is a random number that changes when the gateway restarts.
-	Incarnation uint64 `cbor:"6,keyasint,omitempty"`
+	Incarnation uint64  `cbor:"6,keyasint,omitempty"`
+	Service     service `cbor:"7,keyasint,omitzero"`
+	// Released holds the pools that the gateway still serves, and offers to better ones.
+	Released     addresspool.Ranges `cbor:"8,keyasint,omitempty"`
+	RunningHooks []netip.Prefix     `cbor:"9,keyasint,omitempty"`
+	// LostClaimTimes holds the latest SuccessTime of each pool that has lost its gateway, for the peers that never knew that one.
+	LostClaimTimes map[netip.Prefix]time.Time `cbor:"10,keyasint,omitempty"`
+	// CanClaim is set if the gateway has a hook and is not stopping. IsForwarding is the result of Config.IsForwarding.
+	CanClaim     bool `cbor:"11,keyasint,omitempty"`
+	IsForwarding bool `cbor:"12,keyasint,omitempty"`
+	// Time is the gateway's sharedClock.
+	Time time.Time `cbor:"13,keyasint,omitzero"`
 }
 
 func sortByName(gateways []*report) {
@@ -59,46 +72,43 @@ type snapshot struct {
 	gateways []*report
 	// changeTime is when a gateway last became ready or ceased to be.
 	changeTime time.Time
+	// stateChangeTime is when that or a gateway's result of isStable last changed.
+	stateChangeTime time.Time
+	// isRebalancing holds the zones that have been uneven since then.
+	isRebalancing map[string]bool
 	// peerHookTimes holds the latest EndTime that any peer has reported, even one that is silent or has restarted since.
 	peerHookTimes map[netip.Prefix]time.Time
 	// latestClaimTimes holds the latest SuccessTime of any peer in the same way.
 	latestClaimTimes map[netip.Prefix]time.Time
 }
 
-// findServingGateway returns the gateway that has routed pool last, or nil unless that one is ready.
-func (s *snapshot) findServingGateway(pool addresspool.Pool) (serving *report) {
+// getLatestClaimTime returns the latest SuccessTime of pool at any gateway, or zero.
+func (s *snapshot) getLatestClaimTime(pool addresspool.Pool) time.Time {
 	latestTime := s.latestClaimTimes[pool.Prefix]
 	for _, gateway := range s.gateways {
-		successTime := gateway.Claims[pool.Prefix].SuccessTime
-		if successTime.After(latestTime) || serving == nil && !successTime.IsZero() && successTime.Equal(latestTime) {
-			serving, latestTime = gateway, successTime
+		if successTime := gateway.Claims[pool.Prefix].SuccessTime; successTime.After(latestTime) {
+			latestTime = successTime
 		}
 	}
-	if serving == nil || !serving.IsReady {
-		return nil
-	}
-	return serving
+	return latestTime
 }
 
-// selectPreferredGateway divides the zonePoolCount pools of a zone into contiguous ranges, one for each of the best
-// ready gateways, and returns the gateway of the range with zoneIndex. It returns nil if no gateway is ready.
-func (s *snapshot) selectPreferredGateway(pool addresspool.Pool, zoneIndex, zonePoolCount int) *report {
-	getRank := func(gateway *report) (rank int) {
-		if gateway.Claims[pool.Prefix].hasFailedSince(s.now.Add(-failureRetention)) {
-			rank += 2
-		}
-		if gateway.Zone != pool.Zone {
-			rank++
-		}
-		return rank
-	}
-	candidates := slices.DeleteFunc(slices.Clone(s.gateways), func(gateway *report) bool { return !gateway.IsReady })
-	if len(candidates) == 0 {
+// findLastClaimant returns the gateway that has routed pool last, or nil if that one is silent or has restarted.
+func (s *snapshot) findLastClaimant(pool addresspool.Pool) *report {
+	latestTime := s.getLatestClaimTime(pool)
+	index := slices.IndexFunc(s.gateways, func(gateway *report) bool { return gateway.Claims[pool.Prefix].SuccessTime.Equal(latestTime) })
+	if latestTime.IsZero() || index < 0 {
 		return nil
 	}
-	bestRank := getRank(slices.MinFunc(candidates, func(a, b *report) int { return cmp.Compare(getRank(a), getRank(b)) }))
-	candidates = slices.DeleteFunc(candidates, func(gateway *report) bool { return getRank(gateway) != bestRank })
-	return candidates[zoneIndex*len(candidates)/zonePoolCount]
+	return s.gateways[index]
+}
+
+// findServingGateway returns the result of findLastClaimant if that gateway is ready, and otherwise nil.
+func (s *snapshot) findServingGateway(pool addresspool.Pool) *report {
+	if claimant := s.findLastClaimant(pool); claimant != nil && claimant.IsReady {
+		return claimant
+	}
+	return nil
 }
 
 // mayBeMisrouted reports whether the route of pool may have changed since the local gateway set it. A gateway that
@@ -117,24 +127,16 @@ func (s *snapshot) mayBeMisrouted(pool addresspool.Pool, repeatDelay time.Durati
 // listDuePools returns the pools for which the local gateway should run its hook, those without a gateway first. The others
 // follow by the age of their local claims, so that slow hooks reach every pool.
 func (s *snapshot) listDuePools() addresspool.Set {
-	zonePoolCounts, zoneIndexes := map[string]int{}, map[string]int{}
-	for _, pool := range s.pools {
-		zonePoolCounts[pool.Zone]++
-	}
 	var unserved, others addresspool.Set
-	for _, pool := range s.pools {
-		serving, target := s.findServingGateway(pool), s.selectPreferredGateway(pool, zoneIndexes[pool.Zone], zonePoolCounts[pool.Zone])
-		repeatDelay := rebalanceDelay * time.Duration(zoneIndexes[pool.Zone]) / time.Duration(zonePoolCounts[pool.Zone])
-		zoneIndexes[pool.Zone]++
-		if serving != nil && s.now.Sub(s.changeTime) < rebalanceDelay {
-			target = serving
-		}
+	for _, pool := range s.listZonePools() {
+		serving := s.findServingGateway(pool.Pool)
+		repeatDelay := rebalanceDelay * time.Duration(pool.index) / time.Duration(pool.count)
 		switch {
-		case target != s.local, s.local.Claims[pool.Prefix].hasFailedSince(s.now.Add(-retryDelay)):
+		case s.selectGateway(pool, serving) != s.local, s.local.Claims[pool.Prefix].hasFailedSince(s.now.Add(-retryDelay)), s.isPeerClaiming(pool.Pool):
 		case serving == nil:
-			unserved = append(unserved, pool)
-		case serving != s.local || s.mayBeMisrouted(pool, repeatDelay):
-			others = append(others, pool)
+			unserved = append(unserved, pool.Pool)
+		case serving != s.local || s.mayBeMisrouted(pool.Pool, repeatDelay):
+			others = append(others, pool.Pool)
 		}
 	}
 	slices.SortStableFunc(others, func(a, b addresspool.Pool) int {
@@ -148,13 +150,36 @@ func (s *snapshot) selectServedPools(gateway *report) addresspool.Set {
 	return slices.DeleteFunc(slices.Clone(s.pools), func(pool addresspool.Pool) bool { return s.findServingGateway(pool) != gateway })
 }
 
-// awaitsHandover reports whether a pool is still routed to the local gateway although another is ready to take it.
-func (s *snapshot) awaitsHandover() bool {
-	hasSuccessor := slices.ContainsFunc(s.gateways, func(gateway *report) bool { return gateway != s.local && gateway.IsReady })
-	return hasSuccessor && slices.ContainsFunc(s.pools, func(pool addresspool.Pool) bool {
-		serving := s.findServingGateway(pool)
-		return serving == s.local || serving == nil && !s.local.Claims[pool.Prefix].SuccessTime.IsZero()
+// isPeerClaiming reports whether a ready peer is running its hook for pool.
+func (s *snapshot) isPeerClaiming(pool addresspool.Pool) bool {
+	return s.hasPeer(func(peer *report) bool { return peer.IsReady && slices.Contains(peer.RunningHooks, pool.Prefix) })
+}
+
+func (s *snapshot) hasPeer(isMatch func(*report) bool) bool {
+	return slices.ContainsFunc(s.gateways, func(gateway *report) bool { return gateway != s.local && isMatch(gateway) })
+}
+
+// mayHaveRoute reports whether the network may route a pool to the local gateway. A hook takes effect at an unknown time
+// of its run, so only one that starts after the end of the local one is known to replace its route.
+func (s *snapshot) mayHaveRoute() bool {
+	return len(s.local.RunningHooks) > 0 || slices.ContainsFunc(s.pools, func(pool addresspool.Pool) bool {
+		if serving := s.findServingGateway(pool); serving != nil {
+			return serving == s.local || serving.Claims[pool.Prefix].SuccessTime.Before(s.local.Claims[pool.Prefix].EndTime)
+		}
+		// The latest claim may be that of this gateway's previous process.
+		return !s.getLatestClaimTime(pool).IsZero()
 	})
+}
+
+// listLostClaims returns the value of report.LostClaimTimes.
+func (s *snapshot) listLostClaims() map[netip.Prefix]time.Time {
+	times := map[netip.Prefix]time.Time{}
+	for _, pool := range s.pools {
+		if claimTime := s.getLatestClaimTime(pool); !claimTime.IsZero() && s.findServingGateway(pool) == nil {
+			times[pool.Prefix] = claimTime
+		}
+	}
+	return times
 }
 
 // describeLocalFailure returns a recent failure of the local hook, or "". It lasts until the next attempt is overdue.

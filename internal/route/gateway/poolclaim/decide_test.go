@@ -48,7 +48,7 @@ func TestDuePools(t *testing.T) {
 		"a sole gateway waits after a failure":   {[]*report{buildGateway("a1", true, none, second)}, 0, []int{1, 2, 3}},
 		"and then retries":                       {[]*report{buildGateway("a1", true, none, retryDelay)}, 0, []int{0, 1, 2, 3}},
 	} {
-		s := snapshot{now: now, pools: pools, local: test.gateways[0], gateways: test.gateways, changeTime: now.Add(-test.changeAge)}
+		s := snapshot{now: now, pools: pools, local: test.gateways[0], gateways: test.gateways, changeTime: now.Add(-test.changeAge), stateChangeTime: now.Add(-test.changeAge)}
 		sortByName(s.gateways)
 		var indexes []int
 		for _, pool := range s.listDuePools() {

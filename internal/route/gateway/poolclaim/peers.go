@@ -3,6 +3,8 @@ package poolclaim
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -16,11 +18,13 @@ import (
 const (
 	minMissedRoundLimit = 3
 	maxMissedRoundLimit = 20
-	// stalledMissedRoundLimit is the least limit while most peers miss rounds, for which the local link is the likely cause.
+	// stalledMissedRoundLimit is the least limit while most peers miss rounds or this gateway is slow. The local link is then the likely cause.
 	stalledMissedRoundLimit = 9
 	// lateRetention is how long a late answer raises the limit of its peer.
 	lateRetention = 30 * time.Second
 	pollTimeout   = maxMissedRoundLimit * roundInterval
+	// relaySearchDelay is the duration of a poll that starts a search for a path through an agent.
+	relaySearchDelay = roundInterval / 4
 )
 
 // peer is the local gateway's view of another gateway.
@@ -93,14 +97,26 @@ func (c *Claimer) pollPeers(ctx, roundCtx context.Context) {
 	c.recordAnswers()
 }
 
+// listRelays returns the agents in random order for a peer that is a gateway, and otherwise none.
+func (c *Claimer) listRelays(peer ids.HostID) (relays []ids.HostID) {
+	if member, _ := c.config.Members.GetMember(peer); member.Role == membership.RoleGateway {
+		relays = membership.ListAgents(c.config.Members)
+		rand.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
+	}
+	return relays
+}
+
 // fetchReport returns nil if the call fails.
 func (c *Claimer) fetchReport(ctx context.Context, id ids.HostID) *report {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	// Gateways that lose only each other must not both claim the pools.
+	defer time.AfterFunc(relaySearchDelay, func() { c.config.Transport.SearchRoute(id) }).Stop()
 	latest, err := reportMethod.Call(ctx, c.config.Transport, id, struct{}{})
 	if err != nil {
 		return nil
 	}
+	c.clock.observeTime(latest.Time)
 	return &latest
 }
 
@@ -122,10 +138,16 @@ func (c *Claimer) markSilentPeers() {
 			listed.missedRoundCount = min(listed.missedRoundCount, minMissedRoundLimit-1)
 		}
 		limit := listed.getMissedRoundLimit()
-		if missCount > max(answerCount, 1) {
+		if missCount > max(answerCount, 1) || c.judge.slow.isSet {
 			limit = max(limit, stalledMissedRoundLimit)
 		}
 		listed.isSilent = listed.isSilent || listed.missedRoundCount >= limit
+	}
+}
+
+func raiseTime(times map[netip.Prefix]time.Time, prefix netip.Prefix, value time.Time) {
+	if value.After(times[prefix]) {
+		times[prefix] = value
 	}
 }
 
@@ -146,12 +168,11 @@ func (c *Claimer) recordAnswers() {
 			c.readyPeers = append(c.readyPeers, id)
 		}
 		for prefix, peerClaim := range listed.latest.Claims {
-			if peerClaim.EndTime.After(c.peerHookTimes[prefix]) {
-				c.peerHookTimes[prefix] = peerClaim.EndTime
-			}
-			if peerClaim.SuccessTime.After(c.latestClaimTimes[prefix]) {
-				c.latestClaimTimes[prefix] = peerClaim.SuccessTime
-			}
+			raiseTime(c.peerHookTimes, prefix, peerClaim.EndTime)
+			raiseTime(c.latestClaimTimes, prefix, peerClaim.SuccessTime)
+		}
+		for prefix, claimTime := range listed.latest.LostClaimTimes {
+			raiseTime(c.latestClaimTimes, prefix, claimTime)
 		}
 	}
 	// If most peers answer late, the agents' answers are late as well.

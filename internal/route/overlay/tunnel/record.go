@@ -89,11 +89,14 @@ const (
 	// KindPermitRequest tells the owner at Epoch that the gateway holds its packets for lack of a Permit.
 	KindPermitRequest
 
-	// A Receiver handles the last kinds itself. Their Epoch is the number of a round, and their payload begins with an MTU (2 bytes).
+	// A Receiver handles the next two kinds itself. Their Epoch is the number of a round, and their payload begins with an MTU (2 bytes).
 
 	// kindPathProbe is padded to that MTU, unless it is PathMTU.
 	kindPathProbe
 	kindPathAck
+
+	// KindServiceProbe goes from a gateway to an agent, which returns it unchanged.
+	KindServiceProbe
 )
 
 // Record is one message.

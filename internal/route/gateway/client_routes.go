@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"evac/internal/route/gateway/poolclaim"
+)
+
+const (
+	maxClientSampleCount = 4
+	// lostRouteRetention is how long a former client without a route is a defect by itself. Its network may have been retired.
+	lostRouteRetention = 10 * time.Minute
+)
+
+// internetAddress stands for the clients of public addresses. It is reserved by RFC 5737, and is only looked up.
+var internetAddress = netip.AddrFrom4([4]byte{198, 51, 100, 1})
+
+// clientSample is a client, the link of its route at its packet or zero, and the latest time at which it had a packet or a route.
+type clientSample struct {
+	address   netip.Addr
+	linkIndex int
+	time      time.Time
+}
+
+// clientRoutes checks that the kernel can return packets to clients. No setting names their networks, so it samples the sources of
+// packets, and also takes the samples of the other gateways. Only recordClient is safe for concurrent use.
+type clientRoutes struct {
+	// pending is the first client since the last check, or nil.
+	pending atomic.Pointer[netip.Addr]
+	// samples has the latest client of each link, the most recent last.
+	samples []clientSample
+	// linkClients has a client for each link that has led to one, by the link's index.
+	linkClients map[int]netip.Addr
+}
+
+func (r *clientRoutes) recordClient(address netip.Addr) {
+	if r.pending.Load() == nil {
+		r.pending.Store(new(address))
+	}
+}
+
+// checkClientLink fails if link is down or has no carrier.
+func checkClientLink(link netlink.Link, client netip.Addr) error {
+	const runningFlags = unix.IFF_UP | unix.IFF_RUNNING
+	if link.Attrs().RawFlags&runningFlags != runningFlags {
+		return fmt.Errorf("its link %s to the client %s is down", link.Attrs().Name, client)
+	}
+	return nil
+}
+
+// findClientLink returns the link by which a packet to address would leave. isPrivate is set if the address is
+// on this machine or on one of its bridges, where no other gateway needs to reach it.
+func findClientLink(address netip.Addr) (link netlink.Link, isPrivate bool, err error) {
+	routes, err := netlink.RouteGet(address.AsSlice())
+	if err == nil && len(routes) == 0 {
+		err = unix.ENETUNREACH
+	}
+	if err == nil {
+		link, err = netlink.LinkByIndex(routes[0].LinkIndex)
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("it has no route to the client %s: %w", address, err)
+	}
+	if isPrivate = routes[0].Type != unix.RTN_UNICAST || routes[0].Gw == nil && link.Type() == "bridge"; isPrivate {
+		return link, true, nil
+	}
+	return link, false, checkClientLink(link, address)
+}
+
+// checkClient returns an error if the kernel cannot send to address, and otherwise remembers the link that it would use.
+func (r *clientRoutes) checkClient(address netip.Addr) (isPrivate bool, err error) {
+	link, isPrivate, err := findClientLink(address)
+	if err == nil && !isPrivate {
+		if r.linkClients == nil {
+			r.linkClients = map[int]netip.Addr{}
+		}
+		r.linkClients[link.Attrs().Index] = address
+	}
+	return isPrivate, err
+}
+
+// checkLinks fails if a link that has led to a client is down. Its routes have then disappeared, and the default route may lead elsewhere.
+func (r *clientRoutes) checkLinks() (defect error) {
+	for index, client := range r.linkClients {
+		if link, err := netlink.LinkByIndex(index); err != nil {
+			delete(r.linkClients, index)
+		} else {
+			defect = cmp.Or(defect, checkClientLink(link, client))
+		}
+	}
+	return defect
+}
+
+// addPendingSample keeps one sample for each link, and one without a route.
+func (r *clientRoutes) addPendingSample() {
+	address := r.pending.Swap(nil)
+	if address == nil {
+		return
+	}
+	added := clientSample{address: *address, time: time.Now()}
+	if link, isPrivate, err := findClientLink(*address); isPrivate {
+		return
+	} else if err == nil {
+		added.linkIndex = link.Attrs().Index
+	}
+	r.samples = slices.DeleteFunc(r.samples, func(sample clientSample) bool { return sample.linkIndex == added.linkIndex })
+	r.samples = append(r.samples[max(len(r.samples)+1-maxClientSampleCount, 0):], added)
+}
+
+func sortUniqueAddresses(addresses []netip.Addr) []netip.Addr {
+	return slices.Compact(slices.SortedFunc(slices.Values(addresses), netip.Addr.Compare))
+}
+
+// checkRoutes returns what the gateway tells its peers, and a defect if it cannot reach a client that it has reached, or that a peer does.
+// A source without a route is no defect by itself, because it may be forged.
+func (r *clientRoutes) checkRoutes(peers poolclaim.Clients, hasPublicPools bool) (local poolclaim.Clients, defect error) {
+	r.addPendingSample()
+	defect = r.checkLinks()
+	var retained []clientSample
+	for _, sample := range r.samples {
+		if _, err := r.checkClient(sample.address); err == nil {
+			sample.time, local.Routed = time.Now(), append(local.Routed, sample.address)
+		} else if time.Since(sample.time) > lostRouteRetention {
+			continue
+		} else if local.Unrouted = append(local.Unrouted, sample.address); sample.linkIndex != 0 {
+			defect = cmp.Or(defect, err)
+		}
+		retained = append(retained, sample)
+	}
+	r.samples = retained
+	queried := peers.Unrouted
+	if hasPublicPools {
+		queried = append(slices.Clip(queried), internetAddress)
+	}
+	for _, address := range sortUniqueAddresses(queried) {
+		if isPrivate, err := r.checkClient(address); err == nil && !isPrivate {
+			local.Routed = append(local.Routed, address)
+		}
+	}
+	for _, address := range sortUniqueAddresses(peers.Routed) {
+		_, err := r.checkClient(address)
+		if err != nil && address == internetAddress {
+			err = errors.New("it has no route to the internet, which the pools with public addresses need")
+		}
+		defect = cmp.Or(defect, err)
+	}
+	return local, defect
+}
