@@ -48,6 +48,8 @@ type Demand struct {
 	PreemptsMigrations bool `cbor:"-"`
 	// SuspendsVMs extends that to the suspension of running VMs of lower priorities.
 	SuspendsVMs bool `cbor:"500,keyasint,omitempty"`
+	// MaxWaitTime, unless it is zero, is the time after which their memory would come too late for the VM.
+	MaxWaitTime time.Duration `cbor:"503,keyasint,omitempty"`
 	// TimeToDeadline is that of the VM's leaving host, or zero.
 	TimeToDeadline time.Duration `cbor:"501,keyasint,omitempty"`
 	// IsUrgent lets the VM take the memory of reservations that have no higher priority and minDeadlineGap more time.

@@ -62,6 +62,18 @@ func (c *linkClaims) storeClaim(claim receivedClaim, link *linksched.Scheduler) 
 	return grants[claim.lease.VM], isClaimPaused(claim, c.byVM, grants)
 }
 
+// sumCompetingBytes returns what the other sources claim until about the deadline of claim. Later deadlines yield to it.
+func (c *linkClaims) sumCompetingBytes(claim receivedClaim) (wireBytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, transfer := range listInboundTransfers(c.byVM, claim.requestTime) {
+		if transfer.source != claim.source && transfer.timeToStop-linksched.LeaseLifetime <= claim.TimeToStop {
+			wireBytes += transfer.Bytes
+		}
+	}
+	return wireBytes
+}
+
 // isClaimPaused reports whether claim waits for a transfer that is running. While the preceding ones are only planned, it has the link.
 func isClaimPaused(claim receivedClaim, claims map[ids.VMID]receivedClaim, grants map[ids.VMID]linkGrant) bool {
 	grant := grants[claim.lease.VM]
@@ -147,6 +159,7 @@ func (d *decider) assignClaims() {
 			plans[vm.Target.Host] = append(plans[vm.Target.Host], plannedTransfer{VM: vm.Key.VM, Priority: priority, Bytes: d.Assignments[vm.Key].Lease.Bytes})
 		}
 	}
+	d.claimPlans = plans
 	for _, vm := range d.VMs {
 		assigned := d.Assignments[vm.Key]
 		assigned.claim = linkClaim{Priority: drainPriority, TimeToStop: d.TimeToDeadline - StopMargin, Plan: plans[vm.Target.Host]}

@@ -65,6 +65,8 @@ type Decision struct {
 	IsShortOfTime bool
 	Actions       []Action
 	Assignments   map[migration.Key]Assignment
+	// claimPlans holds the linkClaim.Plan of each target.
+	claimPlans map[ids.HostID][]plannedTransfer
 }
 
 // decider is one call of Decide.

@@ -55,6 +55,8 @@ type Evacuator struct {
 	mu       sync.Mutex
 	leaving  bool
 	deadline time.Time
+	// isRevoked is that of Snapshot.
+	isRevoked bool
 	// noticeTime is when deadline was set.
 	noticeTime time.Time
 	// goalTime is when the transfers should end, however much of the link the guests would use.
@@ -68,6 +70,8 @@ type Evacuator struct {
 	announcedMoves []string
 	attempts       map[migration.Key]Attempts
 	suspensions    suspensions
+	// claimPlans is that of the latest Decision.
+	claimPlans map[ids.HostID][]plannedTransfer
 	// loadRetryTimes holds the targets that have refused a load under the current notice.
 	loadRetryTimes map[ids.HostID]time.Time
 	// pendingWarnings holds the events that warningEvents has yet to store.
@@ -125,8 +129,8 @@ func (e *Evacuator) startTask(task func()) {
 	}
 }
 
-// SetNotice starts or ends the evacuation. A zero deadline is a drain.
-func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
+// SetNotice starts or ends the evacuation. A zero deadline is a drain. So is one without isRevoked, at which the agent exits.
+func (e *Evacuator) SetNotice(leaving, isRevoked bool, deadline time.Time) {
 	e.mu.Lock()
 	if !deadline.Equal(e.deadline) {
 		e.noticeTime, e.goalTime = time.Now(), time.Now().Add(computeTimeToGoal(time.Until(deadline)))
@@ -134,7 +138,7 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	if deadline.IsZero() || deadline.After(e.deadline.Add(maxShutdownTime)) {
 		e.suspensions.abortForDeadline()
 	}
-	e.leaving, e.deadline = leaving, deadline
+	e.leaving, e.isRevoked, e.deadline = leaving, isRevoked, deadline
 	clear(e.attempts)
 	clear(e.loadRetryTimes)
 	if !leaving {
@@ -212,6 +216,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.mu.Unlock()
 	if !leaving {
 		e.withdrawWarnings()
+		e.updateHolderLeases(nil, suspensionPlan{}, nil)
 		e.endAdoptedShortages()
 		e.Liveness.SetMigrating(false)
 		e.reservations.setWaiting(nil, nil)
@@ -225,6 +230,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	}
 	if timeToDeadline <= StopMargin {
 		e.Liveness.SetMigrating(false)
+		e.updateHolderLeases(nil, suspensionPlan{}, nil)
 		e.reservations.keepForRestarts()
 		e.recordStoppedVMs()
 		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, e.describeMissedDeadline)
@@ -249,7 +255,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.logProgress(snapshot, decision)
 	e.warnGuests(snapshot, lateVMs, planned.expected, deadline, noticeTime)
 	e.executeDecision(snapshot, decision, deadline)
-	e.executeSuspensions(snapshot, planned, decision.ReservedRate)
+	e.executeSuspensions(snapshot, planned, decision)
 	e.Liveness.SetMigrating(len(snapshot.Suspending) > 0 || slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))
 	return len(instances) > 0
 }

@@ -124,7 +124,7 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	e.group.Go(func() {
 		request.Target = e.selectTarget(vm, assigned, action.BusyTargets)
 		if e.admitMigration(vm, assigned, request.Target) {
-			defer e.startLease(m, vm.Key, request.Target)()
+			defer e.startMigrationLease(m, vm.Key, request.Target)()
 			if e.migrateInstance(request) != nil { // The next plan includes the VM again.
 				e.cancelOnwardRoom(m, vm.Key.VM)
 			}
@@ -133,10 +133,14 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	})
 }
 
-func (e *Evacuator) startLease(m *managedMigration, key migration.Key, target vmrecord.Owner) (release func()) {
+func (e *Evacuator) startLease(m *managedMigration, target ids.HostID, setPaused func(bool)) (release func()) {
 	ctx, release := context.WithCancel(e.ctx)
-	e.group.Go(func() { e.holdLease(ctx, m, key, target) })
+	e.group.Go(func() { e.holdLease(ctx, m, target, setPaused) })
 	return release
+}
+
+func (e *Evacuator) startMigrationLease(m *managedMigration, key migration.Key, target vmrecord.Owner) (release func()) {
+	return e.startLease(m, target.Host, func(isPaused bool) { e.Supervisor.SetAwaitingGrant(key, isPaused) })
 }
 
 func (e *Evacuator) removeMigration(key migration.Key) {
@@ -163,7 +167,7 @@ func (e *Evacuator) adoptMigrations(instances []supervisor.InstanceStatus) {
 		m := &managedMigration{startTime: time.Now(), startPacketCount: instance.SentPacketCount}
 		e.migrations[instance.Key] = m
 		e.group.Go(func() {
-			defer e.startLease(m, instance.Key, outgoing.Target)()
+			defer e.startMigrationLease(m, instance.Key, outgoing.Target)()
 			if err := e.Supervisor.WaitForMigration(e.ctx, instance.Key, outgoing.Epoch); err != nil {
 				e.recordOutcome(instance.Key.VM, outgoing.Target.Host, err)
 				e.cancelOnwardRoom(m, instance.Key.VM)

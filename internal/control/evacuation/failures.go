@@ -1,6 +1,7 @@
 package evacuation
 
 import (
+	"maps"
 	"time"
 
 	"evac/internal/base/ids"
@@ -49,4 +50,9 @@ func (f targetFailures) listHosts(now time.Time, includesRetryable bool) (hosts 
 		}
 	}
 	return hosts
+}
+
+// clearRetryable forgets the failures of the hosts whose backoff has ended.
+func (f targetFailures) clearRetryable(now time.Time) {
+	maps.DeleteFunc(f, func(_ ids.HostID, failure targetFailure) bool { return !failure.isInBackoff(now) })
 }

@@ -50,8 +50,8 @@ func (s *Snapshot) buildForecast(members []membership.Member, cpuRate float64, g
 		}
 	}
 	// A VM sends about the same pages in either case, so it does not matter which of the others move.
-	suspendable, _ := s.predictSuspensions(s.VMs, nil, s.getFleetRates(members))
-	for _, vm := range slices.Concat(s.Suspending, slices.DeleteFunc(suspendable, func(vm *VM) bool { return vm.Save.IsUnlikely })) {
+	suspendable, _ := s.predictSuspensions(s.orderSuspensions(s.VMs), nil, s.getFleetRates(members), viewGrantedHolder, s.TimeToDeadline-StopMargin)
+	for _, vm := range slices.DeleteFunc(suspendable, func(vm *VM) bool { return vm.Save.IsUnlikely && !vm.isSuspending() }) {
 		forecast.SuspendableVMs = append(forecast.SuspendableVMs, vm.Record.Spec.Name)
 	}
 	for _, vm := range s.Suspending {

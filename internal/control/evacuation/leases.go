@@ -67,6 +67,8 @@ type leaseReply struct {
 	IsLate   bool          `cbor:"6,keyasint,omitempty"`
 	// IsPaused is set while a transfer of another source takes the link.
 	IsPaused bool `cbor:"7,keyasint,omitempty"`
+	// CompetingBytes is the result of linkClaims.sumCompetingBytes.
+	CompetingBytes int64 `cbor:"8,keyasint,omitempty"`
 }
 
 var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.lease-link", Class: linksched.ClassControl}
@@ -82,6 +84,7 @@ func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request le
 		grant, precedesLoads = e.claims.previewClaim(claim, e.Link)
 	default:
 		grant, reply.IsPaused = e.claims.storeClaim(claim, e.Link)
+		reply.CompetingBytes = e.claims.sumCompetingBytes(claim)
 	}
 	reply.WaitTime, reply.IsLate = grant.waitTime, grant.isLate
 	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool { return request.isAcceptable(offer, precedesLoads) })
@@ -90,10 +93,10 @@ func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request le
 }
 
 // requestLease is advisory: a failure does not stop a migration.
-func (e *Evacuator) requestLease(target vmrecord.Owner, request leaseRequest, timeout time.Duration) (leaseReply, error) {
+func (e *Evacuator) requestLease(target ids.HostID, request leaseRequest, timeout time.Duration) (leaseReply, error) {
 	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
-	return leaseMethod.Call(ctx, e.Transport, target.Host, request)
+	return leaseMethod.Call(ctx, e.Transport, target, request)
 }
 
 // selectTarget returns the reserved target of vm, or a host that can receive it sooner. The host that it
@@ -118,7 +121,7 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 		if busyTargets[target.Host] > 0 {
 			request.MinRate = math.MaxInt64
 		}
-		reply, err := e.requestLease(target, request, searchTime)
+		reply, err := e.requestLease(target.Host, request, searchTime)
 		e.Logger.Debug("link offered", "vm", record.Spec.Name, "target", target.Name, "min_rate", request.MinRate, "offer", reply.Offer, "granted", reply.IsGranted)
 		return reply, err
 	}
@@ -153,7 +156,7 @@ func (e *Evacuator) admitMigration(vm *VM, assigned Assignment, target vmrecord.
 	if !assigned.Lease.HasLoad || vm.Standby.IsHolder(target.Host) {
 		return true
 	}
-	reply, err := e.requestLease(target, leaseRequest{Lease: assigned.Lease, Claim: assigned.claim, TimeToGoal: assigned.TimeToGoal}, linksched.LeaseLifetime)
+	reply, err := e.requestLease(target.Host, leaseRequest{Lease: assigned.Lease, Claim: assigned.claim, TimeToGoal: assigned.TimeToGoal}, linksched.LeaseLifetime)
 	if err != nil || reply.IsGranted {
 		return true
 	}
@@ -167,7 +170,7 @@ func (e *Evacuator) admitMigration(vm *VM, assigned Assignment, target vmrecord.
 
 // holdLease renews the lease of m until ctx ends, and then gives it back. The renewals take the path and the
 // processors that a page fault would, so their round trips predict its time.
-func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, key migration.Key, target vmrecord.Owner) {
+func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target ids.HostID, setPaused func(bool)) {
 	var request leaseRequest
 	for renewTime := (time.Time{}); ctx.Err() == nil; _ = workqueue.Sleep(ctx, planInterval) {
 		e.mu.Lock()
@@ -183,7 +186,7 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, key migr
 		request, renewTime = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}, time.Now()
 		reply, err := e.requestLease(target, request, linksched.LeaseLifetime)
 		if ctx.Err() == nil {
-			e.Supervisor.SetAwaitingGrant(key, reply.IsPaused)
+			setPaused(reply.IsPaused)
 		}
 		if roundTrip := time.Since(renewTime); err == nil {
 			e.mu.Lock()
@@ -211,13 +214,13 @@ func (e *Evacuator) YieldLinkToDeadlines(key migration.Key, target vmrecord.Owne
 			assigned := Decide(snapshot).Assignments[key]
 			request = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}
 			request.Lease.RequiredRate = 0
-			if reply, _ := e.requestLease(target, request, linksched.LeaseLifetime); ctx.Err() == nil && !e.hasDeadline() {
+			if reply, _ := e.requestLease(target.Host, request, linksched.LeaseLifetime); ctx.Err() == nil && !e.hasDeadline() {
 				e.Supervisor.SetAwaitingGrant(key, reply.IsPaused) // A failed request leaves no reason to wait.
 			}
 		}
 		if request.Lease.Bytes > 0 {
 			request.Lease.Bytes = 0
-			_, _ = e.requestLease(target, request, linksched.LeaseLifetime) // It also expires.
+			_, _ = e.requestLease(target.Host, request, linksched.LeaseLifetime) // It also expires.
 		}
 	})
 	return stop

@@ -48,7 +48,6 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		TimeToDeadline: timeToDeadline, TimeToGoal: computeTimeToGoal(timeToDeadline),
 		LinkRate: e.Link.GetAverageRate(), Budget: e.Link.GetBudget(linksched.Egress), IsShortOfCPU: e.Link.IsShortOfCPU(),
 	}
-	excludedHolders := append(e.listExcludedHolders(), revokedHosts...)
 	var vms []*VM
 	for _, instance := range instances {
 		target := e.describeTarget(instance)
@@ -58,7 +57,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		}
 		vms = append(vms, &VM{
 			InstanceStatus: instance, Target: target, IsUnplaced: e.isUnplaced(instance.Key),
-			Save: e.Supervisor.GetSaveOption(instance.Key, excludedHolders),
+			Save: e.Supervisor.GetSaveOption(instance.Key, append(e.listExcludedHolders(instance.Key), revokedHosts...)),
 		})
 	}
 	e.mu.Lock()
@@ -73,7 +72,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 	if !e.deadline.IsZero() {
 		s.TimeToGoal = min(s.TimeToGoal, time.Until(e.goalTime))
 	}
-	s.HasRefusedLoad = len(e.loadRetryTimes) > 0
+	s.HasRefusedLoad, s.IsRevoked = len(e.loadRetryTimes) > 0, e.isRevoked
 	for _, vm := range s.VMs {
 		vm.Attempts, vm.Target.IsRefusingLoads = e.attempts[vm.Key], time.Now().Before(e.loadRetryTimes[vm.Target.Host])
 		if holder := vm.CongestedHolder; holder != 0 && holder == vm.Standby.Holder && holder != vm.Target.Host {

@@ -294,7 +294,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	demand, avoided := r.evacuator.getSearchDemand(record), r.listExcluded(record, true)
 	excluded := r.listExcluded(record, false)
 	demand.AllowsRelocation, demand.PreemptsMigrations = len(excluded) == len(avoided), demand.Priority > drainPriority
-	demand.SuspendsVMs = r.evacuator.maySuspendOthers()
+	demand.MaxWaitTime, demand.SuspendsVMs = r.evacuator.getWaitTime(record.ID)
 	target, err := r.evacuator.Placer.ReserveMemory(ctx, demand, avoided...)
 	if err != nil && !demand.AllowsRelocation {
 		demand.AllowsRelocation = true

@@ -18,6 +18,8 @@ const noDeadline = time.Duration(math.MaxInt64)
 type Snapshot struct {
 	// TimeToGoal is when the transfers should end, however much of the link the guests would use.
 	TimeToDeadline, TimeToGoal time.Duration
+	// IsRevoked is false if the deadline is only the drain timeout of an exiting agent.
+	IsRevoked bool
 	// LinkRate is the estimate from which Budget follows.
 	LinkRate int64
 	linksched.Budget
@@ -52,6 +54,8 @@ type VM struct {
 	Attempts
 
 	Save standby.SaveOption
+	// HolderLease is the latest reply to the lease of an expected or running suspension, or zero.
+	HolderLease leaseReply
 	// SearchTime is how long the VM has had no Target.
 	SearchTime time.Duration
 	// IsSuspensionDelayed is set just after a failed suspension.

@@ -46,6 +46,7 @@ func TestPlanSuspensions(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			snapshot := newSnapshot(test.timeToStop+StopMargin, test.vms...)
+			snapshot.IsRevoked = true
 			planned := snapshot.planSuspensions(snapshot.buildPlan(), map[*VM]bool{test.vms[0]: test.isLate}, snapshot.getFleetRates(nil), shutdownTime)
 			var expected, due []ids.VMID
 			for _, vm := range test.vms {
@@ -56,8 +57,8 @@ func TestPlanSuspensions(t *testing.T) {
 					due = append(due, vm.Key.VM)
 				}
 			}
-			if !slices.Equal(expected, test.expected) || !slices.Equal(due, test.due) || planned.maySuspendOthers != test.maySuspendOthers {
-				t.Errorf("suspensions %v are expected and %v due, and maySuspendOthers is %t; the test has %+v", expected, due, planned.maySuspendOthers, test)
+			if !slices.Equal(expected, test.expected) || !slices.Equal(due, test.due) || (planned.waitTimes != nil) != test.maySuspendOthers {
+				t.Errorf("suspensions %v are expected and %v due, and maySuspendOthers is %t; the test has %+v", expected, due, planned.waitTimes != nil, test)
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -18,7 +19,10 @@ const (
 	victimRetryDelay     = 10 * time.Second
 )
 
-var errSuspensionDue = errors.New("the VM would not arrive in time, and is suspended instead")
+var (
+	errSuspensionDue = errors.New("the VM would not arrive in time, and is suspended instead")
+	errHolderLeaving = errors.New("its holder has received a notice")
+)
 
 // suspensions is the state of a host's suspensions. Evacuator.mu guards it.
 type suspensions struct {
@@ -28,8 +32,10 @@ type suspensions struct {
 	failures      map[migration.Key]suspensionFailure
 	failedHolders targetFailures
 	// searchTimes holds since when each VM has had no target.
-	searchTimes      map[migration.Key]time.Time
-	maySuspendOthers bool
+	searchTimes map[migration.Key]time.Time
+	// managed and waitTimes follow the latest suspensionPlan.
+	managed   map[migration.Key]*managedSuspension
+	waitTimes map[ids.VMID]time.Duration
 }
 
 type suspensionFailure struct {
@@ -38,12 +44,15 @@ type suspensionFailure struct {
 }
 
 func newSuspensions() suspensions {
-	return suspensions{running: map[migration.Key]context.CancelCauseFunc{}, failures: map[migration.Key]suspensionFailure{}, failedHolders: targetFailures{}}
+	return suspensions{
+		running: map[migration.Key]context.CancelCauseFunc{}, failures: map[migration.Key]suspensionFailure{}, failedHolders: targetFailures{},
+		managed: map[migration.Key]*managedSuspension{},
+	}
 }
 
 // abortForDeadline follows the end or the postponement of a notice.
 func (s *suspensions) abortForDeadline() {
-	s.maySuspendOthers = false
+	s.waitTimes = nil
 	for _, abort := range s.running {
 		if abort != nil {
 			abort(errNoticeEnded)
@@ -51,10 +60,14 @@ func (s *suspensions) abortForDeadline() {
 	}
 }
 
-// listExcludedHolders returns the holders that have failed twice, or once and are silent. Any other host needs every page.
-func (e *Evacuator) listExcludedHolders() (excluded []ids.HostID) {
+// listExcludedHolders returns the holders that have failed twice, or once and are silent, and those that key has given up.
+// Any other host needs every page.
+func (e *Evacuator) listExcludedHolders(key migration.Key) (excluded []ids.HostID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if m := e.suspensions.managed[key]; m != nil {
+		excluded = slices.Clone(m.formerHolders)
+	}
 	failures := e.suspensions.failedHolders
 	for _, host := range failures.listHosts(time.Now(), true) {
 		if failures[host].count > 1 || e.getHostState(host).IsSuspect() {
@@ -69,8 +82,18 @@ func (e *Evacuator) describeSuspensionLocked(vm *VM) (isRunning bool) {
 	if failure, hasFailed := e.suspensions.failures[vm.Key]; hasFailed {
 		vm.Save.IsUnlikely, vm.IsSuspensionDelayed = vm.Save.IsUnlikely || failure.lacksHolder, time.Since(failure.time) < suspensionRetryDelay
 	}
+	if m := e.suspensions.managed[vm.Key]; m != nil && m.lease != nil && m.holder == vm.getSaveHolder() {
+		vm.HolderLease = m.lease.reply
+	}
 	_, isRunning = e.suspensions.running[vm.Key]
-	return isRunning || vm.Outgoing != nil && vm.Outgoing.IsSuspension
+	return isRunning || vm.isSuspending()
+}
+
+func (e *Evacuator) isSuspending(key migration.Key) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	_, isRunning := e.suspensions.running[key]
+	return isRunning
 }
 
 // measureSearchTimes sets the SearchTime of the VMs of snapshot.
@@ -91,34 +114,38 @@ func (e *Evacuator) measureSearchTimes(snapshot *Snapshot) {
 }
 
 // executeSuspensions does not block.
-func (e *Evacuator) executeSuspensions(snapshot *Snapshot, planned suspensionPlan, liveRate float64) {
+func (e *Evacuator) executeSuspensions(snapshot *Snapshot, planned suspensionPlan, decision Decision) {
+	e.updateHolderLeases(snapshot, planned, decision.claimPlans)
 	e.mu.Lock()
-	e.suspensions.maySuspendOthers = planned.maySuspendOthers
-	e.mu.Unlock()
-	if len(snapshot.Suspending) > 0 { // Suspensions begin late, so the guests leave them what they can.
-		e.Link.LimitGuests(linksched.Egress, max(liveRate, snapshot.getBestRate()))
-	}
-	for vm := range planned.expected {
-		if vm.Save.Holder == 0 {
-			e.Supervisor.RequestSaveOffers(vm.Key, e.listExcludedHolders())
+	e.suspensions.waitTimes = planned.waitTimes
+	for _, vm := range planned.restarted {
+		if abort := e.suspensions.running[vm.Key]; abort != nil {
+			abort(errHolderLeaving)
 		}
 	}
-	for index, vm := range planned.due {
-		if vm.Outgoing != nil {
+	e.mu.Unlock()
+	if len(snapshot.Suspending) > 0 { // Suspensions begin late, so the guests leave them what they can.
+		e.Link.LimitGuests(linksched.Egress, max(decision.ReservedRate, snapshot.getBestRate()))
+	}
+	for position, vm := range planned.claimed {
+		switch rank := snapshot.assignSuspension(planned, position, nil).Rank; {
+		case vm.isSuspending() && rank != vm.Outgoing.Rank:
+			e.Supervisor.SetRank(vm.Key, rank)
+		case !slices.Contains(planned.due, vm):
+		case vm.Outgoing != nil:
 			e.updateAttempts(vm, func(a *Attempts) { a.WasCanceledAsLate = true })
 			_ = e.Supervisor.CancelMigration(vm.Key, errSuspensionDue) // It fails from the cutover on.
-		} else if !vm.IsManaged {
+		case !vm.IsManaged:
 			e.updateAttempts(vm, func(a *Attempts) { a.WasCanceledAsLate = false })
 			reason := fmt.Sprintf("it cannot move before the deadline of host %s", e.Supervisor.Local.Name)
-			rank := snapshot.getSuspensionRank(vm, len(snapshot.Suspending)+index)
-			e.startSuspension(supervisor.SuspensionRequest{Key: vm.Key, Rank: rank, Reason: reason}, true)
+			e.startSuspension(supervisor.SuspensionRequest{Key: vm.Key, Rank: rank, Reason: reason, IsForDrain: !snapshot.IsRevoked}, true)
 		}
 	}
 }
 
 // startSuspension does nothing if the instance is being suspended.
 func (e *Evacuator) startSuspension(request supervisor.SuspensionRequest, isForDeadline bool) {
-	request.ExcludedHolders = e.listExcludedHolders()
+	request.ExcludedHolders = e.listExcludedHolders(request.Key)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if _, isRunning := e.suspensions.running[request.Key]; isRunning || e.ctx.Err() != nil {
@@ -137,6 +164,7 @@ func (e *Evacuator) startSuspension(request supervisor.SuspensionRequest, isForD
 		delete(e.suspensions.running, request.Key)
 		if err == nil {
 			e.endShortageLocked(request.Key)
+			delete(e.suspensions.failedHolders, holder)
 		} else if ctx.Err() == nil {
 			e.Logger.Warn("a suspension has failed", "vm_id", request.Key.VM, "error", err)
 			e.suspensions.addFailure(request.Key, holder, err)
@@ -152,27 +180,28 @@ func (s *suspensions) addFailure(key migration.Key, holder ids.HostID, err error
 		}
 	}
 	s.failures[key] = suspensionFailure{time: now, lacksHolder: errors.Is(err, supervisor.ErrNoHolder)}
-	if errors.Is(err, supervisor.ErrAborted) {
+	if errors.Is(err, supervisor.ErrAborted) && !errors.Is(err, supervisor.ErrShuttingDown) && !errors.Is(err, supervisor.ErrCanceled) {
 		s.failedHolders.addFailure(holder, now)
 	}
 }
 
 // listVictims returns the running instances that a VM of priority may suspend.
 func (e *Evacuator) listVictims(instances []supervisor.InstanceStatus, priority int32) (victims []supervisor.InstanceStatus) {
-	excluded := e.listExcludedHolders()
 	for _, instance := range instances {
 		e.mu.Lock()
 		hasFailed := time.Since(e.suspensions.failures[instance.Key].time) < victimRetryDelay
 		e.mu.Unlock()
-		if instance.Movable && instance.Record.Spec.Priority < priority && !hasFailed && e.Supervisor.GetSaveOption(instance.Key, excluded).IsPossible {
+		if instance.Movable && instance.Record.Spec.Priority < priority && !hasFailed && e.Supervisor.GetSaveOption(instance.Key, e.listExcludedHolders(instance.Key)).IsPossible {
 			victims = append(victims, instance)
 		}
 	}
 	return victims
 }
 
-func (e *Evacuator) maySuspendOthers() bool {
+// getWaitTime returns the entry of vm in suspensionPlan.waitTimes.
+func (e *Evacuator) getWaitTime(vm ids.VMID) (_ time.Duration, maySuspendOthers bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.suspensions.maySuspendOthers
+	waitTime, maySuspendOthers := e.suspensions.waitTimes[vm]
+	return waitTime, maySuspendOthers
 }

@@ -68,13 +68,13 @@ func computeShutdownTime(deadline, noticeTime time.Time) time.Duration {
 func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs, suspendableVMs map[*VM]bool, deadline, noticeTime time.Time) {
 	now, stopTime := time.Now(), getTransferDeadline(deadline)
 	isFirstHalf := now.Sub(noticeTime) < stopTime.Sub(now)
-	for _, vm := range snapshot.VMs {
+	for _, vm := range slices.Concat(snapshot.VMs, snapshot.Suspending) {
 		if !vm.Running {
 			continue
 		}
 		expected, told := supervisor.Warning{IsMoveComing: true}, e.warnings[vm.Key]
 		mayFindTarget := isFirstHalf && told.RestartTime.IsZero() && !told.IsSuspensionExpected && e.reservations.mayFindTarget(vm.Key.VM)
-		isLate := vm.IsUnplaced && !mayFindTarget || lateVMs[vm]
+		isLate := vm.IsUnplaced && !mayFindTarget || lateVMs[vm] || slices.Contains(snapshot.Suspending, vm)
 		if expected.IsSuspensionExpected = isLate && suspendableVMs[vm] && !told.isShuttingDown; expected.IsSuspensionExpected {
 			isLate = false
 		} else if isLate || told.isShuttingDown {

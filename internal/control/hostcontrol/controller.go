@@ -288,7 +288,7 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 		member.Conditions = inputs.conditions
 		member.RenouncesVotes = member.RenouncesVotes && state.IsLeaving()
 	})
-	c.Evacuator.SetNotice(isLeaving || inputs.severity >= health.SeverityEvacuated, deadline)
+	c.Evacuator.SetNotice(isLeaving || inputs.severity >= health.SeverityEvacuated, !state.Deadline.IsZero(), deadline)
 	c.Standby.SetLeaving(isLeaving)
 	c.Liveness.SetDrainTimeout(report.Departure == hoststate.Exiting)
 	c.Liveness.SetLeaving(isLeaving, deadline)

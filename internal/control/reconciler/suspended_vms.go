@@ -44,7 +44,7 @@ func (r *Reconciler) discardUnusableState(ctx context.Context, record vmrecord.R
 func (r *Reconciler) reserveForResumption(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, demand placement.Demand) (owner vmrecord.Owner, err error) {
 	saved := *record.SavedState
 	status := r.Liveness.GetStatus(saved.Copy.Holder)
-	demand.PreemptsMigrations, demand.SuspendsVMs = !status.Suspect, !status.Suspect
+	demand.PreemptsMigrations, demand.SuspendsVMs = !status.Suspect, !status.Suspect && !saved.IsForDrain && !record.IsDraining()
 	isReserved := false
 	if state := r.getHostState(saved.Copy.Holder); state.IsPreferred() && !state.IsDegraded() && !status.Suspect && record.FailureCount == 0 {
 		owner, err = r.Placer.ReserveMemoryUnlessBusy(ctx, saved.Copy.Holder, demand)

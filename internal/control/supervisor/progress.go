@@ -61,6 +61,10 @@ func (o *outgoingMigration) dispatchTick(isLinkBusy bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	observation := lifecycle.Observation{IsYielding: isLinkBusy || o.options.IsAwaitingGrant, IsHeld: o.isHeld, DelayFactor: o.Transport.GetCongestion().DelayFactor}
+	if o.isSuspension() && o.state.Outgoing.Step == lifecycle.OutgoingHandingOver {
+		// Its guest stays paused after the commit too, so it keeps its rank, and waits for the link as a pre-copy does.
+		observation.IsHeld = observation.IsHeld || observation.IsYielding
+	}
 	if o.sender != nil {
 		progressTime := o.sender.GetProgress().LastProgress
 		observation.HasProgressed, o.progressTime = progressTime.After(o.progressTime), progressTime

@@ -41,6 +41,8 @@ type SuspensionRequest struct {
 	// Rank is that of a MigrationRequest, and Reason begins the message of the suspended event.
 	Rank   int
 	Reason string
+	// IsForDrain is that of vmrecord.SavedState.
+	IsForDrain bool
 }
 
 // getSuspendableCopy returns nil unless the instance's guest may be suspended. A streamed guest has no standby copy.
@@ -65,11 +67,16 @@ func (s *Supervisor) GetSaveOption(key migration.Key, excludedHolders []ids.Host
 	return standby.SaveOption{}
 }
 
-// RequestSaveOffers is standby.Copy.RequestOffers for a guest that may be suspended.
-func (s *Supervisor) RequestSaveOffers(key migration.Key, excludedHolders []ids.HostID) {
-	if guestCopy := s.getSuspendableCopy(key); guestCopy != nil {
-		guestCopy.RequestOffers(excludedHolders)
+// ReserveHolder is standby.Copy.ReserveHolder. It returns ErrBusy unless the guest may be suspended, or ErrNoHolder.
+func (s *Supervisor) ReserveHolder(ctx context.Context, key migration.Key, excludedHolders []ids.HostID) error {
+	guestCopy := s.getSuspendableCopy(key)
+	if guestCopy == nil {
+		return ErrBusy
 	}
+	if err := guestCopy.ReserveHolder(ctx, excludedHolders); err != nil {
+		return fmt.Errorf("%w: %w", ErrNoHolder, err)
+	}
+	return nil
 }
 
 // SuspendInstance saves a guest on another host and ends it. It returns that host, also after a failure, unless none
@@ -84,7 +91,7 @@ func (s *Supervisor) SuspendInstance(ctx context.Context, request SuspensionRequ
 		return 0, fmt.Errorf("%w: %w", ErrNoHolder, err)
 	}
 	defer save.Close()
-	sender := &saveSender{Save: save, reason: request.Reason}
+	sender := &saveSender{Save: save, request: request}
 	_, err = s.Migrate(ctx, MigrationRequest{Key: request.Key, Target: save.GetHolder(), Rank: request.Rank, suspension: sender})
 	return save.GetHolder().Host, err
 }
@@ -92,7 +99,7 @@ func (s *Supervisor) SuspendInstance(ctx context.Context, request SuspensionRequ
 // saveSender is the memorySender of a suspension. It has no post-copy, and so neither a deadline nor a relay.
 type saveSender struct {
 	*standby.Save
-	reason string
+	request SuspensionRequest
 	// outgoing is set by prepareSuspension.
 	outgoing *outgoingMigration
 }
@@ -113,8 +120,9 @@ func (s *saveSender) Finalize(ctx context.Context, deviceState []byte) error {
 	if err != nil {
 		return err
 	}
+	saved.IsForDrain = s.request.IsForDrain
 	o.operations.Go(func() {
-		if _, err := o.proposeUntilDecided(o.handoffCtx, o.key.VM, vmrecord.CommitSuspension(saved, s.reason)); err != nil {
+		if _, err := o.proposeUntilDecided(o.handoffCtx, o.key.VM, vmrecord.CommitSuspension(saved, s.request.Reason)); err != nil {
 			o.cancelMigration(err)
 		} else {
 			o.dispatchEvent(lifecycle.Event{Kind: lifecycle.CommitReported, Epoch: o.targetKey.Epoch})

@@ -42,6 +42,8 @@ type Copy struct {
 	tasks   sync.WaitGroup
 	// changed makes maintainReplicas run at once.
 	changed chan struct{}
+	// reservationSlot serializes the calls of ReserveHolder.
+	reservationSlot chan struct{}
 
 	mu sync.Mutex
 	// replicas starts with the primary one. Only maintainReplicas replaces the slice, and nothing modifies it.
@@ -53,9 +55,10 @@ type Copy struct {
 	divergence        divergenceMeter
 	refreshLoad       float64
 	firstFillDeadline time.Time
-	// wasRefused is set if no host has accepted the latest request for a replica. offerTime is that of RequestOffers.
+	// wasRefused is set if no host has accepted the latest request for a replica.
 	wasRefused bool
-	offerTime  time.Time
+	// reserved is the empty copy that ReserveHolder has created for a guest without a usable replica, or zero.
+	reserved location
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
 	// omitsBases is set if the latest migration loads no stale pages although their patches may pay.
@@ -68,7 +71,7 @@ type Copy struct {
 // TrackGuest starts to maintain a copy of a guest that has booted, or that load, which may be nil,
 // has brought here. The region must stay open until the Copy is closed.
 func (m *Manager) TrackGuest(guest Guest, load *Load) *Copy {
-	c := &Copy{manager: m, guest: guest, changed: make(chan struct{}, 1)}
+	c := &Copy{manager: m, guest: guest, changed: make(chan struct{}, 1), reservationSlot: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(m.ctx)
 	if load != nil {
 		c.inheritReplicas(load)
@@ -97,6 +100,7 @@ func (c *Copy) Close(hasMigrated bool) {
 	c.manager.mu.Unlock()
 	c.cancel()
 	c.tasks.Wait()
+	c.replaceReservedCopy(location{})
 	c.mu.Lock()
 	replicas, handedOver := c.replicas, c.handedOver
 	c.replicas = nil

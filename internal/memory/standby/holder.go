@@ -37,8 +37,18 @@ type copyRequest struct {
 	Name      string
 	PageCount uint32
 	// Share is the result of computeShare, and the copy's priority for memory.
-	Share float64 `cbor:"1,keyasint"`
+	Share   float64     `cbor:"1,keyasint"`
+	Purpose copyPurpose `cbor:"2,keyasint,omitempty"`
 }
+
+// copyPurpose decides what a copy may displace. The values are part of the wire format.
+type copyPurpose uint8
+
+const (
+	purposeCache copyPurpose = iota
+	// purposeSavedState is the only copy of a guest's memory that will outlast the current notices.
+	purposeSavedState
+)
 
 // renewRequest extends the lease of a copy and updates its copyRequest.Share.
 type renewRequest struct {

@@ -25,6 +25,8 @@ type manifest struct {
 	Entries []byte `cbor:"2,keyasint,omitempty"`
 	// GuestState is all that the guest needs besides its pages.
 	GuestState []byte `cbor:"3,keyasint,omitempty"`
+	// CompressionRatio is that of the guest's memory.Profile, or zero if it is unknown.
+	CompressionRatio float64 `cbor:"4,keyasint,omitempty"`
 }
 
 // appendPageHashes appends hashBytes for each page of contents.

@@ -11,6 +11,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/memory"
 	"evac/internal/memory/pagedelta"
+	"evac/internal/network/transport"
 )
 
 // The holder patches the very pages whose signatures it has sent, and stores the results whole. An eviction or an
@@ -109,6 +110,9 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 	held, err := m.getHeldCopy(header.Location.ID)
 	if err != nil {
 		return err
+	}
+	if connection, ok := stream.connection.(*transport.Stream); ok && header.Writer.Epoch != 0 {
+		connection.SetReceivedVM(held.VM)
 	}
 	stream.pageCount = held.PageCount
 	server := uploadServer{Manager: m, held: held, stream: stream, codec: pagedelta.Codec{Seed: header.Seed}, writer: header.Writer}

@@ -2,20 +2,14 @@ package standby
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sync"
-	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/hoststate"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
 )
-
-// pausedRank precedes every rank that a planner uses.
-const pausedRank = -1
 
 // Save is the owner's side of a suspension. It stops the refresh of its Copy until Close. Only the methods of its
 // upload may overlap other calls.
@@ -31,72 +25,19 @@ type Save struct {
 	pageHashes    []byte
 }
 
-// findSaveReplicaLocked returns the replica on a staying holder that lacks the fewest pages, or nil.
-func (c *Copy) findSaveReplicaLocked(excluded []ids.HostID) (best *replica) {
-	for _, r := range c.replicas {
-		holder := r.location.Holder
-		isUsable := c.manager.isHolderAvailable(holder) && !c.manager.isHolderLeaving(holder) && !slices.Contains(excluded, holder)
-		if isUsable && (best == nil || r.getStatus().CurrentBytes > best.getStatus().CurrentBytes) {
-			best = r
+// BeginSave uses the copy of GetSaveOption, and calls ReserveHolder if there is none.
+func (c *Copy) BeginSave(ctx context.Context, excluded []ids.HostID) (save *Save, err error) {
+	if c.GetSaveOption(excluded).Holder == 0 {
+		if err := c.ReserveHolder(ctx, excluded); err != nil {
+			return nil, err
 		}
 	}
-	return best
-}
-
-// SaveOption describes the copy that BeginSave would use.
-type SaveOption struct {
-	// IsPossible is false if no host can get a copy. Holder is zero for a new one.
-	IsPossible bool
-	Holder     ids.HostID
-	// IsUnlikely is set if a new copy is needed, and no host has accepted the latest request for one.
-	IsUnlikely bool
-	// CurrentBytes need not be sent, but the holder reads them at ReadBytesPerSecond, which is zero if it is unknown.
-	CurrentBytes, ReadBytesPerSecond int64
-}
-
-// GetSaveOption asks no other host.
-func (c *Copy) GetSaveOption(excluded []ids.HostID) SaveOption {
 	c.mu.Lock()
-	r, wasRefused := c.findSaveReplicaLocked(excluded), c.wasRefused
-	c.mu.Unlock()
-	if r != nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		return SaveOption{IsPossible: true, Holder: r.location.Holder, CurrentBytes: int64(r.current.GetCount()) * memory.PageSize, ReadBytesPerSecond: r.fileBytesPerSecond}
+	r, destination := c.findSaveCopyLocked(excluded)
+	if destination.Holder == 0 {
+		c.mu.Unlock()
+		return nil, errors.New("the host that has accepted the copy is leaving")
 	}
-	return SaveOption{IsPossible: !c.manager.config.Disabled && len(c.manager.listPossibleHolders(excluded)) > 0, IsUnlikely: wasRefused}
-}
-
-func (m *Manager) listPossibleHolders(excluded []ids.HostID) []membership.Member {
-	return slices.DeleteFunc(hoststate.ListGossipedMembers(m.config.Members, hoststate.State.CanHoldReplica), func(member membership.Member) bool {
-		return member.ID == m.config.Transport.GetHost() || slices.Contains(excluded, member.ID)
-	})
-}
-
-// RequestOffers updates SaveOption.IsUnlikely in the background, at most once per renewInterval. A leaving host creates
-// no replicas, and so learns of no refusal otherwise.
-func (c *Copy) RequestOffers(excluded []ids.HostID) {
-	c.mu.Lock()
-	isDue := time.Since(c.offerTime) >= renewInterval
-	if isDue {
-		c.offerTime = time.Now()
-	}
-	c.mu.Unlock()
-	if !isDue {
-		return
-	}
-	c.manager.startTask(func() {
-		offers := c.manager.rankSample(c.ctx, c.newCopyRequest(0), c.guest.Demand, c.manager.listPossibleHolders(excluded))
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.wasRefused = len(offers) == 0
-	})
-}
-
-// BeginSave chooses a replica, or creates a copy, on a host other than the excluded ones.
-func (c *Copy) BeginSave(ctx context.Context, excluded []ids.HostID) (save *Save, err error) {
-	c.mu.Lock()
-	r := c.findSaveReplicaLocked(excluded)
 	c.delegationCount, c.delegated, c.handedOver = c.delegationCount+1, r, nil
 	c.mu.Unlock()
 	region := c.guest.Region
@@ -107,13 +48,6 @@ func (c *Copy) BeginSave(ctx context.Context, excluded []ids.HostID) (save *Save
 		defer c.mu.Unlock()
 		c.delegationCount--
 	})
-	var destination location
-	if r != nil {
-		destination = r.location
-	} else if destination, err = c.manager.createCopy(ctx, c.newCopyRequest(0), holderConstraints{acceptsAnyZone: true, excluded: excluded, demand: c.guest.Demand}); err != nil {
-		save.Close()
-		return nil, err
-	}
 	save.savedUpload = c.manager.newSavedUpload(destination, region.GetPageCount())
 	return save, nil
 }
@@ -149,7 +83,6 @@ func (s *Save) Precopy(ctx context.Context) error {
 
 // Finalize follows Precopy and the pause. It seals the copy, and returns the value for vmrecord.CommitSuspension.
 func (s *Save) Finalize(ctx context.Context, guestState []byte) (vmrecord.SavedState, error) {
-	s.SetRank(pausedRank)
 	if err := s.copy.guest.Region.ScanPaused(); err != nil {
 		return vmrecord.SavedState{}, err
 	}
@@ -157,7 +90,7 @@ func (s *Save) Finalize(ctx context.Context, guestState []byte) (vmrecord.SavedS
 	if err := s.sendGuestPages(ctx, s.pending.Clone(), false); err != nil {
 		return vmrecord.SavedState{}, err
 	}
-	saved := manifest{Seed: s.seed, GuestState: guestState}
+	saved := manifest{Seed: s.seed, GuestState: guestState, CompressionRatio: s.copy.guest.Region.GetProfile().CompressionRatio}
 	indexes, hashes := make([]uint32, 0, blockPages), make([]byte, 0, blockPages*hashBytes)
 	for block := range s.sent.GetWordCount() {
 		pages := selection{block: block, mask: s.sent.GetWord(block)}

@@ -53,6 +53,9 @@ func (s *clusterSnapshot) checkSuspendedVMs() error {
 }
 
 func (s *clusterSnapshot) checkPriority(suspended vmrecord.Record) error {
+	if suspended.SavedState.IsForDrain || suspended.IsDraining() {
+		return nil
+	}
 	for id, host := range s.staying {
 		load := s.processes[id].node.Controller.GetLoad().Memory
 		obtainableBytes := load.GetAvailableBytes(true)

@@ -44,6 +44,8 @@ type SavedState struct {
 	// Digest is the SHA-256 of the manifest, which has the device state and the hashes of all pages.
 	Digest      [32]byte  `cbor:"3,keyasint,omitzero"`
 	SuspendTime time.Time `cbor:"4,keyasint,omitzero"`
+	// IsForDrain is set if the guest's host had no notice, and its agent was exiting. Such a VM suspends no others.
+	IsForDrain bool `cbor:"5,keyasint,omitempty"`
 }
 
 // GetSuspendTimeout returns how long the VM may stay suspended, which is zero if it is never suspended.
@@ -172,7 +174,7 @@ func (r *Record) moveSavedState(moved SavedState) error {
 	case !r.hasContent(moved) || r.SavedState.Copy.MoveCount+1 != moved.Copy.MoveCount:
 		return r.newConflict("its saved state does not precede %+v", moved.Copy)
 	}
-	moved.SuspendTime = r.SavedState.SuspendTime
+	moved.SuspendTime, moved.IsForDrain = r.SavedState.SuspendTime, r.SavedState.IsForDrain
 	r.SavedState = &moved
 	return nil
 }
