@@ -287,7 +287,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Standby, err = standby.Start(standby.Config{
 		Options: config.StandbyOptions, FS: config.FS, Directory: datadir.Standby.GetPath(config.FS, config.DataDirectory),
 		Transport: t, Members: config.Members, Ledger: ledger, NewRegion: config.NewRegion, Disks: n.Disks, GetObjectStore: n.Objects.GetStore, Logger: logger,
-		GetAddressPools: catalogClient.GetAddressPools, BulkBudget: bulkBudget, Keeper: config.Keeper, Waves: waves,
+		GetAddressPools: catalogClient.GetAddressPools, BulkBudget: bulkBudget, Keeper: config.Keeper, Waves: waves, Removals: config.Removals,
 	})
 	if err != nil {
 		return err

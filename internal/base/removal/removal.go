@@ -1,6 +1,6 @@
 // Package removal is the only code of a node that removes or truncates stored data.
 //
-// A disk replica or a Raft replica is removed with a Permit, which a Gate issues for Evidence that
+// A disk replica, a Raft replica or a saved state is removed with a Permit, which a Gate issues for Evidence that
 // was committed in consensus. A missing reference, an unknown identity, a failed read and a
 // suspected rollback have no Evidence type: such files are kept. A Raft store and a data directory
 // are no Subject, because evac never removes one.
@@ -37,6 +37,7 @@ const (
 	KindDiskReplica        Kind = "disk replica"
 	KindQuarantinedReplica Kind = "quarantined disk replica"
 	KindRaftReplica        Kind = "Raft replica"
+	KindSavedState         Kind = "saved state"
 )
 
 // Subject is one host's copy of one resource.

@@ -48,7 +48,9 @@ type Evacuator struct {
 	reports       *workqueue.Queue[migration.Key]
 	warningEvents *workqueue.Queue[ids.VMID]
 	// instancesChanged wakes repairAntiAffinity.
-	instancesChanged    workqueue.Signal
+	instancesChanged workqueue.Signal
+	// heldStatesChanged wakes runReplications.
+	heldStatesChanged   workqueue.Signal
 	isMakingRoom        atomic.Bool
 	isRefreshingRecords atomic.Bool
 
@@ -70,8 +72,10 @@ type Evacuator struct {
 	announcedMoves []string
 	attempts       map[migration.Key]Attempts
 	suspensions    suspensions
-	// claimPlans is that of the latest Decision.
-	claimPlans map[ids.HostID][]plannedTransfer
+	// claimPlans is that of the latest Decision, and plannedBytes what its migrations and suspensions have yet to send.
+	claimPlans   map[ids.HostID][]plannedTransfer
+	plannedBytes int64
+	heldStates   map[vmrecord.SavedCopy]*heldState
 	// loadRetryTimes holds the targets that have refused a load under the current notice.
 	loadRetryTimes map[ids.HostID]time.Time
 	// pendingWarnings holds the events that warningEvents has yet to store.
@@ -87,7 +91,7 @@ type Evacuator struct {
 func Start(config Config) *Evacuator {
 	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, attempts: map[migration.Key]Attempts{}}
 	e.loadRetryTimes, e.claims.byVM = map[ids.HostID]time.Time{}, map[ids.VMID]receivedClaim{}
-	e.suspensions = newSuspensions()
+	e.suspensions, e.heldStates, e.heldStatesChanged = newSuspensions(), map[vmrecord.SavedCopy]*heldState{}, workqueue.NewSignal()
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1), awaitingRelocation: map[ids.VMID]bool{},
@@ -106,6 +110,7 @@ func Start(config Config) *Evacuator {
 	e.group.Go(e.repairAntiAffinity)
 	e.group.Go(e.rebalanceVMs)
 	e.group.Go(e.watchSavedStates)
+	e.group.Go(e.runReplications)
 	e.group.Go(func() { e.reservations.run(e.ctx) })
 	return e
 }
@@ -216,7 +221,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.mu.Unlock()
 	if !leaving {
 		e.withdrawWarnings()
-		e.updateHolderLeases(nil, suspensionPlan{}, nil)
+		e.updateHolderLeases(&Snapshot{}, suspensionPlan{}, Decision{})
 		e.endAdoptedShortages()
 		e.Liveness.SetMigrating(false)
 		e.reservations.setWaiting(nil, nil)
@@ -230,7 +235,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	}
 	if timeToDeadline <= StopMargin {
 		e.Liveness.SetMigrating(false)
-		e.updateHolderLeases(nil, suspensionPlan{}, nil)
+		e.updateHolderLeases(&Snapshot{}, suspensionPlan{}, Decision{})
 		e.reservations.keepForRestarts()
 		e.recordStoppedVMs()
 		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, e.describeMissedDeadline)

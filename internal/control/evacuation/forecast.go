@@ -19,8 +19,10 @@ type Forecast struct {
 	Duration time.Duration
 	// VMsAtRisk holds the names of the VMs that will not leave in time.
 	VMsAtRisk []string
-	// SuspendableVMs holds the names of the VMs that would be suspended instead of restarted if they were at risk.
-	SuspendableVMs []string
+	// StatesAtRisk holds those of them that are suspended already, and whose saved states are on this host.
+	StatesAtRisk []string
+	// Saves holds the VMs that would be suspended instead of restarted if they were at risk, and the other saved states.
+	Saves []PlannedSave
 	// UnplacedVMs holds, by name, the memory of the VMs for which a search has found no room.
 	UnplacedVMs map[string]int64
 }
@@ -52,7 +54,10 @@ func (s *Snapshot) buildForecast(members []membership.Member, cpuRate float64, g
 	// A VM sends about the same pages in either case, so it does not matter which of the others move.
 	suspendable, _ := s.predictSuspensions(s.orderSuspensions(s.VMs), nil, s.getFleetRates(members), viewGrantedHolder, s.TimeToDeadline-StopMargin)
 	for _, vm := range slices.DeleteFunc(suspendable, func(vm *VM) bool { return vm.Save.IsUnlikely && !vm.isSuspending() }) {
-		forecast.SuspendableVMs = append(forecast.SuspendableVMs, vm.Record.Spec.Name)
+		spec := vm.Record.Spec
+		forecast.Saves = append(forecast.Saves, PlannedSave{
+			VM: spec.Name, Priority: spec.Priority, Holder: vm.getSaveHolder(), SizeBytes: spec.MemoryBytes, WireBytes: vm.estimateSaveBytes(), TimeToDeadline: s.TimeToDeadline,
+		})
 	}
 	for _, vm := range s.Suspending {
 		forecast.VMsAtRisk = append(forecast.VMsAtRisk, vm.Record.Spec.Name)

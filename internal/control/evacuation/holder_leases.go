@@ -31,10 +31,13 @@ type managedSuspension struct {
 }
 
 // updateHolderLeases follows each plan. It ends the leases of the VMs that planned omits.
-func (e *Evacuator) updateHolderLeases(snapshot *Snapshot, planned suspensionPlan, claimPlans map[ids.HostID][]plannedTransfer) {
+func (e *Evacuator) updateHolderLeases(snapshot *Snapshot, planned suspensionPlan, decision Decision) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.claimPlans = claimPlans
+	e.claimPlans, e.plannedBytes = decision.claimPlans, decision.Plan.Bytes
+	for _, vm := range snapshot.Suspending {
+		e.plannedBytes += vm.estimateSaveBytes()
+	}
 	for key, m := range e.suspensions.managed {
 		if !slices.ContainsFunc(planned.claimed, func(vm *VM) bool { return vm.Key == key }) {
 			m.stop()
@@ -50,7 +53,7 @@ func (e *Evacuator) updateHolderLeases(snapshot *Snapshot, planned suspensionPla
 			e.suspensions.managed[vm.Key] = m
 			e.group.Go(func() { e.maintainHolder(ctx, vm.Key, m) })
 		}
-		holder, assigned := vm.getSaveHolder(), snapshot.assignSuspension(planned, position, claimPlans)
+		holder, assigned := vm.getSaveHolder(), snapshot.assignSuspension(planned, position, decision.claimPlans)
 		if vm.IsManaged && vm.Target.Host == holder { // A link has one lease for each VM.
 			holder = 0
 		}

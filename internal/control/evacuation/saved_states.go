@@ -3,33 +3,118 @@ package evacuation
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/memory/standby"
 )
 
+// The holders of a saved state keep savedCopyCount copies of it on hosts that stay (replication.go), and give theirs up when they
+// leave or lack space and another remains. The leader of the VM's group removes the copies that are lost or silent.
+
 const (
+	savedCopyCount = 2
 	// pinCheckInterval is how often a holder reads the record of each VM whose saved state it may have.
 	pinCheckInterval = 2 * time.Second
 	recordTimeout    = 5 * time.Second
-	// savedStateMoveTimeout ends a copy to a host that has stopped reading, and for which no heartbeat is missed.
-	savedStateMoveTimeout = 10 * time.Minute
 )
 
-// watchSavedStates releases the pinned copies of this host that no record needs, and moves the others away if it leaves.
+// heldState is a sealed copy on this host that the record of its VM names. Evacuator.mu guards it.
+type heldState struct {
+	pinned standby.PinnedCopy
+	record vmrecord.Record
+	// copies and action are from the latest reconcileSavedState.
+	copies []observedCopy
+	action copyAction
+	// replication is nil unless one runs. The next one begins no earlier than retryTime.
+	replication *managedReplication
+	retryTime   time.Time
+	lacksHolder bool
+}
+
+// observedCopy is one of the copies that a record names.
+type observedCopy struct {
+	vmrecord.SavedCopy
+	isLocal, isConfirmed bool
+	// lifetime is the holder's hoststate.State.GetRemainingLifetime.
+	lifetime time.Duration
+}
+
+func (c observedCopy) isStaying() bool { return c.lifetime == hoststate.UnlimitedLifetime }
+
+// isSuccessor reports whether the state is safe without the local copy.
+func (c observedCopy) isSuccessor() bool { return !c.isLocal && c.isConfirmed && c.isStaying() }
+
+type copyAction uint8
+
+const (
+	keepCopy copyAction = iota
+	removeCopy
+	// replicateCopy adds redundancy, and rescueCopy makes the only copy that outlasts the current notices.
+	replicateCopy
+	rescueCopy
+)
+
+// decideCopyAction returns what to do with the local one of copies. Of the confirmed copies only one is sent: the oldest
+// that no other outlasts. A VM that is resuming needs no more redundancy. It is a pure function.
+func decideCopyAction(copies []observedCopy, isShortOfSpace, isResuming bool) copyAction {
+	var sender observedCopy
+	stayingCount := 0
+	for _, listed := range copies {
+		if listed.isStaying() {
+			stayingCount++
+		}
+		if listed.isConfirmed && (!sender.isConfirmed || copyrank.Outlasts(listed.lifetime, sender.lifetime)) {
+			sender = listed
+		}
+	}
+	isLeaving := slices.ContainsFunc(copies, func(listed observedCopy) bool { return listed.isLocal && !listed.isStaying() })
+	switch {
+	case (isLeaving || isShortOfSpace) && slices.ContainsFunc(copies, observedCopy.isSuccessor):
+		return removeCopy
+	case !sender.isLocal:
+		return keepCopy
+	case isLeaving:
+		return rescueCopy
+	case stayingCount < savedCopyCount && !isResuming:
+		return replicateCopy
+	}
+	return keepCopy
+}
+
+// watchSavedStates reconciles the pinned copies of this host with the records of their VMs.
 func (e *Evacuator) watchSavedStates() {
 	manager, queue := e.Supervisor.Standby, workqueue.New(e.Logger, e.reconcileSavedState)
 	defer queue.Close()
 	for delay := pinCheckInterval; manager.GetPinSignal().Wait(e.ctx, delay); {
-		delay = 0
-		for _, pinned := range manager.ListPinnedCopies() {
-			queue.Add(pinned)
+		pinnedCopies := manager.ListPinnedCopies()
+		e.mu.Lock()
+		maps.DeleteFunc(e.heldStates, func(_ vmrecord.SavedCopy, held *heldState) bool {
+			isReleased := !slices.Contains(pinnedCopies, held.pinned)
+			if isReleased && held.replication != nil {
+				held.replication.cancel()
+			}
+			return isReleased
+		})
+		e.mu.Unlock()
+		if delay = 0; len(pinnedCopies) > 0 {
 			delay = pinCheckInterval
+		}
+		if len(pinnedCopies) > 0 && e.isLeaving() { // Another holder may be about to end, or to complete its copy.
+			delay /= 4
+		}
+		for _, pinned := range pinnedCopies {
+			queue.Add(pinned)
 		}
 	}
 }
@@ -38,47 +123,97 @@ func (e *Evacuator) reconcileSavedState(ctx context.Context, pinned standby.Pinn
 	readCtx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	record, err := vmrecord.Type.Read(readCtx, e.Groups, pinned.VM)
-	if err == nil && record.IsSuspended() && record.SavedState.Copy != pinned.Copy && record.MayNeedCopy(pinned.Copy) {
-		return e.settleIncomingMove(readCtx, *record.SavedState, pinned)
-	}
-	if err == nil && record.IsSuspended() && record.SavedState.Copy == pinned.Copy && pinned.IsSealed && e.isLeaving() {
-		if record, err = e.moveSavedState(ctx, record); errors.Is(err, standby.ErrSavedStateLost) {
-			return nil
+	if err != nil {
+		if e.isVMDeleted(ctx, pinned.VM, err) {
+			return e.Supervisor.Standby.ReleaseSavedCopy(pinned, removal.Deletion{Group: pinned.VM.GetGroup(ids.KindVM)})
 		}
-	}
-	// A holder without a vote knows no host of the group after its agent's restart, and the catalog lists none of a deleted VM.
-	isDeleted := errors.Is(err, multiraft.ErrGroupNotFound) || err != nil && catalog.LocateVM(ctx, e.Transport, e.Placer.Members, pinned.VM).IsRemoved
-	if isDeleted || err == nil && !record.MayNeedCopy(pinned.Copy) {
-		e.Supervisor.Standby.ReleaseSavedCopy(pinned)
-		return nil
-	}
-	return err
-}
-
-// settleIncomingMove decides about a copy that the holder of saved has begun on this host. That holder may have ended since,
-// and the copy would then keep this host from its release for as long as the VM is suspended.
-func (e *Evacuator) settleIncomingMove(ctx context.Context, saved vmrecord.SavedState, pinned standby.PinnedCopy) error {
-	if pinned.IsSealed {
-		saved.Copy, saved.HolderName = pinned.Copy, e.Supervisor.Local.Name
-		_, err := vmrecord.Type.Propose(ctx, e.Groups, pinned.VM, vmrecord.MoveSavedState(saved))
 		return err
 	}
-	if e.isLeaving() || e.getHostState(saved.Copy.Holder).IsFailed() {
-		e.Supervisor.Standby.ReleaseSavedCopy(pinned)
+	switch isNamed := record.IsSuspended() && record.SavedState.HasCopy(pinned.Copy); {
+	case !record.MayNeedCopy(pinned.Copy):
+		return e.releaseSavedCopy(record, pinned)
+	case isNamed && pinned.IsSealed:
+		return e.maintainSavedCopy(readCtx, record, pinned)
+	case !isNamed && record.IsSuspended() && record.SavedState.Copy.Epoch == pinned.Copy.Epoch:
+		return e.settleIncomingCopy(readCtx, *record.SavedState, pinned)
 	}
 	return nil
 }
 
-// moveSavedState returns the record that names the new holder.
-func (e *Evacuator) moveSavedState(ctx context.Context, record vmrecord.Record) (vmrecord.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, savedStateMoveTimeout)
-	defer cancel()
-	moved, err := e.Supervisor.Standby.CopySavedState(ctx, *record.SavedState, e.Liveness)
-	if err != nil {
-		return record, fmt.Errorf("copy the saved state of VM %s: %w", record.Spec.Name, err)
+// isVMDeleted follows a read of the record of vm that has failed with readErr. A holder without a vote knows no host of the
+// group after its agent's restart, and the catalog lists none of a deleted VM.
+func (e *Evacuator) isVMDeleted(ctx context.Context, vm ids.VMID, readErr error) bool {
+	if errors.Is(readErr, multiraft.ErrGroupNotFound) {
+		return true
 	}
-	e.Logger.Info("moving a saved state", "vm", record.Spec.Name, "holder", moved.HolderName)
-	ctx, cancel = context.WithTimeout(ctx, recordTimeout)
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	return vmrecord.Type.Propose(ctx, e.Groups, record.ID, vmrecord.MoveSavedState(moved))
+	location := catalog.LocateVM(ctx, e.Transport, e.Placer.Members, vm)
+	if !location.IsRemoved && len(location.Voters) == 0 && e.Catalog.IsUnlisted(ctx, vm) {
+		// A recovery of the catalog has lost the entry or the tombstone. The next read finds the group's own.
+		e.Groups.AddHints(vm.GetGroup(ids.KindVM), membership.ListAgents(e.Placer.Members))
+	}
+	return location.IsRemoved
+}
+
+func (e *Evacuator) releaseSavedCopy(record vmrecord.Record, pinned standby.PinnedCopy) error {
+	evidence := removal.SavedCopyRelease{VM: record.ID, CopyID: pinned.Copy.CopyID, MayBeRecordedLater: record.MayNeedCopy(pinned.Copy)}
+	if record.IsSuspended() {
+		for _, listed := range record.SavedState.ListCopies() {
+			if listed.Copy.Epoch == pinned.Copy.Epoch {
+				evidence.RecordedCopyIDs = append(evidence.RecordedCopyIDs, listed.Copy.CopyID)
+			}
+		}
+	}
+	return e.Supervisor.Standby.ReleaseSavedCopy(pinned, evidence)
+}
+
+// settleIncomingCopy decides about a copy that another holder has begun on this host. That holder may have ended since,
+// and the copy would then keep this host from its release for as long as the VM is suspended.
+func (e *Evacuator) settleIncomingCopy(ctx context.Context, saved vmrecord.SavedState, pinned standby.PinnedCopy) error {
+	if pinned.IsSealed {
+		added := vmrecord.SavedState{Copy: pinned.Copy, HolderName: e.Supervisor.Local.Name, Digest: saved.Digest}
+		_, err := vmrecord.Type.Propose(ctx, e.Groups, pinned.VM, vmrecord.AddSavedCopy(added))
+		if err == nil {
+			e.Supervisor.Standby.GetPinSignal().Notify()
+		}
+		return err
+	}
+	isSenderNamed := slices.ContainsFunc(saved.ListCopies(), func(listed vmrecord.SavedReplica) bool { return listed.Copy.Holder == pinned.Sender })
+	if e.isLeaving() || !isSenderNamed || e.getHostState(pinned.Sender).IsFailed() {
+		return e.Supervisor.Standby.ReleaseSavedCopy(pinned, nil)
+	}
+	return nil
+}
+
+// maintainSavedCopy executes decideCopyAction for a copy that record names.
+func (e *Evacuator) maintainSavedCopy(ctx context.Context, record vmrecord.Record, pinned standby.PinnedCopy) error {
+	manager, named := e.Supervisor.Standby, record.SavedState.ListCopies()
+	var copies []observedCopy
+	for index, err := range standby.CheckSavedCopies(ctx, e.Transport, named) {
+		saved := named[index].Copy
+		isLocal := saved == pinned.Copy
+		copies = append(copies, observedCopy{saved, isLocal, isLocal || err == nil, e.getHostState(saved.Holder).GetRemainingLifetime(time.Now())})
+	}
+	action, successorIndex := decideCopyAction(copies, manager.IsShortOfSpace(), record.HasOwner()), slices.IndexFunc(copies, observedCopy.isSuccessor)
+	manager.SetSavedCopyValue(pinned, standby.SavedCopyValue{Priority: record.Spec.Priority, HasOtherCopy: successorIndex >= 0})
+	e.mu.Lock()
+	held := e.heldStates[pinned.Copy]
+	if held == nil {
+		held = &heldState{}
+		e.heldStates[pinned.Copy] = held
+	}
+	if action != held.action {
+		held.retryTime, held.lacksHolder = time.Time{}, false
+	}
+	held.pinned, held.record, held.copies, held.action = pinned, record, copies, action
+	e.mu.Unlock()
+	if e.heldStatesChanged.Notify(); action != removeCopy {
+		return nil
+	}
+	record, err := vmrecord.Type.Propose(ctx, e.Groups, record.ID, vmrecord.RemoveSavedCopy(pinned.Copy, copies[successorIndex].SavedCopy))
+	if err != nil {
+		return err
+	}
+	return e.releaseSavedCopy(record, pinned)
 }

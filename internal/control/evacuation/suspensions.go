@@ -115,7 +115,7 @@ func (e *Evacuator) measureSearchTimes(snapshot *Snapshot) {
 
 // executeSuspensions does not block.
 func (e *Evacuator) executeSuspensions(snapshot *Snapshot, planned suspensionPlan, decision Decision) {
-	e.updateHolderLeases(snapshot, planned, decision.claimPlans)
+	e.updateHolderLeases(snapshot, planned, decision)
 	e.mu.Lock()
 	e.suspensions.waitTimes = planned.waitTimes
 	for _, vm := range planned.restarted {

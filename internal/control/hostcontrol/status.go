@@ -9,6 +9,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/cluster/placement/diskrisk"
+	"evac/internal/control/evacuation"
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/checkpointer"
@@ -52,7 +53,7 @@ type Status struct {
 	LastCopies []diskrisk.Disk `cbor:"98,keyasint,omitempty"`
 	// isFreeOfData is Released apart from the votes. It is not encoded.
 	isFreeOfData bool
-	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk, group or gateway needs it.
+	// VMsEvacuated covers guests and saved states, and stays true until the host stops leaving. Released adds that no disk, group or gateway needs it.
 	VMsEvacuated, Released bool               `cbor:",omitempty"`
 	Migrations             []Migration        `cbor:",omitempty"`
 	Conditions             []health.Condition `cbor:"70,keyasint,omitempty"`
@@ -74,10 +75,12 @@ type Status struct {
 	UnreadyGuests []UnreadyGuest `cbor:"450,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
-	// SuspendableVMs is that of evacuation.Forecast. SavedStates holds the VMs whose saved states the host has or receives.
-	SuspendableVMs []string `cbor:"500,keyasint,omitempty"`
-	SavedStates    []string `cbor:"501,keyasint,omitempty"`
-	Detail         *Detail  `cbor:",omitempty"`
+	// Saves is that of evacuation.Forecast, and SaveRoomBytes the result of standby.Manager.GetSaveRoom.
+	Saves         []evacuation.PlannedSave `cbor:"502,keyasint,omitempty"`
+	SaveRoomBytes int64                    `cbor:"503,keyasint,omitempty"`
+	// SavedStates holds the VMs whose saved states the host has or receives.
+	SavedStates []string `cbor:"501,keyasint,omitempty"`
+	Detail      *Detail  `cbor:",omitempty"`
 }
 
 // Migration is a migration from or to the host.
@@ -147,7 +150,12 @@ func (c *Controller) GetLoad() placement.Load {
 
 // SelectSuspendable returns those of the host's VMs that would be suspended, and not restarted, if they could not move.
 func (s Status) SelectSuspendable(vms []string) []string {
-	return slices.DeleteFunc(slices.Clone(vms), func(vm string) bool { return !slices.Contains(s.SuspendableVMs, vm) })
+	return slices.DeleteFunc(slices.Clone(vms), func(vm string) bool { return !s.IsSuspendable(vm) })
+}
+
+// IsSuspendable reports whether vm would be suspended, and not restarted, if it could not move.
+func (s Status) IsSuspendable(vm string) bool {
+	return slices.ContainsFunc(s.Saves, func(save evacuation.PlannedSave) bool { return save.VM == vm && !save.IsSavedState })
 }
 
 func (c *Controller) buildStatus(request StatusRequest) Status {
@@ -158,7 +166,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 		Load: c.GetLoad(), Cordoned: state.Cordoned, Draining: state.Draining, Revoked: !state.Deadline.IsZero(),
 		VMCount: len(instances), DiskReplicaCount: len(usage.Replicas), QuarantinedReplicaCount: len(usage.Quarantined),
 		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount, HaltedReplicaCount: raft.HaltedCount,
-		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(), Conditions: c.Health.ListConditions(),
+		RequestingExit: c.isRequestingExit.Load(), Conditions: c.Health.ListConditions(),
 	}
 	if usage.WriteError != nil {
 		status.ReplicaWriteFailure = usage.WriteError.Error()
@@ -168,6 +176,8 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	for _, pinned := range c.Standby.ListPinnedCopies() {
 		status.SavedStates = append(status.SavedStates, pinned.Name)
 	}
+	hasDeadlinePassed := status.Revoked && time.Until(state.Deadline) <= evacuation.StopMargin
+	status.VMsEvacuated = state.IsLeaving() && len(instances) == 0 && (len(status.SavedStates) == 0 || hasDeadlinePassed)
 	status.isFreeOfData = status.VMsEvacuated && len(status.SavedStates) == 0 && !hasQuarantinedReplica && !c.IsForwarding() && !c.isNeeded(usage.Replicas)
 	status.Released = status.isFreeOfData && len(c.Groups.ListLocalGroups()) == 0
 	notice := c.ExpectedNotice
@@ -181,6 +191,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	lastCopies := c.Disks.ListLastCopies(request.RevokedHosts)
 	copyTime, copyCompletionTime := c.Disks.EstimateLastCopyTime(lastCopies)
 	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime, request.CPURates[c.Transport.GetHost()], request.RevokedHosts...)
+	c.Evacuator.AddSavedStates(&forecast, notice-copyTime, request.RevokedHosts...)
 	if forecast.Bytes > 0 {
 		forecast.Duration += copyTime
 	}
@@ -191,14 +202,17 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 		forecast.Duration = max(forecast.Duration, copyCompletionTime)
 	}
 	status.TransferBytes, status.ProjectedTime, status.Slack = forecast.Bytes, forecast.Duration, notice-forecast.Duration
-	status.SuspendableVMs = forecast.SuspendableVMs
+	status.SaveRoomBytes = c.Standby.GetSaveRoom()
 	status.AnnouncedMoves = c.Evacuator.ListAnnouncedMoves()
 	status.UnplacedVMs, status.StoppedVMs = forecast.UnplacedVMs, c.Evacuator.ListStoppedVMs()
 	if len(forecast.VMsAtRisk) > 0 {
 		status.Slack = min(status.Slack, 0)
 	}
 	if status.Revoked || request.Notice > 0 {
-		status.VMsAtRisk = forecast.VMsAtRisk
+		status.VMsAtRisk, status.Saves = forecast.VMsAtRisk, forecast.Saves
+	}
+	if hasDeadlinePassed {
+		status.StoppedVMs = append(status.StoppedVMs, forecast.StatesAtRisk...)
 	}
 	if !state.IsLeaving() {
 		status.VMsAtExpectedRisk = c.Evacuator.ForecastExpectedNotice(instances).VMsAtRisk

@@ -184,7 +184,7 @@ func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Recor
 func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, fenceTimes <-chan time.Time) error {
 	if record.IsSuspended() {
 		defer r.scheduleStep(r.ownershipQueue, record.ID, resumeRetryDelay)
-		if isDiscarded, err := r.discardUnusableState(ctx, record); isDiscarded {
+		if isChanged, err := r.reviewSavedState(ctx, record); isChanged {
 			return err
 		}
 	}

@@ -272,7 +272,9 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	address, _, hasAddress := addressrecord.Type.GetLocal(r.Groups, vm)
 	hosts := []ids.HostID{record.Owner.Host, record.PageSource.Host, address.Owner}
 	if record.IsSuspended() {
-		hosts = append(hosts, record.SavedState.Copy.Holder)
+		for _, listed := range record.SavedState.ListCopies() {
+			hosts = append(hosts, listed.Copy.Holder)
+		}
 	}
 	if info.IsLeader {
 		hosts = slices.Concat(hosts, info.Voters, info.OutgoingVoters, info.Learners)

@@ -210,9 +210,7 @@ func (i *instance) bootGuest() error {
 	command.Platform, command.Hardware = i.getPlatform(), assigned.SelectHardware()
 	if i.savedState != nil {
 		var err error
-		endWatch := i.stopLoadOnNotice()
-		runGuest, load, err = i.loadSavedGuest(*i.savedState)
-		if endWatch(); err != nil {
+		if runGuest, load, err = i.loadSavedGuest(*i.savedState); err != nil {
 			return err
 		}
 		command = vmrecord.Resume(i.key.Epoch, *i.savedState)

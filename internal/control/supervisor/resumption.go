@@ -2,39 +2,105 @@ package supervisor
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/wire"
+	"evac/internal/memory"
+	"evac/internal/memory/standby"
 )
 
-// noticePollInterval is the period at which an instance that loads a saved state looks for a notice.
-const noticePollInterval = 200 * time.Millisecond
+// A resumption is a boot on the verified pages of a saved state; see bootGuest. The stop reasons of this file have no cause, so
+// they count as no failure, and the next epoch tries again.
+
+// loadCheckInterval is the period of validateLoad.
+const loadCheckInterval = 200 * time.Millisecond
+
+func (s *Supervisor) getHostState(host ids.HostID) hoststate.State {
+	return hoststate.View{Members: s.Members, Liveness: s.Liveness}.GetState(host)
+}
 
 // validateHostStays precedes a resumption, which releases the saved state. On a host with a notice, the only copy
-// of the memory could then end at the deadline. The reason has no cause, so it counts as no failure.
+// of the memory could then end at the deadline.
 func (i *instance) validateHostStays() error {
-	if (hoststate.View{Members: i.Members, Liveness: i.Liveness}).GetState(i.Local.Host).HasDeadline() {
+	if i.getHostState(i.Local.Host).HasDeadline() {
 		return &stopReason{message: "the host has received a notice before the resumption"}
 	}
 	return nil
 }
 
-// stopLoadOnNotice frees the VM for another host as soon as validateHostStays fails, until the result is called.
-func (i *instance) stopLoadOnNotice() (endWatch func()) {
-	ctx, cancel := context.WithCancel(i.ctx)
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		for workqueue.SleepWhileActive(ctx, noticePollInterval) {
-			if err := i.validateHostStays(); err != nil {
-				i.stop(err)
-				return
+// validateLoad returns why the load from source must end.
+func (i *instance) validateLoad(source vmrecord.SavedReplica) error {
+	saved, holder := i.getRecord().SavedState, i.getHostState(source.Copy.Holder)
+	switch {
+	case saved == nil:
+	case !saved.HasCopy(source.Copy):
+		return &stopReason{message: "the saved state has moved to another host during its load"}
+	case holder.IsFailed() && (len(saved.Replicas) > 0 || holder.HasDeadlinePassed(time.Now())):
+		return &stopReason{message: fmt.Sprintf("host %s has failed during the load of the saved state", source.HolderName)}
+	}
+	return i.validateHostStays()
+}
+
+// selectSavedCopy prefers the local copy, and then the confirmed one whose holder stays longest.
+func (i *instance) selectSavedCopy(saved vmrecord.SavedState) vmrecord.SavedReplica {
+	copies := saved.ListCopies()
+	if index := slices.IndexFunc(copies, func(listed vmrecord.SavedReplica) bool { return listed.Copy.Holder == i.Local.Host }); index >= 0 || len(copies) == 1 {
+		return copies[max(index, 0)]
+	}
+	best, bestLifetime := copies[0], time.Duration(-1)
+	for index, err := range standby.CheckSavedCopies(i.ctx, i.Transport, copies) {
+		if lifetime := i.getHostState(copies[index].Copy.Holder).GetRemainingLifetime(time.Now()); err == nil && lifetime > bestLifetime {
+			best, bestLifetime = copies[index], lifetime
+		}
+	}
+	return best
+}
+
+// loadSavedGuest fills the new guest from saved, and returns the function that continues it after the commit of
+// vmrecord.Resume. If the copy that it reads is lost, it proposes its removal.
+func (i *instance) loadSavedGuest(saved vmrecord.SavedState) (resumeGuest func(context.Context) error, _ *standby.Load, err error) {
+	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.region.HoldInstalls) })
+	source := i.selectSavedCopy(saved)
+	defer i.Liveness.Watch(source.Copy.Holder)()
+	ctx, cancel := context.WithCancelCause(i.ctx)
+	defer cancel(nil)
+	i.watchers.Go(func() {
+		for workqueue.SleepWhileActive(ctx, loadCheckInterval) {
+			if err := i.validateLoad(source); err != nil {
+				cancel(err)
 			}
 		}
-	}()
-	return func() {
-		cancel()
-		<-ended
+	})
+	saved.Copy, saved.HolderName = source.Copy, source.HolderName
+	encoded, load, err := i.Standby.LoadSavedState(ctx, i.key, saved, i.region, i.getRecord().Spec.GetFailoverTimeout())
+	switch {
+	case err == nil:
+	case ctx.Err() != nil:
+		return nil, nil, context.Cause(ctx)
+	case errors.Is(err, standby.ErrSavedStateLost):
+		_, _ = i.proposeUntilDecided(i.ctx, i.key.VM, vmrecord.RemoveLostCopy(source.Copy, err.Error())) // After a failure the leader finds the loss.
+		return nil, nil, &stopReason{message: err.Error()}
+	default:
+		i.Ledger.RecordStartFailure(i.key.VM)
+		return nil, nil, fmt.Errorf("load the saved state: %w", err)
 	}
+	guest, err := wire.Decode[savedGuest](encoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode the saved state: %w", err)
+	}
+	i.region.SetMissing(memory.NewBitmap(i.region.GetPageCount()))
+	i.importNetworkState(guest.Network)
+	i.startedProbeHash.Store(guest.StartedProbeHash)
+	err = i.runStartStep(i.ctx, func(ctx context.Context) error { return i.guest.Load(ctx, guest.DeviceState) })
+	return func(ctx context.Context) error {
+		i.region.Activate()
+		return i.guest.Resume(ctx, guest.DeviceState)
+	}, load, err
 }

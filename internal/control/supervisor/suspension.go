@@ -7,18 +7,16 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/format/wire"
-	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
 )
 
 // A suspension is an outgoing migration whose target is a standby copy, so package lifecycle decides its steps, and an
 // agent that adopts the guest settles it like any other. It differs in that the source proposes the commit, and
-// forwards no packets afterwards. The resumption is a boot on verified pages; see bootGuest.
+// forwards no packets afterwards.
 
 // suspensionCutoverTime lengthens the progress timeout of a parked guest. An abort would not shorten its outage.
 const suspensionCutoverTime = 8 * time.Second
@@ -142,54 +140,4 @@ func (o *outgoingMigration) prepareSuspension() error {
 	sender.outgoing = o
 	o.setSender(sender, sender.Close)
 	return nil
-}
-
-// moveCheckInterval is how often the load of a saved state compares its source with the record.
-const moveCheckInterval = 250 * time.Millisecond
-
-var errSavedStateMoved = errors.New("the saved state has moved to another host during its load")
-
-// waitForMove returns errSavedStateMoved when the record names another copy than saved, or nil when ctx ends. The former holder
-// may have been turned off by then. The next epoch loads from the new one.
-func (i *instance) waitForMove(ctx context.Context, saved vmrecord.SavedState) error {
-	for workqueue.SleepWhileActive(ctx, moveCheckInterval) {
-		if current := i.getRecord().SavedState; current != nil && current.Copy != saved.Copy {
-			return errSavedStateMoved
-		}
-	}
-	return nil
-}
-
-// loadSavedGuest fills the new guest from saved, and returns the function that continues it after the commit of
-// vmrecord.Resume. If saved is lost, it proposes the restart of the VM.
-func (i *instance) loadSavedGuest(saved vmrecord.SavedState) (resumeGuest func(context.Context) error, _ *standby.Load, err error) {
-	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.region.HoldInstalls) })
-	ctx, cancel := context.WithCancelCause(i.ctx)
-	defer cancel(nil)
-	i.watchers.Go(func() { cancel(i.waitForMove(ctx, saved)) })
-	encoded, load, err := i.Standby.LoadSavedState(ctx, i.key, saved, i.region, i.getRecord().Spec.GetFailoverTimeout())
-	if err != nil && errors.Is(context.Cause(ctx), errSavedStateMoved) {
-		return nil, nil, &stopReason{message: errSavedStateMoved.Error()}
-	} else if errors.Is(err, standby.ErrSavedStateLost) {
-		// After a rejection the state has moved to another holder, or the epoch has ended.
-		_, _ = i.proposeUntilDecided(i.ctx, i.key.VM, vmrecord.DiscardSavedState(saved, vmrecord.CauseSavedStateLost, err.Error()))
-		return nil, nil, &stopReason{message: err.Error()}
-	} else if err != nil {
-		if i.ctx.Err() == nil {
-			i.Ledger.RecordStartFailure(i.key.VM)
-		}
-		return nil, nil, fmt.Errorf("load the saved state: %w", err)
-	}
-	guest, err := wire.Decode[savedGuest](encoded)
-	if err != nil {
-		return nil, nil, fmt.Errorf("decode the saved state: %w", err)
-	}
-	i.region.SetMissing(memory.NewBitmap(i.region.GetPageCount()))
-	i.importNetworkState(guest.Network)
-	i.startedProbeHash.Store(guest.StartedProbeHash)
-	err = i.runStartStep(i.ctx, func(ctx context.Context) error { return i.guest.Load(ctx, guest.DeviceState) })
-	return func(ctx context.Context) error {
-		i.region.Activate()
-		return i.guest.Resume(ctx, guest.DeviceState)
-	}, load, err
 }

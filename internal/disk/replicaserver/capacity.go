@@ -39,6 +39,8 @@ type spaceClaim struct {
 	isWaiting  bool
 	demand     copyrank.Demand
 	demandTime time.Time
+	// thirdCopyBytes is the space that demand can take from other disks before it needs that of a saved state.
+	thirdCopyBytes int64
 }
 
 // capacity admits replicas, growths and reservations.
@@ -121,13 +123,14 @@ func (c *capacity) sumDemandedBytes() (demandedBytes, urgentBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.demands, func(_ ids.VMID, demand spaceClaim) bool { return time.Now().After(demand.expiryTime) })
+	var thirdCopyBytes int64
 	for _, claim := range c.demands {
 		missingBytes := c.getMissingBytes(claim)
 		if demandedBytes += missingBytes; claim.demand.MayDisplaceSavedState() {
-			urgentBytes += missingBytes
+			urgentBytes, thirdCopyBytes = urgentBytes+missingBytes, max(thirdCopyBytes, claim.thirdCopyBytes)
 		}
 	}
-	return demandedBytes, urgentBytes
+	return demandedBytes, max(urgentBytes-thirdCopyBytes, 0)
 }
 
 // claimSpace counts claim as used until it expires or is removed.
@@ -202,9 +205,10 @@ func (c *capacity) freeSpace(ctx context.Context, claim spaceClaim, demand copyr
 	copies := c.replicas.listLocalCopies(claim.disk)
 	occupancy := c.replicas.computeOccupancy(copies)
 	victim, isFeasible := demand.FindVictimRank(occupancy, missingBytes)
+	var waitTime time.Duration
 	if isFeasible && occupancy[copyrank.Standby] > 0 {
-		waitTime := c.demandSpace(claim)
-		if waitTime < reservationWaitTime {
+		claim.thirdCopyBytes = occupancy[copyrank.Third] + occupancy[copyrank.Surplus]
+		if waitTime = c.demandSpace(claim); waitTime < reservationWaitTime {
 			return workqueue.SleepWhileActive(ctx, reservationPollInterval)
 		}
 		// Reservations that are slow to end must not cost a deadline.
@@ -212,9 +216,14 @@ func (c *capacity) freeSpace(ctx context.Context, claim spaceClaim, demand copyr
 		victim, isFeasible = demand.FindVictimRank(occupancy, missingBytes)
 		isFeasible = isFeasible && (victim > copyrank.Second || waitTime >= secondCopyWaitTime)
 	}
-	return isFeasible && slices.ContainsFunc(copies, func(listed localCopy) bool {
+	isFreed := isFeasible && slices.ContainsFunc(copies, func(listed localCopy) bool {
 		return listed.rank >= min(victim, copyrank.Third) && demand.MayDisplace(listed.rank) && listed.yieldSpace(ctx, claim.disk)
 	})
+	if !isFreed && waitTime >= secondCopyWaitTime { // The third copies do not yield.
+		claim.thirdCopyBytes = 0
+		c.demandSpace(claim)
+	}
+	return isFreed
 }
 
 // admitReplica claims the space of request, if the host takes such a replica.

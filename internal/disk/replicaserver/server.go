@@ -59,7 +59,7 @@ type Usage struct {
 	// UsedBytes counts every replica at its full size, and every reservation.
 	CapacityBytes, UsedBytes int64
 	// DemandedBytes is the size of the replicas that reservations have lately kept from this host, and UrgentDemandedBytes that
-	// of those among them that may displace a saved state.
+	// of those among them that may displace a saved state, less the third copies that yield first.
 	DemandedBytes, UrgentDemandedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order. It omits unneeded files that the storage fails to delete.
 	Replicas []ids.VMID

@@ -28,6 +28,8 @@ const (
 	shortageWeight = 16
 	// fileWeight applies to a copy for which the holder has no idle memory.
 	fileWeight = 4
+	// displacementWeight applies to a saved state for which other copies must yield.
+	displacementWeight = 1 << 10
 	// waveDivisor is the ratio of a zone's hosts to those that one wave is expected to revoke.
 	waveDivisor = 3
 )
@@ -71,6 +73,9 @@ func computeScore(reply offer, sizeBytes, linkBytesPerSecond int64) float64 {
 	arrivingBytes := sizeBytes + reply.CallerBytes + (reply.ZoneBytes-reply.CallerBytes)/waveDivisor
 	shortageBytes := max(0, arrivingBytes-reply.FreeMemoryBytes)
 	weightedBytes := sizeBytes + reply.HeldBytes + zoneWeight*reply.ZoneBytes + callerWeight*reply.CallerBytes + shortageWeight*shortageBytes
+	if reply.DisplacesCopies {
+		weightedBytes += displacementWeight * sizeBytes
+	}
 	if !reply.CanBeResident {
 		weightedBytes += fileWeight * sizeBytes
 	}

@@ -9,7 +9,7 @@ import (
 func TestCopiesLeaveMarginBelowEvictionOnAnyDisk(t *testing.T) {
 	for replicaBytes, expectedBytes := range map[int64]int64{0: 800, 600: 200, 700: 100, 860: 20, 899: 0, 950: 0} {
 		var heldBytes int64
-		for hasDiskRoom(replicaserver.Usage{CapacityBytes: 1000, UsedBytes: replicaBytes + heldBytes}, heldBytes, 10) {
+		for computeDiskRoom(replicaserver.Usage{CapacityBytes: 1000, UsedBytes: replicaBytes + heldBytes}, heldBytes) >= 10 {
 			heldBytes += 10
 		}
 		if heldBytes != expectedBytes {

@@ -66,6 +66,8 @@ type offer struct {
 	FreeMemoryBytes                   int64
 	// CanBeResident is set if the host has idle memory for the copy.
 	CanBeResident bool `cbor:"1,keyasint,omitempty"`
+	// DisplacesCopies is set if other copies must yield their space first.
+	DisplacesCopies bool `cbor:"2,keyasint,omitempty"`
 }
 
 // renewal describes the holder as a target.
@@ -95,6 +97,7 @@ type heldCopy struct {
 	owner     ids.HostID
 	renewTime time.Time
 	share     float64
+	value     SavedCopyValue
 	// sampleBlocks is only appended to.
 	sampleBlocks []selection
 }
@@ -118,30 +121,38 @@ func (m *Manager) sumHeldBytes() (heldBytes int64) {
 	return heldBytes
 }
 
-// hasDiskRoom reports whether a disk whose usage includes copies of heldBytes has room for one of sizeBytes.
-func hasDiskRoom(usage replicaserver.Usage, heldBytes, sizeBytes int64) bool {
-	usedBytes, capacityBytes := float64(usage.UsedBytes+usage.DemandedBytes+sizeBytes), float64(usage.CapacityBytes)
-	return usedBytes <= admissionDiskFraction*capacityBytes || float64(heldBytes+sizeBytes) <= evictionDiskFraction*capacityBytes-usedBytes
+// computeDiskRoom returns the largest copy that fits a disk whose usage includes copies of heldBytes.
+func computeDiskRoom(usage replicaserver.Usage, heldBytes int64) int64 {
+	usedBytes, capacityBytes := float64(usage.UsedBytes+usage.DemandedBytes), float64(usage.CapacityBytes)
+	return int64(max(admissionDiskFraction*capacityBytes-usedBytes, (evictionDiskFraction*capacityBytes-usedBytes-float64(heldBytes))/2, 0))
 }
 
-func (m *Manager) admitCopy(request copyRequest) error {
+func (m *Manager) isClosedToCopies() bool {
+	return m.config.Disabled || m.config.Ledger.GetMemoryLoad().ClosedReason != ""
+}
+
+// admitCopy returns offer.DisplacesCopies.
+func (m *Manager) admitCopy(request copyRequest) (displacesCopies bool, _ error) {
 	usage, sizeBytes := m.config.Disks.GetUsage(), request.getSizeBytes()
-	switch {
+	switch isSave := request.Purpose == purposeSavedState; {
 	case sizeBytes == 0 || sizeBytes > memory.MaxSizeBytes:
-		return fmt.Errorf("standby copy of VM %s has the invalid page count %d", request.Name, request.PageCount)
-	case m.config.Disabled || m.config.Ledger.GetMemoryLoad().ClosedReason != "":
-		return fmt.Errorf("%w: the host accepts no standby copies", placement.ErrNoCapacity)
-	case !hasDiskRoom(usage, m.sumHeldBytes(), sizeBytes):
-		return fmt.Errorf("%w: disk: a standby copy needs %d bytes, and %d of %d are used", placement.ErrNoCapacity, sizeBytes, usage.UsedBytes, usage.CapacityBytes)
+		return false, fmt.Errorf("standby copy of VM %s has the invalid page count %d", request.Name, request.PageCount)
+	case m.isClosedToCopies():
+		return false, fmt.Errorf("%w: the host accepts no standby copies", placement.ErrNoCapacity)
+	case computeDiskRoom(usage, m.sumHeldBytes()) >= sizeBytes && (isSave || !m.hasSaveDemand()):
+		return false, nil
+	case isSave && m.GetSaveRoom() >= sizeBytes:
+		return true, nil
 	}
-	return nil
+	return false, fmt.Errorf("%w: disk: a standby copy needs %d bytes, and %d of %d are used", placement.ErrNoCapacity, sizeBytes, usage.UsedBytes, usage.CapacityBytes)
 }
 
 func (m *Manager) handleOffer(_ context.Context, from ids.HostID, request copyRequest) (offer, error) {
-	if err := m.admitCopy(request); err != nil {
+	displacesCopies, err := m.admitCopy(request)
+	if err != nil {
 		return offer{}, err
 	}
-	reply := offer{FreeMemoryBytes: m.config.Ledger.GetMemoryLoad().GetAvailableBytes(true)}
+	reply := offer{FreeMemoryBytes: m.config.Ledger.GetMemoryLoad().GetAvailableBytes(true), DisplacesCopies: displacesCopies}
 	reply.CanBeResident = !m.config.FilesOnly && m.config.Ledger.CanAcquireCache(request.VM, request.getSizeBytes(), request.Share)
 	zone := m.getZone(from)
 	m.mu.Lock()
@@ -158,12 +169,16 @@ func (m *Manager) handleOffer(_ context.Context, from ids.HostID, request copyRe
 	return reply, nil
 }
 
-func (m *Manager) handleCreate(_ context.Context, from ids.HostID, request copyRequest) (struct{}, error) {
+func (m *Manager) handleCreate(ctx context.Context, from ids.HostID, request copyRequest) (struct{}, error) {
 	if err := m.enterHandler(); err != nil {
 		return struct{}{}, err
 	}
 	defer m.tasks.Done()
-	if err := m.admitCopy(request); err != nil {
+	displacesCopies, err := m.admitCopy(request)
+	if displacesCopies {
+		err = m.freeSaveRoom(ctx, request.getSizeBytes())
+	}
+	if err != nil {
 		return struct{}{}, err
 	}
 	releaseSpace, err := m.config.Disks.ReserveSpace(request.getSizeBytes())
@@ -216,6 +231,9 @@ func (m *Manager) handleRenew(_ context.Context, from ids.HostID, request renewR
 }
 
 func (m *Manager) handleRemove(_ context.Context, _ ids.HostID, id copyID) (struct{}, error) {
+	if held, err := m.getHeldCopy(id); err == nil && held.getPin().saved.MoveCount > 0 { // The replication has failed.
+		_ = m.ReleaseSavedCopy(PinnedCopy{Copy: held.getPin().saved}, nil) // A sealed copy stays.
+	}
 	m.dropCopy(id, "its owner has removed it")
 	return struct{}{}, nil
 }
@@ -259,10 +277,12 @@ func (m *Manager) expireCopies() {
 			}
 		}
 	}
-	dropAbove(evictionDiskFraction, func(held *heldCopy) bool { return !held.getPin().isSet() && !m.isCopyNeededLocked(held) })
+	dropAbove(evictionDiskFraction, m.isDispensableLocked)
 	dropAbove(neededEvictionDiskFraction, func(held *heldCopy) bool { return !held.getPin().isSet() })
-	usage.DemandedBytes = usage.UrgentDemandedBytes // A saved state yields only as copyrank.Demand.MayDisplaceSavedState says.
-	dropAbove(1, func(*heldCopy) bool { return usage.DemandedBytes > 0 })
+	m.displaceSavedStatesLocked(usage, byShare)
+	if usage.DemandedBytes > 0 {
+		m.pinsChanged.Notify() // See IsShortOfSpace.
+	}
 }
 
 // runEvictions makes room for a refused disk replica without waiting for the next maintenance.

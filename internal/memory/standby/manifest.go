@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -11,6 +12,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
+	"evac/internal/memory/migration"
 )
 
 const manifestEntryBytes = 16
@@ -59,6 +61,16 @@ func decodeManifest(encoded []byte, state vmrecord.SavedState, pageCount uint32)
 		addSelection(pages, listed)
 	}
 	return decoded, pages, nil
+}
+
+// estimateStateBytes returns the wire bytes of all pages of the encoded manifest. decodeManifest reports an invalid one.
+func estimateStateBytes(encoded []byte) int64 {
+	decoded, _ := wire.Decode[manifest](encoded)
+	pageCount := 0
+	for entries := decoded.Entries; len(entries) >= manifestEntryBytes; entries = entries[manifestEntryBytes:] {
+		pageCount += bits.OnesCount64(binary.LittleEndian.Uint64(entries))
+	}
+	return migration.ConvertToWireBytes(memory.Profile{CompressionRatio: decoded.CompressionRatio}, int64(pageCount)*memory.PageSize)
 }
 
 // verifyBlock returns ErrSavedStateLost unless contents are the saved pages of block.

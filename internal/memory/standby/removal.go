@@ -34,7 +34,7 @@ func (m *Manager) dropCopyLocked(held *heldCopy, reason string) {
 func (m *Manager) runRemovals() {
 	for {
 		usage := m.config.Disks.GetUsage()
-		isUrgent := m.ctx.Err() != nil || float64(usage.UsedBytes+usage.DemandedBytes) > admissionDiskFraction*float64(usage.CapacityBytes)
+		isUrgent := m.ctx.Err() != nil || m.hasSaveDemand() || float64(usage.UsedBytes+usage.DemandedBytes) > admissionDiskFraction*float64(usage.CapacityBytes)
 		if !m.startDueRemoval(isUrgent, m.isYielding()) {
 			return
 		}

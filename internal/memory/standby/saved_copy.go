@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
@@ -42,6 +42,8 @@ type pin struct {
 	saved vmrecord.SavedCopy
 	// manifest is nil until the copy is sealed.
 	manifest []byte
+	// wireBytes is the result of estimateStateBytes.
+	wireBytes int64
 	// undoKeep is nil unless the next agent would restore the copy.
 	undoKeep func() error
 }
@@ -108,12 +110,12 @@ func (m *Manager) handleSeal(_ context.Context, _ ids.HostID, request sealReques
 		return struct{}{}, err
 	}
 	if err := held.replacePin(func(current pin) (sealed pin, err error) {
-		if sealed = (pin{saved: request.Copy, manifest: request.Manifest}); !current.admitsWriter(request.Copy) || held.file.isDropped.Load() {
+		if sealed = (pin{saved: request.Copy, manifest: request.Manifest, wireBytes: estimateStateBytes(request.Manifest)}); !current.admitsWriter(request.Copy) || held.file.isDropped.Load() {
 			return current, errOtherWriter
 		}
 		if m.config.Keeper != nil {
 			if sealed.undoKeep, err = m.keepCopy(held, sealed); err != nil {
-				m.config.Logger.Warn("a saved state will not survive a restart of the agent", "vm", held.Name, "error", err)
+				return current, fmt.Errorf("record the saved state of VM %s for the next agent: %w", held.Name, err)
 			}
 		}
 		return sealed, nil
@@ -121,6 +123,7 @@ func (m *Manager) handleSeal(_ context.Context, _ ids.HostID, request sealReques
 		return struct{}{}, err
 	}
 	held.evictMemory()
+	m.pinsChanged.Notify()
 	_, _, err = m.getSealedCopy(request.Copy)
 	return struct{}{}, err
 }
@@ -147,8 +150,8 @@ func (m *Manager) handleCheck(_ context.Context, _ ids.HostID, saved vmrecord.Sa
 	return struct{}{}, err
 }
 
-// CheckSavedCopy asks the holder of a committed saved state. Only ErrSavedStateLost is final.
-func CheckSavedCopy(ctx context.Context, t *transport.Transport, saved vmrecord.SavedCopy) error {
+// checkSavedCopy asks the holder of a committed saved state. Only ErrSavedStateLost is final.
+func checkSavedCopy(ctx context.Context, t *transport.Transport, saved vmrecord.SavedCopy) error {
 	ctx, cancel := context.WithTimeout(ctx, checkInterval)
 	defer cancel()
 	_, err := checkMethod.Call(ctx, t, saved.Holder, saved)
@@ -193,67 +196,53 @@ type PinnedCopy struct {
 	Copy vmrecord.SavedCopy
 	// IsSealed is false while pages may be missing. No record can name the copy until it is true.
 	IsSealed bool
+	// Sender has created the copy or last renewed it. It is zero for a sealed copy, and WireBytes for any other.
+	Sender               ids.HostID
+	SizeBytes, WireBytes int64
 }
 
 // ListPinnedCopies returns them in no particular order.
 func (m *Manager) ListPinnedCopies() (pinned []PinnedCopy) {
-	for _, held := range m.listByShare() {
-		if current := held.getPin(); current.isSet() {
-			pinned = append(pinned, PinnedCopy{VM: held.VM, Name: held.Name, Copy: current.saved, IsSealed: current.manifest != nil})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, held := range m.held {
+		current := held.getPin()
+		listed := PinnedCopy{VM: held.VM, Name: held.Name, Copy: current.saved, IsSealed: current.manifest != nil, SizeBytes: held.getSizeBytes(), WireBytes: current.wireBytes}
+		if !listed.IsSealed {
+			listed.Sender = held.owner
+		}
+		if current.isSet() {
+			pinned = append(pinned, listed)
 		}
 	}
 	return pinned
 }
 
-// GetPinSignal returns a signal, for one reader, that follows each new pin and each call of SetLeaving.
+// GetPinSignal returns a signal, for one reader, that follows each change of a pin and each call of SetLeaving.
 func (m *Manager) GetPinSignal() workqueue.Signal { return m.pinsChanged }
 
-// ReleaseSavedCopy makes a copy a cache again, with a new lease, unless it has been sealed since it was listed. A sealed one
-// requires a false vmrecord.Record.MayNeedCopy.
-func (m *Manager) ReleaseSavedCopy(pinned PinnedCopy) {
+// ReleaseSavedCopy makes a copy a cache again, with a new lease, unless its pin has changed since it was listed. Only a sealed one
+// needs evidence.
+func (m *Manager) ReleaseSavedCopy(pinned PinnedCopy, evidence removal.Evidence) error {
 	held, err := m.getHeldCopy(getLocation(pinned.Copy).ID)
 	if err != nil {
-		return
+		return nil //nolint:nilerr // The copy has been dropped.
 	}
 	m.mu.Lock()
-	held.renewTime = time.Now()
+	held.renewTime, held.value = time.Now(), SavedCopyValue{}
 	m.mu.Unlock()
-	if err := held.replacePin(func(current pin) (pin, error) {
+	err = held.replacePin(func(current pin) (pin, error) {
 		if current.saved != pinned.Copy || current.manifest != nil && !pinned.IsSealed {
 			return current, errOtherWriter
 		}
-		return pin{}, nil
-	}); err != nil {
-		m.dropCopy(held.ID, err.Error()) // That spares a later pin.
+		return pin{}, m.authorizeRemoval(held, evidence)
+	})
+	if errors.Is(err, errOtherWriter) {
+		return nil
+	} else if err != nil {
+		m.dropCopy(held.ID, err.Error()) // That spares a copy that is still pinned.
+		return err
 	}
-}
-
-// CopySavedState gives a state that this host holds to another one, and returns the value for vmrecord.MoveSavedState.
-func (m *Manager) CopySavedState(ctx context.Context, state vmrecord.SavedState, monitor *liveness.Monitor) (vmrecord.SavedState, error) {
-	held, encoded, err := m.getSealedCopy(state.Copy)
-	if err != nil {
-		return state, err
-	}
-	_, pages, err := decodeManifest(encoded, state, held.PageCount)
-	if err != nil {
-		return state, err
-	}
-	created, err := m.createCopy(ctx, copyRequest{VM: held.VM, Name: held.Name, PageCount: held.PageCount}, holderConstraints{acceptsAnyZone: true})
-	if err != nil {
-		return state, err
-	}
-	ctx, cancel := monitor.CancelOnFailure(ctx, created.Holder)
-	defer cancel()
-	upload := m.newSavedUpload(created, held.PageCount)
-	upload.SetRank(moveRank)
-	if err := upload.pinCopy(ctx, state.Copy.Epoch, state.Copy.MoveCount+1); err != nil {
-		return state, err
-	}
-	if err := upload.sendPages(ctx, pages, func(_ context.Context, pages selection, buffer []byte) (contents, _ []byte, err error) {
-		contents, err = held.file.readPages(pages, buffer)
-		return contents, nil, err
-	}); err != nil {
-		return state, err
-	}
-	return upload.sealCopy(ctx, encoded)
+	m.pinsChanged.Notify()
+	return nil
 }

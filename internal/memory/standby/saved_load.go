@@ -65,7 +65,7 @@ func (m *Manager) LoadSavedState(ctx context.Context, key migration.Key, state v
 // monitorHolder returns why the load must end.
 func (l *savedLoad) monitorHolder(ctx context.Context, holderTimeout time.Duration) error {
 	for answerTime := time.Now(); workqueue.Sleep(ctx, checkInterval) == nil; {
-		err := CheckSavedCopy(ctx, l.manager.config.Transport, l.state.Copy)
+		err := checkSavedCopy(ctx, l.manager.config.Transport, l.state.Copy)
 		l.mu.Lock()
 		stallTime := time.Since(l.progressTime)
 		l.mu.Unlock()

@@ -19,12 +19,8 @@ import (
 	"evac/internal/network/transport"
 )
 
-const (
-	// maxSaveWorkerCount is lower than maxWorkerCount, because a holder writes one block of a file at a time.
-	maxSaveWorkerCount = 8
-	// moveRank puts the saved states of a leaving holder behind its own guests, which still have their connections.
-	moveRank = 1 << 20
-)
+// maxSaveWorkerCount is lower than maxWorkerCount, because a holder writes one block of a file at a time.
+const maxSaveWorkerCount = 8
 
 // savedUpload fills one pinned copy over upload streams. After a failure the copy needs a new pin, because a broken
 // stream may still deliver an old version of a page.

@@ -21,7 +21,8 @@
 //
 // A suspension turns one copy into a saved state. The owner has a Save, which lets the holder verify its file, sends the
 // pages that differ, and seals the copy with a manifest of their hashes (saved_copy.go). LoadSavedState checks every
-// block against that manifest, whose digest is in the VM's record.
+// block against that manifest, whose digest is in the VM's record. A Replication gives another host a copy, and saved_space.go
+// ranks the copies on a full disk.
 //
 // # Invariants
 //
@@ -84,6 +85,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/hoststate"
@@ -161,6 +163,8 @@ type Config struct {
 	Disks     Disk
 	// Keeper is nil if saved states end with the agent.
 	Keeper Keeper
+	// Removals authorizes the end of each sealed copy.
+	Removals removal.Gate
 	// BulkBudget is shared with the migration engine.
 	BulkBudget *bulkbudget.Budget
 	// GetObjectStore may be nil, and returns nil while the cluster has no store.
@@ -204,6 +208,8 @@ type Manager struct {
 	held      map[copyID]*heldCopy
 	// removingBytes counts the dropped copies whose space is still reserved.
 	removingBytes int64
+	// saveDemandTime is when a saved state last waited for space, and shortageTime when the caches did not suffice for it.
+	saveDemandTime, shortageTime time.Time
 	// removals holds the dropped copies whose removal has not started, oldest first.
 	removals         []pendingRemoval
 	isRemoverRunning bool

@@ -19,6 +19,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/cluster/placement/diskrisk"
+	"evac/internal/control/evacuation"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/supervisor"
 	"evac/internal/operator/clusterstate"
@@ -72,9 +73,7 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 		})
 	}
 	addRisks(response, selected, fleet, entries)
-	for index, row := range response.Hosts {
-		row.VmsToSuspend = reports[index].Status.SelectSuspendable(row.VmsAtRisk)
-	}
+	addSaves(response, reports, fleet)
 	for _, entry := range entries {
 		if isInTime, isCopied := hasTime[entry.Record.ID]; isCopied && !isInTime {
 			response.DisksShortOfTime = append(response.DisksShortOfTime, entry.Record.Spec.Name)
@@ -82,6 +81,34 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	}
 	response.GroupsLosingMajority = listGroupsLosingMajority(selected, entries)
 	return response, nil
+}
+
+// addSaves decides which of the VMs at risk are suspended, and adds the saved states that the hosts outside selected cannot take.
+func addSaves(response *evacv1.PlanEvacuationResponse, selected, fleet []clusterstate.Host) {
+	var holders []evacuation.HolderCapacity
+	for _, host := range fleet {
+		if host.IsStaying() && !slices.ContainsFunc(selected, func(other clusterstate.Host) bool { return other.Member.ID == host.Member.ID }) {
+			holders = append(holders, evacuation.HolderCapacity{Host: host.Member.ID, LinkBytesPerSecond: host.Status.Load.LinkBytesPerSecond, RoomBytes: host.Status.SaveRoomBytes})
+		}
+	}
+	var saves []evacuation.PlannedSave
+	rows := map[string]*evacv1.HostPlan{}
+	for index, report := range selected {
+		for _, save := range report.Status.Saves {
+			if row := response.Hosts[index]; save.IsSavedState || slices.Contains(row.VmsAtRisk, save.VM) {
+				saves, rows[save.VM] = append(saves, save), row
+			}
+		}
+	}
+	lost := evacuation.FindLostSaves(saves, holders)
+	for _, save := range saves {
+		switch row, isLost := rows[save.VM], slices.Contains(lost, save); {
+		case save.IsSavedState && isLost:
+			row.VmsAtRisk, row.Slack = append(row.VmsAtRisk, save.VM), durationpb.New(min(row.Slack.AsDuration(), 0))
+		case !save.IsSavedState && !isLost:
+			row.VmsToSuspend = append(row.VmsToSuspend, save.VM)
+		}
+	}
 }
 
 // measureCPURates measures all of hosts at once, as a wave would load them.

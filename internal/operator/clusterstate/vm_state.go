@@ -54,7 +54,7 @@ func GetStateReason(vm *catalog.Summary, outage Outage) string {
 	case record.IsSuspended() && record.HasOwner():
 		return fmt.Sprintf("host %s loads its memory from host %s", record.Owner.Name, record.SavedState.HolderName)
 	case record.IsSuspended():
-		return fmt.Sprintf("host %s has its memory; %s", record.SavedState.HolderName, cmp.Or(recorded, "it waits for a host"))
+		return fmt.Sprintf("%s; %s", record.SavedState.DescribeHolders(), cmp.Or(recorded, "it waits for a host"))
 	case recorded != "" || state != evacv1.VMState_VM_STATE_PENDING:
 		return recorded
 	case record.FailureCount > 0:

@@ -144,7 +144,7 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	for _, vm := range status.VMsAtRisk {
 		if _, isUnplaced := status.UnplacedVMs[vm]; !isUnplaced {
 			outcome := "restarted"
-			if slices.Contains(status.SuspendableVMs, vm) {
+			if status.IsSuspendable(vm) {
 				outcome = "suspended"
 			}
 			f.addProblem(KindDeadlineAtRisk, SubjectVM, vm, "it will not leave %s before the deadline, and will be %s", name, outcome)

@@ -128,8 +128,7 @@ func (g *guest) Boot(ctx context.Context, bootID ids.BootID) error {
 	if g.ctx.Err() != nil {
 		return errGuestEnded
 	}
-	// Any host may hold a saved state.
-	if count := len(g.vm.boots); count > 0 && !g.vm.mayRestart && (!g.vm.boots[count-1].isSaved || len(g.oracle.faulty) == 0) {
+	if len(g.vm.boots) > 0 && !g.vm.mayRestart && !g.oracle.mayLoseSavedStateLocked(g.vm) {
 		g.reportViolation("the VM restarted although no fault affected its hosts")
 	}
 	if g.vm.findBoot(bootID) != nil {
@@ -179,7 +178,7 @@ func (g *guest) Pause(ctx context.Context) ([]byte, error) {
 		return nil, errGuestEnded
 	}
 	g.pauseLocked()
-	g.boot.isSaved = isSuspension
+	g.boot.isSaved, g.boot.savedCopies = isSuspension, map[*[]byte]*savedCopyModel{}
 	return g.deviceState, nil
 }
 

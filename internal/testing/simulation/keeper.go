@@ -81,7 +81,7 @@ func (o *oracle) recordOrphanFault(h *Host, isFatal bool) {
 	}
 	if isFatal {
 		h.orphans, h.keptData, h.keptWords = nil, nil, nil
-		o.allowLossOfSavedStatesLocked()
+		o.recordKeeperLossLocked(h)
 	}
 }
 
@@ -139,6 +139,9 @@ func (k *guestKeeper) KeepData(data []byte) (discard func(), err error) {
 	p.cluster.oracle.mu.Lock()
 	defer p.cluster.oracle.mu.Unlock()
 	p.keptData = append(slices.Clip(p.keptData), &data)
+	if p.ctx.Err() == nil {
+		p.cluster.oracle.addSavedCopyLocked(p.host, &data)
+	}
 	return k.newDiscard(&data), nil
 }
 
@@ -149,6 +152,9 @@ func (k *guestKeeper) newDiscard(data *[]byte) func() {
 		p.cluster.oracle.mu.Lock()
 		defer p.cluster.oracle.mu.Unlock()
 		p.keptData = slices.DeleteFunc(slices.Clone(p.keptData), func(other *[]byte) bool { return other == data })
+		if p.ctx.Err() == nil {
+			p.cluster.oracle.removeSavedCopyLocked(data)
+		}
 	}
 }
 

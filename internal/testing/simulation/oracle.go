@@ -73,6 +73,8 @@ type bootModel struct {
 	epoch ids.Epoch
 	// isSaved is true from the pause for a suspension until a guest continues it.
 	isSaved bool
+	// savedCopies holds the copies of the latest suspension, by the data that their keepers hold.
+	savedCopies map[*[]byte]*savedCopyModel
 	// pageVersions counts the writes to each page.
 	pageVersions []uint32
 	pattern      WritePattern
@@ -181,7 +183,7 @@ func (o *oracle) recordCrash(p *process, captureFiles func()) {
 	defer o.mu.Unlock()
 	captureFiles()
 	p.crash()
-	o.allowLossOfSavedStatesLocked()
+	o.recordKeeperLossLocked(p.host)
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
 		g.vm.mayRestart = true
 		g.terminateLocked()
@@ -204,6 +206,11 @@ func (o *oracle) recordConvergence(records []vmrecord.Record) {
 	}
 	for _, vm := range o.vms {
 		vm.mayRestart, vm.mayLoseDisk = len(vm.guests) == 0, false
+	}
+	for _, record := range records {
+		if vm := o.vms[record.ID]; vm != nil && record.IsSuspended() {
+			vm.mayRestart = false
+		}
 	}
 }
 

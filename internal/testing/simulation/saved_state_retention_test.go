@@ -1,15 +1,20 @@
 package simulation
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/memory/standby"
 )
 
 func TestHostWithANoticeDoesNotCompleteAResumption(t *testing.T) {
@@ -50,6 +55,42 @@ func TestSavedStateOutlastsARestartOfItsHolderInsideTheReserve(t *testing.T) {
 		if actual := holder.GetNode().Disks.GetUsage().CapacityBytes; actual != capacityBytes {
 			t.Fatalf("the capacity is %d bytes, expected %d", actual, capacityBytes)
 		}
+		requireOutcome(c, "")
+	})
+}
+
+// The holder's next agent finds the state of a VM of which only its former voters have a tombstone.
+func TestHolderReleasesTheStateOfADeletedVMThatTheCatalogHasForgotten(t *testing.T) {
+	runParallelCluster(t, fullFleetOptions, func(t *testing.T, c *Cluster) {
+		holder, deleted := suspendSubject(c), ids.New[ids.VMID]()
+		group, voters := deleted.GetGroup(ids.KindVM), listOtherHosts(c, holder)
+		groups := voters[0].GetNode().Groups
+		groups.AddHints(group, listHostIDs(voters))
+		c.RequireNoError(groups.PurgeGroup(t.Context(), group, listHostIDs(voters)))
+		encodedID := binary.BigEndian.AppendUint64(nil, uint64(getSubjectID(c)))
+		holder.KillAgent()
+		*holder.keptData[0] = bytes.Replace(*holder.keptData[0], encodedID, binary.BigEndian.AppendUint64(nil, uint64(deleted)), 1)
+		holder.Start()
+		hasState := func() bool {
+			return slices.ContainsFunc(holder.GetNode().Standby.ListPinnedCopies(), func(pinned standby.PinnedCopy) bool { return pinned.VM == deleted })
+		}
+		if !hasState() {
+			t.Fatal("the agent has not restored the saved state")
+		}
+		if time.Sleep(time.Minute); hasState() {
+			t.Error("the holder keeps the saved state of the deleted VM")
+		}
+	})
+}
+
+func TestSavedStateDisplacesStandbyCopies(t *testing.T) {
+	options := fullFleetOptions
+	options.DiskBytes = 2 * DefaultMemoryBytes // Each host has the space for one copy.
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		owner := fillFleet(c)
+		time.Sleep(time.Minute)
+		reclaimHosts(c, 30*time.Second, owner, waitForSaveHolder(c, owner))
+		c.AddHost()
 		requireOutcome(c, "")
 	})
 }

@@ -56,8 +56,7 @@ func TestSavedStateMovesPastAFrozenRecipient(t *testing.T) {
 	options := fullFleetOptions
 	options.HostCount = 7
 	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
-		holder := suspendSubject(c)
-		c.RequireNoError(holder.Revoke(30 * time.Second))
+		holder := revokeSoleHolder(c, 30*time.Second)
 		recipient := waitForSavedCopy(c, holder, func(standby.PinnedCopy) bool { return true })
 		time.Sleep(3 * time.Millisecond) // The streams open.
 		freezeAgent(recipient)
@@ -84,15 +83,16 @@ func TestResumptionFollowsASavedStateThatMoves(t *testing.T) {
 		updateVMSpec(c, subjectVM, func(spec *evacv1.VMSpec) { spec.FailoverTimeout = durationpb.New(time.Hour) })
 		reclaimHosts(c, testNotice, owner)
 		c.WaitUntilConverged()
-		holder, target := requireSoleHolder(c, subjectVM), c.AddHost()
+		holder, target := waitForHolders(c, subjectVM)[0], c.AddHost()
 		c.WaitUntil(resumeLimit, func() error {
 			if getVMHosts(c, subjectVM).owner != target {
 				return errors.New("the new host is not loading the saved state")
 			}
 			return nil
 		})
+		time.Sleep(time.Second)
 		c.RequireNoError(holder.Revoke(time.Minute))
-		waitForSavedCopy(c, holder, func(pinned standby.PinnedCopy) bool { return pinned.IsSealed })
+		waitUntilReleased(c, time.Minute, holder)
 		holder.Terminate()
 		c.AddHost()
 		requireOutcome(c, "")

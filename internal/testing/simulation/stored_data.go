@@ -196,7 +196,7 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 	c.oracle.mu.Lock()
 	name := c.oracle.retained[vm]
 	_, isDeletion := evidence.(removal.Deletion)
-	if model := c.oracle.vms[vm]; model != nil && isDeletion && subject.Kind != removal.KindRaftReplica {
+	if model := c.oracle.vms[vm]; model != nil && isDeletion && subject.Group.Kind == ids.KindDisk && subject.Kind != removal.KindRaftReplica {
 		model.isDiskDeleted = true
 	}
 	c.oracle.mu.Unlock()
@@ -208,6 +208,12 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 		return
 	}
 	c.Logf("%s", description)
+	if subject.Kind == removal.KindSavedState {
+		if err := p.checkSavedStateRemoval(vm); err != nil {
+			c.reportViolation("%s: %v", description, err)
+		}
+		return
+	}
 	requiredCount := remainingCopyCount
 	if displacement, isDisplacement := evidence.(removal.Displacement); isDisplacement && !displacement.IsThirdCopy {
 		if requiredCount = 1; !c.hasRevokedReplicaHost(displacement.Beneficiary) {

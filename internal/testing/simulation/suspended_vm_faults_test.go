@@ -100,14 +100,14 @@ func isolateAtDiskRecovery(c *Cluster, isolated *Host) {
 
 // waitForSavedCopy returns as soon as a host other than holder has a pinned copy for which accept holds.
 func waitForSavedCopy(c *Cluster, holder *Host, accept func(standby.PinnedCopy) bool) *Host {
-	for deadline := time.Now().Add(resumeLimit); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
+	for deadline := time.Now().Add(testNotice); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
 		for _, host := range listOtherHosts(c, holder) {
 			if slices.ContainsFunc(host.GetNode().Standby.ListPinnedCopies(), accept) {
 				return host
 			}
 		}
 	}
-	c.t.Fatalf("no host has received the saved state within %v", resumeLimit)
+	c.t.Fatalf("no host has received the saved state within %v", testNotice)
 	return nil
 }
 
@@ -118,8 +118,7 @@ func TestHolderEndsWhileItMovesASavedState(t *testing.T) {
 			options := fullFleetOptions
 			options.HostCount = 6
 			runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
-				holder := suspendSubject(c)
-				c.RequireNoError(holder.Revoke(time.Minute))
+				holder := revokeSoleHolder(c, time.Minute)
 				receiver := waitForSavedCopy(c, holder, func(pinned standby.PinnedCopy) bool { return pinned.IsSealed || restartCause != "" })
 				holder.Terminate()
 				time.Sleep(outageDuration)
@@ -145,7 +144,7 @@ func TestHolderWithoutAVoteReleasesTheStateOfAVMDeletedDuringItsRestart(t *testi
 			name = fmt.Sprint("vm-", index)
 			reclaimHosts(c, testNotice, getVMHosts(c, name).owner)
 			c.WaitUntilConverged()
-			holder = requireSoleHolder(c, name)
+			holder = waitForHolders(c, name)[0]
 		}
 		holder.KillAgent()
 		c.RequireNoError(getAPIHost(c).DeleteVM(name))

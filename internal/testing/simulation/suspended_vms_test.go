@@ -3,7 +3,9 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
+	"evac/internal/memory/standby"
 	"evac/internal/operator/apiserver"
 )
 
@@ -42,24 +45,47 @@ func reclaimHosts(c *Cluster, notice time.Duration, hosts ...*Host) {
 	}
 }
 
-// suspendSubject returns the holder of the saved state of subjectVM, in a fleet without free memory.
+// suspendSubject returns the first holder of the saved state of subjectVM, in a fleet without free memory.
 func suspendSubject(c *Cluster) (holder *Host) {
 	reclaimHosts(c, testNotice, fillFleet(c))
 	c.WaitUntilConverged()
-	return requireSoleHolder(c, subjectVM)
+	return waitForHolders(c, subjectVM)[0]
 }
 
-func requireSoleHolder(c *Cluster, name string) *Host {
+// waitForHolders returns the two hosts that the record of a suspended VM names, in its order, once no other has a copy.
+func waitForHolders(c *Cluster, name string) (holders []*Host) {
 	c.t.Helper()
-	holders := slices.DeleteFunc(c.ListRunningHosts(), func(host *Host) bool {
+	c.WaitUntil(resumeLimit, func() error {
+		vm, err := getAPIHost(c).GetVM(name)
+		if err != nil {
+			return err
+		}
+		names := regexp.MustCompile(`host-\d+`).FindAllString(strings.Split(vm.StateReason, ";")[0], -1)
+		if len(names) != 2 || len(listHolders(c, name)) != 2 {
+			return fmt.Errorf("VM %s is %v because %q, expected two holders", name, vm.State, vm.StateReason)
+		}
+		holders = []*Host{c.FindHost(names[0]), c.FindHost(names[1])}
+		return nil
+	})
+	return holders
+}
+
+// revokeSoleHolder suspends subjectVM, and gives its holder a notice before that has made a second copy.
+func revokeSoleHolder(c *Cluster, notice time.Duration) (holder *Host) {
+	owner := fillFleet(c)
+	c.RequireNoError(owner.Revoke(testNotice))
+	time.AfterFunc(testNotice, owner.Terminate)
+	holder = waitForSavedCopy(c, owner, func(pinned standby.PinnedCopy) bool { return pinned.IsSealed })
+	c.RequireNoError(holder.Revoke(notice))
+	return holder
+}
+
+func listHolders(c *Cluster, name string) []*Host {
+	return slices.DeleteFunc(c.ListRunningHosts(), func(host *Host) bool {
 		response, err := CallAPI(host, (*apiserver.Server).GetHost, &evacv1.GetHostRequest{Name: host.Name})
 		c.RequireNoError(err)
 		return !slices.Contains(response.Host.SavedStates, name)
 	})
-	if len(holders) != 1 || !slices.Contains(listSuspendedVMs(c), name) {
-		c.t.Fatalf("VM %s has saved states on %d hosts, and the suspended VMs are %v", name, len(holders), listSuspendedVMs(c))
-	}
-	return holders[0]
 }
 
 func listSuspendedVMs(c *Cluster) (names []string) {
@@ -205,6 +231,7 @@ func TestSuspendedVMResumesOrRestarts(t *testing.T) {
 				return nil
 			})
 			waitUntilReleased(c, time.Minute, holder)
+			waitForHolders(c, subjectVM)
 			holder.Terminate()
 			c.AddHost()
 		}},
@@ -218,20 +245,33 @@ func TestSuspendedVMResumesOrRestarts(t *testing.T) {
 			time.Sleep(agentRestartDelay)
 			holder.Start()
 		}},
-		"holder is lost": {restartCause: vmrecord.CauseSavedStateLost, change: func(c *Cluster, holder *Host) {
+		"holder is lost": {change: func(c *Cluster, holder *Host) {
 			holder.Terminate()
 			c.AddHost()
 		}},
-		"holder reboots": {restartCause: vmrecord.CauseSavedStateLost, change: func(_ *Cluster, holder *Host) {
+		"holder reboots": {change: func(_ *Cluster, holder *Host) {
 			holder.Crash()
 			holder.Start()
 		}},
-		"file is damaged": {restartCause: vmrecord.CauseSavedStateLost, change: damageStandbyFiles},
+		"both holders reboot": {restartCause: vmrecord.CauseSavedStateLost, change: func(c *Cluster, _ *Host) {
+			for _, holder := range waitForHolders(c, subjectVM) {
+				holder.Crash()
+			}
+		}},
+		"one file is damaged": {change: damageStandbyFiles},
+		"both files are damaged": {restartCause: vmrecord.CauseSavedStateLost, change: func(c *Cluster, _ *Host) {
+			for _, holder := range waitForHolders(c, subjectVM) {
+				damageStandbyFiles(c, holder)
+			}
+			c.AllowRestart(subjectVM)
+		}},
 		"timeout passes": {restartCause: vmrecord.CauseSuspendTimeout, change: func(c *Cluster, _ *Host) {
+			c.AllowRestart(subjectVM)
 			updateVMSpec(c, subjectVM, func(spec *evacv1.VMSpec) { spec.SuspendTimeout = durationpb.New(time.Minute) })
 			time.Sleep(time.Minute)
 		}},
 		"restart is requested": {restartCause: vmrecord.CauseRequested, change: func(c *Cluster, holder *Host) {
+			c.AllowRestart(subjectVM)
 			_, err := CallAPI(holder, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM})
 			c.RequireNoError(err)
 		}},
@@ -268,7 +308,8 @@ func TestStopAndDeletionDiscardTheSavedState(t *testing.T) {
 	runParallelCluster(t, fullFleetOptions, func(t *testing.T, c *Cluster) {
 		reclaimHosts(c, testNotice, fillFleet(c), getVMHosts(c, "vm-1").owner)
 		c.WaitUntilConverged()
-		holder := requireSoleHolder(c, subjectVM)
+		holder := listHolders(c, subjectVM)[0]
+		c.AllowRestart(subjectVM)
 		c.RequireNoError(errors.Join(holder.StopVM(subjectVM), holder.DeleteVM("vm-1")))
 		c.AddHost()
 		c.RequireNoError(holder.StartVM(subjectVM))

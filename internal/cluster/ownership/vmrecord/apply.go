@@ -55,7 +55,7 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.assignOwner(command)
 	case operationCommitMigration:
 		return r.commitMigration(command)
-	case operationCommitSuspension, operationMoveSavedState, operationDiscardSavedState, operationResume:
+	case operationCommitSuspension, operationMoveSavedState, operationDiscardSavedState, operationResume, operationAddSavedCopy, operationRemoveSavedCopy:
 		return r.applySuspensionCommand(command)
 	case operationSetIntent:
 		return r.setIntent(command)
@@ -267,8 +267,8 @@ func (r *Record) reportWait(command Command) error {
 	if r.WaitReason == command.Message {
 		return errNoChange
 	}
-	// The figures in a reason change often; only a new kind of wait is an event.
-	if r.WaitReason == "" || r.getLatestEvent().Type != command.EventType {
+	// The figures in a reason change often; only a new kind of wait is an event, unless it has no type.
+	if command.EventType != "" && (r.WaitReason == "" || r.getLatestEvent().Type != command.EventType) {
 		r.appendEvent(command.Time, Event{Type: command.EventType, Message: command.Message})
 	}
 	r.WaitReason = command.Message

@@ -56,6 +56,8 @@ const (
 	operationMoveSavedState    operation = 231
 	operationDiscardSavedState operation = 232
 	operationResume            operation = 233
+	operationAddSavedCopy      operation = 234
+	operationRemoveSavedCopy   operation = 235
 
 	operationSetRestoredSpec operation = 240
 )
@@ -99,6 +101,8 @@ var operationVersions = map[operation]version.Number{
 	operationMoveSavedState:    version.V4,
 	operationDiscardSavedState: version.V4,
 	operationResume:            version.V4,
+	operationAddSavedCopy:      version.V5,
+	operationRemoveSavedCopy:   version.V5,
 
 	operationSetRestoredSpec: version.V5,
 }

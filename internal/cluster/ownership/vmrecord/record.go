@@ -123,6 +123,7 @@ type Record struct {
 	// SilenceTime is when Owner fell silent, or zero. It carries a long Spec.FailoverTimeout over changes of the voters.
 	SilenceTime time.Time `cbor:"260,keyasint,omitzero"`
 	// OwnerDeadline is the end of Owner's notice, or zero. It ends a long Spec.FailoverTimeout under a leader that has never heard Owner.
+	// A suspended VM without an owner has the deadline of its last holder here.
 	OwnerDeadline time.Time `cbor:"261,keyasint,omitzero"`
 
 	// ShutdownTimeout is how long the guest gets to shut down under IntentStopped. Zero kills it at once.

@@ -46,6 +46,9 @@ type SavedState struct {
 	SuspendTime time.Time `cbor:"4,keyasint,omitzero"`
 	// IsForDrain is set if the guest's host had no notice, and its agent was exiting. Such a VM suspends no others.
 	IsForDrain bool `cbor:"5,keyasint,omitempty"`
+	// Replicas holds the copies besides Copy. See GetLastMoveCount for LastMoveCount.
+	Replicas      []SavedReplica `cbor:"6,keyasint,omitempty"`
+	LastMoveCount uint32         `cbor:"7,keyasint,omitempty"`
 }
 
 // GetSuspendTimeout returns how long the VM may stay suspended, which is zero if it is never suspended.
@@ -79,7 +82,7 @@ func (r *Record) GetSuspensionDeadline() time.Time {
 // MayNeedCopy returns false only if neither r nor any later record names saved.
 func (r *Record) MayNeedCopy(saved SavedCopy) bool {
 	if r.IsSuspended() && r.SavedState.Copy.Epoch == saved.Epoch {
-		return r.SavedState.Copy == saved || r.SavedState.Copy.MoveCount < saved.MoveCount
+		return r.SavedState.HasCopy(saved) || r.SavedState.GetLastMoveCount() < saved.MoveCount
 	}
 	return r.LastEpoch < saved.Epoch || r.IsMigratingTo(saved.Epoch)
 }
@@ -97,12 +100,7 @@ func CommitSuspension(saved SavedState, reason string) Command {
 	return Command{Operation: operationCommitSuspension, Time: time.Now(), SavedState: &saved, Message: reason}
 }
 
-// MoveSavedState replaces the copy that precedes moved.Copy.
-func MoveSavedState(moved SavedState) Command {
-	return Command{Operation: operationMoveSavedState, Time: time.Now(), SavedState: &moved}
-}
-
-// DiscardSavedState makes the VM restart, if its saved state is still saved.Copy.
+// DiscardSavedState makes the VM restart, unless the first copy of its saved state has changed or one was added.
 func DiscardSavedState(saved SavedState, cause Cause, message string) Command {
 	return Command{Operation: operationDiscardSavedState, Time: time.Now(), SavedState: &saved, Cause: cause, Message: message}
 }
@@ -123,8 +121,12 @@ func (r *Record) applySuspensionCommand(command Command) error {
 		return r.resumeGuest(command, *command.SavedState)
 	case operationMoveSavedState:
 		return r.moveSavedState(*command.SavedState)
+	case operationAddSavedCopy:
+		return r.addSavedCopy(*command.SavedState)
+	case operationRemoveSavedCopy:
+		return r.removeSavedCopy(command)
 	}
-	if !r.IsSuspended() || r.SavedState.Copy != command.SavedState.Copy {
+	if !r.IsSuspended() || r.SavedState.Copy != command.SavedState.Copy || r.SavedState.LastMoveCount != command.SavedState.LastMoveCount {
 		return r.newConflict("its saved state is not %+v", command.SavedState.Copy)
 	}
 	r.discardSavedState(command.Time, command.Cause, command.Message)
@@ -167,6 +169,7 @@ func (r *Record) resumeGuest(command Command, saved SavedState) error {
 	return nil
 }
 
+// moveSavedState applies a command of version 4, whose saved states had one copy.
 func (r *Record) moveSavedState(moved SavedState) error {
 	switch {
 	case r.hasContent(moved) && r.SavedState.Copy == moved.Copy:
@@ -174,7 +177,7 @@ func (r *Record) moveSavedState(moved SavedState) error {
 	case !r.hasContent(moved) || r.SavedState.Copy.MoveCount+1 != moved.Copy.MoveCount:
 		return r.newConflict("its saved state does not precede %+v", moved.Copy)
 	}
-	moved.SuspendTime, moved.IsForDrain = r.SavedState.SuspendTime, r.SavedState.IsForDrain
+	moved.SuspendTime = r.SavedState.SuspendTime
 	r.SavedState = &moved
 	return nil
 }

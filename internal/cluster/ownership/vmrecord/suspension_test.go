@@ -2,6 +2,7 @@ package vmrecord
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,10 @@ func (m *suspensionModel) drawCommand(t *rapid.T) Command {
 		saved = *r.SavedState
 	}
 	moved, resized := saved, r.GetDesiredSpec()
-	moved.Copy.MoveCount, moved.Copy.CopyID = saved.Copy.MoveCount+1, uint64(len(m.sent))<<8
+	moved.Copy.MoveCount, moved.Copy.CopyID = saved.GetLastMoveCount()+1, uint64(len(m.sent))<<8
+	copies := saved.ListCopies()
+	first, last := copies[0].Copy, copies[len(copies)-1].Copy
+	moved.Replicas, moved.LastMoveCount = nil, 0
 	resized.MemoryBytes++
 	progress := BeginSuspension(r.Epoch, r.LastEpoch+1, hostB)
 	switch {
@@ -63,7 +67,8 @@ func (m *suspensionModel) drawCommand(t *rapid.T) Command {
 		return progress
 	}
 	return rapid.SampledFrom([]Command{
-		MoveSavedState(moved), Boot(r.Epoch, ids.BootID(1000+len(m.sent))), DiscardSavedState(saved, CauseSuspendTimeout, ""),
+		AddSavedCopy(moved), AddSavedCopy(moved), RemoveSavedCopy(first, last), RemoveSavedCopy(last, first), RemoveLostCopy(first, ""), RemoveLostCopy(last, ""),
+		Boot(r.Epoch, ids.BootID(1000+len(m.sent))), DiscardSavedState(saved, CauseSuspendTimeout, ""),
 		AbortMigration(r.Epoch, r.LastEpoch, ""), CommitMigration(r.LastEpoch, hostB, false), BeginMigration(r.Epoch, r.LastEpoch+1, hostB),
 		Evict(r.Epoch, CauseHostFailure), Release(r.Epoch, CauseStartFailure, ""), Decline(r.Epoch), UpdateSpec(r.Revision, resized),
 		SetIntent(r.Revision, IntentStopped), Restart(r.Revision, r.BootID, 0), BeginDrain(r.Revision, time.Minute), ClaimDisk(r.Epoch),
@@ -74,7 +79,7 @@ func (m *suspensionModel) drawCommand(t *rapid.T) Command {
 func (m *suspensionModel) deliverCommand(t *rapid.T, command Command) {
 	r := m.record
 	before, encoded := *r, wire.Encode(*r)
-	if command.SavedState != nil && !m.copies[command.SavedState.Copy] && command.Operation == operationMoveSavedState {
+	if command.SavedState != nil && !m.copies[command.SavedState.Copy] && command.Operation == operationAddSavedCopy {
 		m.copies[command.SavedState.Copy] = false
 	}
 	if err := Apply(r, command); err != nil {
@@ -103,6 +108,9 @@ func (m *suspensionModel) deliverCommand(t *rapid.T, command Command) {
 	if before.IsSuspended() && (r.IsSuspended() || command.Operation == operationResume) && (r.BootID != before.BootID || !r.Spec.HasEqualResources(before.Spec)) {
 		t.Fatalf("operation %d has changed the boot or the resources of a suspended guest", command.Operation)
 	}
+	if command.Operation == operationRemoveSavedCopy && command.Cause == "" && before.IsSuspended() && !r.IsSuspended() {
+		t.Fatal("the last copy of a saved state was given up")
+	}
 	if latest := r.getLatestEvent().Type; before.IsSuspended() && !r.IsSuspended() && latest != EventResumed && latest != EventEvicted && latest != EventStopped && latest != EventRecovered {
 		t.Fatalf("operation %d has ended a suspension with the event %s", command.Operation, latest)
 	}
@@ -126,7 +134,8 @@ func (m *suspensionModel) checkResumption(t *rapid.T, command Command) {
 
 func (m *suspensionModel) checkInvariants(t *rapid.T) {
 	r := m.record
-	if r.IsSuspended() && (r.Booted || r.Intent != IntentRunning || m.copies[r.SavedState.Copy]) {
+	isReleased := func(listed SavedReplica) bool { return m.copies[listed.Copy] }
+	if r.IsSuspended() && (r.Booted || r.Intent != IntentRunning || slices.ContainsFunc(r.SavedState.ListCopies(), isReleased)) {
 		t.Fatalf("the suspended record has a guest, should not run, or names a released copy: %+v", r)
 	}
 	for saved := range m.copies {
@@ -199,5 +208,14 @@ func TestSuspendTimeoutLimits(t *testing.T) {
 		if err := (Spec{SuspendTimeout: timeout}).validateSuspendTimeout(); (err == nil) != isValid {
 			t.Errorf("the suspend timeout %v gives the error %v", timeout, err)
 		}
+	}
+}
+
+func TestMoveOfVersion4ReplacesTheCopy(t *testing.T) {
+	record, moved := newSuspendedRecord(t), newSavedState(2)
+	moved.Copy.MoveCount, moved.Copy.Holder = 1, hostA.Host
+	applyAll(t, record, Command{Operation: operationMoveSavedState, Time: time.Now(), SavedState: &moved})
+	if copies := record.SavedState.ListCopies(); len(copies) != 1 || copies[0].Copy != moved.Copy || record.MayNeedCopy(newSavedState(2).Copy) {
+		t.Errorf("the copies are %+v, expected only %+v", copies, moved.Copy)
 	}
 }
