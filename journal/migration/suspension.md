@@ -48,7 +48,7 @@ existing rule of the ledger. If the race is still lost, the higher VM suspends t
 
 ## Not built
 
-- A saved state in the object store, or a second copy. One failed holder restarts its suspended VMs.
+- A saved state in the object store. A [second copy](second-copy-of-a-saved-state.md) came later.
 - Patches in a save. Stale pages are sent whole.
 
 ## Results

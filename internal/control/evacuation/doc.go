@@ -68,8 +68,9 @@
 //
 // # Suspensions
 //
-// A VM that has no target or is late is suspended if that fits the deadline (suspension_plan.go, suspensions.go). A leaving
-// host also gives away the saved states that it holds (saved_states.go).
+// A VM that has no target or is late is suspended if that fits the deadline (suspension_plan.go, suspensions.go). Until then it
+// holds disk space and a lease on its holder, whose grants order it like a migration (holder_leases.go). Holders keep two copies of
+// each saved state on hosts that stay (saved_states.go), and send them behind their own guests (replication.go).
 //
 // # Other rules
 //

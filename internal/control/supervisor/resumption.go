@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
@@ -37,13 +38,8 @@ func (i *instance) validateHostStays() error {
 
 // validateLoad returns why the load from source must end.
 func (i *instance) validateLoad(source vmrecord.SavedReplica) error {
-	saved, holder := i.getRecord().SavedState, i.getHostState(source.Copy.Holder)
-	switch {
-	case saved == nil:
-	case !saved.HasCopy(source.Copy):
+	if saved := i.getRecord().SavedState; saved != nil && !saved.HasCopy(source.Copy) {
 		return &stopReason{message: "the saved state has moved to another host during its load"}
-	case holder.IsFailed() && (len(saved.Replicas) > 0 || holder.HasDeadlinePassed(time.Now())):
-		return &stopReason{message: fmt.Sprintf("host %s has failed during the load of the saved state", source.HolderName)}
 	}
 	return i.validateHostStays()
 }
@@ -68,7 +64,6 @@ func (i *instance) selectSavedCopy(saved vmrecord.SavedState) vmrecord.SavedRepl
 func (i *instance) loadSavedGuest(saved vmrecord.SavedState) (resumeGuest func(context.Context) error, _ *standby.Load, err error) {
 	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.region.HoldInstalls) })
 	source := i.selectSavedCopy(saved)
-	defer i.Liveness.Watch(source.Copy.Holder)()
 	ctx, cancel := context.WithCancelCause(i.ctx)
 	defer cancel(nil)
 	i.watchers.Go(func() {
@@ -79,7 +74,8 @@ func (i *instance) loadSavedGuest(saved vmrecord.SavedState) (resumeGuest func(c
 		}
 	})
 	saved.Copy, saved.HolderName = source.Copy, source.HolderName
-	encoded, load, err := i.Standby.LoadSavedState(ctx, i.key, saved, i.region, i.getRecord().Spec.GetFailoverTimeout())
+	// Only the leader of the VM's group knows how long a silent holder is worth waiting for, and waits without a guest.
+	encoded, load, err := i.Standby.LoadSavedState(ctx, i.key, saved, i.region, liveness.FailureTimeout)
 	switch {
 	case err == nil:
 	case ctx.Err() != nil:

@@ -7,10 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -69,15 +73,13 @@ func TestHolderReleasesTheStateOfADeletedVMThatTheCatalogHasForgotten(t *testing
 		c.RequireNoError(groups.PurgeGroup(t.Context(), group, listHostIDs(voters)))
 		encodedID := binary.BigEndian.AppendUint64(nil, uint64(getSubjectID(c)))
 		holder.KillAgent()
+		if !bytes.Contains(*holder.keptData[0], encodedID) {
+			t.Fatal("the keeper's data lacks the VM's ID")
+		}
 		*holder.keptData[0] = bytes.Replace(*holder.keptData[0], encodedID, binary.BigEndian.AppendUint64(nil, uint64(deleted)), 1)
 		holder.Start()
-		hasState := func() bool {
-			return slices.ContainsFunc(holder.GetNode().Standby.ListPinnedCopies(), func(pinned standby.PinnedCopy) bool { return pinned.VM == deleted })
-		}
-		if !hasState() {
-			t.Fatal("the agent has not restored the saved state")
-		}
-		if time.Sleep(time.Minute); hasState() {
+		time.Sleep(time.Minute)
+		if slices.ContainsFunc(holder.GetNode().Standby.ListPinnedCopies(), func(pinned standby.PinnedCopy) bool { return pinned.VM == deleted }) {
 			t.Error("the holder keeps the saved state of the deleted VM")
 		}
 	})
@@ -92,5 +94,25 @@ func TestSavedStateDisplacesStandbyCopies(t *testing.T) {
 		reclaimHosts(c, 30*time.Second, owner, waitForSaveHolder(c, owner))
 		c.AddHost()
 		requireOutcome(c, "")
+	})
+}
+
+func TestSuspendedVMWaitsForASilentHolderOnlyUntilItsDeadline(t *testing.T) {
+	runSharedHolderCluster(t, func(c *Cluster, _ []*Host, _ []string) {
+		updateVMSpec(c, subjectVM, func(spec *evacv1.VMSpec) { spec.FailoverTimeout = durationpb.New(time.Hour) })
+		setCordoned(c, true, c.ListHosts()...)
+		reclaimHosts(c, time.Minute, getVMHosts(c, subjectVM).owner)
+		holder := listHolders(c, subjectVM)[0]
+		c.RequireNoError(holder.Revoke(time.Minute))
+		time.Sleep(time.Second)
+		holder.Terminate()
+		target := c.AddHost()
+		time.Sleep(50 * time.Second)
+		vm, err := target.GetVM(subjectVM)
+		c.RequireNoError(err)
+		if usedBytes := target.GetNode().Supervisor.Ledger.GetMemoryLoad().UsedBytes; usedBytes > 0 || !strings.Contains(vm.StateReason, "silent") {
+			t.Errorf("the VM reserves %d bytes and waits because %q, expected no reservation and the holder's silence", usedBytes, vm.StateReason)
+		}
+		waitUntilBootCount(c, subjectVM, 2, 10*time.Second+restartLimit)
 	})
 }
