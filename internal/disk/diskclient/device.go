@@ -43,6 +43,8 @@ type Device struct {
 	// waitStartTime is when the device last completed a round or ceased to be idle. It is nil while idle.
 	waitStartTime atomic.Pointer[time.Time]
 	readOrder     readOrder
+	// refusedReadSlot is held by the one read that repeats its request after diskprotocol.ErrLinkBusy.
+	refusedReadSlot chan struct{}
 
 	mu sync.Mutex
 	// record is the latest one seen, which may name a later attachment.
@@ -61,7 +63,7 @@ func newDevice(c *Client, disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Devi
 	d := &Device{
 		client: c, disk: disk, sizeBytes: sizeBytes, epoch: epoch, attachID: ids.New[uint64](),
 		ready: make(chan struct{}), failed: make(chan struct{}), stopped: make(chan struct{}),
-		queue: requestQueue{submitted: workqueue.NewSignal()}, changed: workqueue.NewSignal(),
+		queue: requestQueue{submitted: workqueue.NewSignal()}, changed: workqueue.NewSignal(), refusedReadSlot: make(chan struct{}, 1),
 	}
 	d.ctx, d.cancel = context.WithCancelCause(c.ctx)
 	d.readContext, d.cancelReads = context.WithCancelCause(d.ctx)

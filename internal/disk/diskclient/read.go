@@ -14,7 +14,6 @@ import (
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicastore"
-	"evac/internal/network/linksched"
 )
 
 const (
@@ -119,11 +118,7 @@ func (d *Device) waitForReadRetry(ctx context.Context) error {
 
 // fetchBlocks returns request.Count blocks, of which the intact ones have been committed by this device or before it.
 func (d *Device) fetchBlocks(ctx context.Context, host ids.HostID, request diskprotocol.ReadRequest, timeout time.Duration) ([]replicastore.Block, error) {
-	node := d.client.node
-	callContext, cancel := node.LimitCall(ctx, host, timeout)
-	defer cancel()
-	defer context.AfterFunc(d.ctx, cancel)()
-	response, err := diskprotocol.ReadMethod.Call(callContext, node.Transport, host, replicastore.EncodeMessage(request, nil))
+	response, err := d.callReadMethod(ctx, host, request, timeout)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		d.readOrder.recordStall(host)
 		d.watchStalledReplica(host, request)
@@ -138,9 +133,6 @@ func (d *Device) fetchBlocks(ctx context.Context, host ids.HostID, request diskp
 	committed := d.getProgress().Final
 	if int64(len(blocks)) != request.Count || slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return block.IsIntact() && committed.IsBefore(block.Stamp) }) {
 		return nil, fmt.Errorf("host %s has returned %d of %d blocks, or one after the commit point %s", host, len(blocks), request.Count, committed)
-	}
-	if host != node.Transport.GetHost() {
-		_, _ = node.Transport.GetScheduler().WaitForDiskShare(ctx, linksched.Ingress, d.disk, len(response)) // The blocks are valid even if ctx ends.
 	}
 	return blocks, nil
 }

@@ -3,6 +3,7 @@ package diskprotocol
 import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -11,6 +12,8 @@ var (
 	// ReadMethod takes a replicastore.EncodeMessage of a ReadRequest, and returns one of a ReadResponse and Count blocks.
 	// A block without a proof is Unavailable. One that is Corrupt has a proof, but has lost its value.
 	ReadMethod = transport.RawMethod{Name: "disk.v4.read", Class: linksched.ClassGuestIO}
+	// ErrLinkBusy answers a ReadRequest whose guest has used up its share of the replica's link. The reader should repeat it.
+	ErrLinkBusy = wire.NewError("disk.link_busy", "guest has used up its share of the replica host's link")
 	// AllocationMethod lists the extents that may have a non-zero byte. It reads no blocks.
 	AllocationMethod = transport.Method[AllocationRequest, AllocationResponse]{Name: "disk.v4.allocation", Class: linksched.ClassGuestIO}
 )

@@ -149,7 +149,10 @@ func (f *Filler) FillBlocks(ctx context.Context, target *replicastore.Copy, comm
 			}})
 		}
 	}
-	t := &transfer{target: target, maxOfferBytes: replicastore.ExtentBytes, onMerge: f.receiver.countOffer}
+	t := &transfer{target: target, maxOfferBytes: replicastore.ExtentBytes, onMerge: func(offer replicastore.Offer) {
+		f.receiver.countOffer(offer)
+		node.Transport.GetScheduler().ChargeDiskShare(linksched.Ingress, f.disk, int(sumDataBytes(offer)))
+	}}
 	err = t.run(ctx, needed, sources)
 	f.countRepairs(target, lost)
 	return err

@@ -253,15 +253,15 @@ func (r *runningJob) monitorSilentPeers(ctx context.Context) error {
 	return nil
 }
 
-// getPriority returns that of the stream from host. On the uplink of a leaving host only a first copy outranks memory: its
-// guests have no other path, but a second copy can also be made from the first.
+// getPriority returns that of the stream from host. A second copy that a lasting replica can supply follows memory on the uplink of a
+// leaving host, whose guests have no other path. The source raises the class if its copies would be late; see linksched.Reservation.
 func (r *runningJob) getPriority(state hoststate.State) copyrank.Priority {
 	fill := *r.fill.Load()
 	if lifetime := state.GetRemainingLifetime(time.Now()); r.rank == copyrank.First && copyrank.Outlasts(lifetime, fill.TimeToDeadline) {
 		fill.TimeToDeadline = lifetime // What this source has can wait for the blocks that end earlier.
 	}
 	priority := copyrank.SelectPriority(fill)
-	if r.rank != copyrank.First && state.IsLeaving() {
+	if r.rank != copyrank.First && state.IsLeaving() && r.situation.hasLastingSource(r.needed) {
 		priority.Class = linksched.ClassRepair
 	}
 	return priority
@@ -278,8 +278,10 @@ func (r *runningJob) getStreamDemand(streamCount int) linksched.Demand {
 			sourceCount++
 		}
 	}
-	demand := copyrank.DivideLinkDemand(r.receiver.getDemand(), sourceCount)
-	demand.Rate /= int64(streamCount)
+	demand := r.receiver.getDemand()
+	demand.MinRate = copyrank.ComputeLinkDemand([]copyrank.Copy{*r.fill.Load()}, r.receiver.node.Transport.GetScheduler().GetConfiguredRate()).MinRate
+	demand = copyrank.DivideLinkDemand(demand, sourceCount)
+	demand.Rate, demand.MinRate = demand.Rate/int64(streamCount), demand.MinRate/int64(streamCount)
 	return demand
 }
 

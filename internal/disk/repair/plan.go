@@ -126,11 +126,14 @@ func (s situation) planJob(needed coverage.Set) job {
 	if !s.isInStore(needed) || s.hasCorruptCheckpoint || s.storeFailureTime >= peerFillDelay {
 		return job{needed: needed, rank: rank}
 	}
-	hasLastingPeer := slices.ContainsFunc(s.peers, func(p peer) bool {
+	lacksEarliestWrites := s.holes.GetBounds().After.IsZero()
+	return job{needed: needed, rank: max(rank, copyrank.Third), usesOnlyStore: lacksEarliestWrites && (s.storeFailureTime == 0 || s.hasLastingSource(needed))}
+}
+
+func (s situation) hasLastingSource(needed coverage.Set) bool {
+	return slices.ContainsFunc(s.peers, func(p peer) bool {
 		return p.lifetime == hoststate.UnlimitedLifetime && len(needed.Subtract(p.covered)) == 0
 	})
-	lacksEarliestWrites := s.holes.GetBounds().After.IsZero()
-	return job{needed: needed, rank: max(rank, copyrank.Third), usesOnlyStore: lacksEarliestWrites && (s.storeFailureTime == 0 || hasLastingPeer)}
 }
 
 func (s situation) isInStore(needed coverage.Set) bool {

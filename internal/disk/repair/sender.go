@@ -103,6 +103,7 @@ func (s *sender) serveStream(frames frameStream) error {
 	}
 	ctx, uplink := s.ctx, s.node.Transport.GetScheduler().NewReservation(linksched.Egress)
 	uplink.SetDemand(header.Demand)
+	frames.stream.SetSendReservation(uplink)
 	if header.NeedsSlot {
 		slotContext, release, isAcquired := s.slots.TryAcquire(ctx, header.Rank, header.TimeToDeadline)
 		if !isAcquired {

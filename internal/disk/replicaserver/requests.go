@@ -106,12 +106,15 @@ func (h *requestHandler) appendPart(ctx context.Context, part diskprotocol.Appen
 	return local.GetIncarnation(), err
 }
 
-// waitForLink charges the guest of disk with blocks that go to peer.
-func (h *requestHandler) waitForLink(ctx context.Context, peer ids.HostID, disk ids.VMID, blocks []replicastore.Block) (err error) {
-	if peer != h.replicas.host {
-		_, err = h.replicas.config.Node.Transport.GetScheduler().WaitForDiskShare(ctx, linksched.Egress, disk, replicastore.ComputeBodyLength(blocks))
+// maxReadDelay is far below the timeout of a read, so that a slowed guest does not take its replica for stalled.
+const maxReadDelay = 400 * time.Millisecond
+
+// waitForLink charges the guest of disk with payloadBytes, or returns diskprotocol.ErrLinkBusy.
+func (h *requestHandler) waitForLink(ctx context.Context, direction linksched.Direction, disk ids.VMID, payloadBytes int) error {
+	if !h.replicas.config.Node.Transport.GetScheduler().TryDiskShare(ctx, direction, disk, payloadBytes, maxReadDelay) {
+		return diskprotocol.ErrLinkBusy
 	}
-	return err
+	return nil
 }
 
 func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request diskprotocol.StatusRequest) (diskprotocol.Status, error) {
@@ -197,14 +200,18 @@ func (h *requestHandler) handleRead(ctx context.Context, from ids.HostID, payloa
 	}
 	blocks, err := local.ReadBlocks(request.Committed, request.First, request.Count)
 	if err == nil && request.MustFill && !areIntact(blocks) {
+		// FillBlocks charges what it receives.
+		if err := h.waitForLink(ctx, linksched.Ingress, request.Disk, 0); err != nil {
+			return nil, err
+		}
 		fillErr := t.filler.FillBlocks(ctx, local, request.Committed, request.First, request.Count, request.FailedHosts...)
 		// The reader takes an answer for proof that no source has the block, so it must wait for one that has failed.
 		if blocks, err = local.ReadBlocks(request.Committed, request.First, request.Count); fillErr != nil && !areIntact(blocks) {
 			return nil, fmt.Errorf("fill %d blocks from block %d of disk %s: %w", request.Count, request.First, request.Disk, fillErr)
 		}
 	}
-	if err == nil {
-		err = h.waitForLink(ctx, from, request.Disk, blocks)
+	if payloadBytes := replicastore.ComputeBodyLength(blocks); err == nil && from != h.replicas.host && payloadBytes > 0 {
+		err = h.waitForLink(ctx, linksched.Egress, request.Disk, payloadBytes)
 	}
 	return replicastore.EncodeMessage(diskprotocol.ReadResponse{}, blocks), err
 }

@@ -28,5 +28,5 @@
 // An idle Scheduler has no running timer.
 //
 // Guests may exceed the configured rate while that causes no queue, and a guest that needs less than its share never waits.
-// No guest's share falls below 145 kB/s, or 1% of the link if that is less.
+// Without a Reservation, no guest's share falls below 145 kB/s, or 1% of the link if that is less.
 package linksched

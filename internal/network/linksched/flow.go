@@ -29,7 +29,10 @@ type Flow struct {
 	peer      ids.HostID
 	granted   chan struct{}
 
-	priority priority
+	// class is the argument of SetPriority. priority.class can be higher; see SetReservation.
+	class       Class
+	priority    priority
+	reservation *Reservation
 	// vm is the VM whose pages an ingress flow carries, or zero.
 	vm ids.VMID
 	// accountingClass replaces priority.class in the byte counters, unless it is nil.
@@ -54,7 +57,7 @@ type Limits struct {
 
 // NewFlow returns a flow of rank zero. A flow without a pending request needs no cleanup.
 func (s *Scheduler) NewFlow(direction Direction, peer ids.HostID, class Class) *Flow {
-	f := &Flow{scheduler: s, direction: direction, peer: peer, granted: make(chan struct{}, 1), priority: priority{class: class}}
+	f := &Flow{scheduler: s, direction: direction, peer: peer, granted: make(chan struct{}, 1), class: class, priority: priority{class: class}}
 	if direction == Ingress {
 		f.priority.sender = peer
 	}
@@ -94,6 +97,7 @@ func (f *Flow) RequestBytes(wireBytes int) <-chan struct{} {
 	}
 	now, b := time.Now(), &s.buckets[f.direction]
 	s.expireEstimateLocked(now)
+	f.priority.class = f.selectClassLocked()
 	f.requestBytes, f.requestTime, f.priority.grantRank = wireBytes, now, f.getGrantRankLocked(now)
 	if f.direction == Egress && b.tryBypass(now, f.priority.class, wireBytes) {
 		f.granted <- struct{}{}
@@ -119,7 +123,8 @@ func (f *Flow) SetPriority(class Class, rank int) {
 	f.scheduler.mu.Lock()
 	defer f.scheduler.mu.Unlock()
 	b := &f.scheduler.buckets[f.direction]
-	f.priority.class, f.priority.rank = class, rank
+	f.class = class
+	f.priority.class, f.priority.rank = f.selectClassLocked(), rank
 	f.priority.grantRank = f.getGrantRankLocked(time.Now())
 	if !b.removeWaiter(f) {
 		return

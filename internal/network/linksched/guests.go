@@ -13,10 +13,11 @@ import (
 const (
 	// MinBulkFraction is the part of the link that guests leave while migrations, repairs or checkpoints use it.
 	MinBulkFraction = 0.25
-	// minGuestFraction is the part of the link that no deadline takes from the guests.
-	minGuestFraction = 0.05
+	// minGuestFraction is the part of the link that the guests keep under a deadline, and lateGuestFraction beside a copy that would be late.
+	minGuestFraction  = 0.05
+	lateGuestFraction = 0.01
 	// Every guest flow may use minGuestFlowRate, in bytes per second, which is a full segment every 10 ms,
-	// but at most maxFloorFraction of the link.
+	// but at most maxFloorFraction of the link. That does not apply beside a reservation, which many flows would otherwise exceed together.
 	minGuestFlowRate = 100 * segmentBytes
 	// minGuestBurstBytes is how far a flow may be ahead of its share on a slow link.
 	minGuestBurstBytes = 64 << 10
@@ -49,10 +50,17 @@ type guestQueue struct {
 	reserved     reservedDemand
 	// peakCapacity is Budget.PeakCapacity at the last change of reserved.
 	peakCapacity float64
+	// deductibleBytes is the token bucket of limitDeduction as of deductionTime.
+	deductibleBytes float64
+	deductionTime   time.Time
 }
 
 func (q *guestQueue) getFlowRate(totalRate float64) float64 {
-	return max(totalRate/float64(max(len(q.finishBytes), 1)), q.minFlowRate)
+	rate := totalRate / float64(max(len(q.finishBytes), 1))
+	if q.reserved.rate > 0 {
+		return rate
+	}
+	return max(rate, q.minFlowRate)
 }
 
 func (q *guestQueue) advanceTime(now time.Time, totalRate float64) {
@@ -83,7 +91,9 @@ func (s *Scheduler) getGuestRateLocked(now time.Time, direction Direction) (rate
 	if now.Before(q.limitExpiry) {
 		limit = q.limit
 	}
-	if q.reserved.rate > 0 {
+	if q.isLate() {
+		limit = q.peakCapacity * lateGuestFraction
+	} else if q.reserved.rate > 0 {
 		limit = max(min(limit, q.peakCapacity)-float64(q.reserved.rate), q.peakCapacity*minGuestFraction)
 	}
 	rate = min(rate, limit)
@@ -100,13 +110,17 @@ func (s *Scheduler) getGuestRateLocked(now time.Time, direction Direction) (rate
 	return rate - repairRate, false
 }
 
-// discountBurstLocked returns the part of the guests' wireBytes that counts against the paced classes. Beside a repair, what the guests
+// discountGuestBytesLocked returns the part of the guests' wireBytes that counts against the paced classes. Beside a repair, what the guests
 // send beyond the configured rate does not, so that the repair keeps its share.
-func (s *Scheduler) discountBurstLocked(now time.Time, direction Direction, wireBytes int) int {
-	if !now.Before(s.guests[direction].repairExpiry) {
+func (s *Scheduler) discountGuestBytesLocked(now time.Time, direction Direction, wireBytes int) int {
+	q := &s.guests[direction]
+	if q.reserved.rate == 0 && !now.Before(q.repairExpiry) {
 		return wireBytes
 	}
 	rate, _ := s.getGuestRateLocked(now, direction)
+	if q.reserved.rate > 0 {
+		return q.limitDeduction(now, rate, wireBytes)
+	}
 	return int(float64(wireBytes) * min((1-MinBulkFraction)*s.estimator.configuredRate*targetUtilization/rate, 1))
 }
 
@@ -194,6 +208,18 @@ func (s *Scheduler) WaitForDiskShare(ctx context.Context, direction Direction, v
 		return DiskShare{}, err
 	}
 	return DiskShare{s, direction, vm, startBytes + float64(wireBytes)}, err
+}
+
+// TryDiskShare is WaitForDiskShare for the handler of a call. If the wait would exceed maxDelay, it charges nothing and returns false at once.
+func (s *Scheduler) TryDiskShare(ctx context.Context, direction Direction, vm ids.VMID, payloadBytes int, maxDelay time.Duration) bool {
+	startBytes, delay := s.enqueueGuestBytes(direction, guestFlow{vm: vm, isDisk: true}, EstimateWireBytes(payloadBytes), maxDelay)
+	if delay == 0 || delay > maxDelay {
+		return delay == 0
+	}
+	// The share can shrink during the wait.
+	ctx, cancel := context.WithTimeout(ctx, 2*maxDelay)
+	defer cancel()
+	return DiskShare{s, direction, vm, startBytes}.WaitUntilEnded(ctx) == nil
 }
 
 // ChargeDiskShare charges the disk of vm with payloadBytes that have crossed the link. It returns how long the disk should move no more,

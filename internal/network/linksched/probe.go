@@ -103,7 +103,10 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 	if s.latencyDetector.recordThroughput(s.estimator.getThroughput(now)) {
 		s.paths.restoreBaselines()
 	}
-	s.paths.raiseBaselines(s.latencyDetector.recordInterval(now, observed, &s.estimator))
+	if addedLatency := s.latencyDetector.recordInterval(now, observed, &s.estimator); addedLatency > 0 {
+		s.paths.raiseBaselines(addedLatency)
+		s.provenQueueExpiry = now // The delay has outlasted a pause, so it was no queue of the paced classes.
+	}
 	if s.latencyDetector.isPausing() {
 		s.applyRateLocked(now, (roundsPerInterval+1)*probeInterval)
 	} else if isMeasurable {

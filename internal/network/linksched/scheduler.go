@@ -23,6 +23,8 @@ type Scheduler struct {
 	probeRequests   chan ids.HostID
 	listLocalLeases atomic.Pointer[func() []Lease]
 	getIdleFraction func() float64
+	// isIngressReserved keeps mu off the path of each received packet.
+	isIngressReserved atomic.Bool
 
 	// mu guards the fields below and all flows.
 	mu              sync.Mutex
@@ -107,7 +109,7 @@ func (s *Scheduler) recordTransferLocked(direction Direction, class, accountingC
 	}
 	now, ackBytes := time.Now(), estimateAckBytes(wireBytes)
 	if class == ClassGuestIO {
-		ungrantedBytes = s.discountBurstLocked(now, direction, ungrantedBytes)
+		ungrantedBytes = s.discountGuestBytesLocked(now, direction, ungrantedBytes)
 	}
 	s.buckets[direction].deductTokens(now, ungrantedBytes)
 	s.buckets[1-direction].deductTokens(now, ackBytes)

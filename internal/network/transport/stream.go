@@ -156,6 +156,11 @@ func (s *Stream) SetAccountingClass(class linksched.Class) {
 // SetReceivedVM names the VM whose pages this end receives; see linksched.Scheduler.SetGrantRanks.
 func (s *Stream) SetReceivedVM(vm ids.VMID) { s.receiveFlow.SetVM(vm) }
 
+// SetSendReservation names the reservation whose bytes this end sends; see linksched.Flow.SetReservation.
+func (s *Stream) SetSendReservation(reservation *linksched.Reservation) {
+	s.sendFlow.SetReservation(reservation)
+}
+
 // SetRank changes the rank of both directions, on both hosts. Among the streams of one class that
 // one host sends, a lower rank has strict priority. The initial rank is zero.
 func (s *Stream) SetRank(rank int) {

@@ -76,6 +76,8 @@ type testCluster struct {
 	testing.TB
 	authority *pki.Authority
 	agents    []*testAgent
+	// linkRate is that of each agent. Zero is unlimited.
+	linkRate int64
 }
 
 func (c *testCluster) requireSuccess(err error) {
@@ -103,11 +105,13 @@ func getVMAddress(vm ids.VMID) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, 200, byte(offset >> 8), byte(offset)})
 }
 
-func startCluster(t testing.TB) *testCluster {
+func startCluster(t testing.TB) *testCluster { return startPacedCluster(t, 0) }
+
+func startPacedCluster(t testing.TB, linkRate int64) *testCluster {
 	if os.Getenv(namespaceVariable) == "" {
 		t.Skip("needs root, a network namespace and " + tunControlPath)
 	}
-	c := &testCluster{TB: t}
+	c := &testCluster{TB: t, linkRate: linkRate}
 	loopback, err := netlink.LinkByName("lo")
 	c.requireSuccess(err)
 	c.requireSuccess(netlink.LinkSetUp(loopback))
@@ -131,7 +135,7 @@ func (c *testCluster) waitUntilMemberCount(count int) {
 }
 
 func (c *testCluster) startAgent(address netip.AddrPort) *testAgent {
-	fs, logger, scheduler := vfs.NewMem(), slog.New(slog.DiscardHandler), linksched.New(0)
+	fs, logger, scheduler := vfs.NewMem(), slog.New(slog.DiscardHandler), linksched.New(c.linkRate)
 	c.Cleanup(func() { scheduler.Close() })
 	id, err := multiraft.LoadHostID(fs, "raft")
 	c.requireSuccess(err)

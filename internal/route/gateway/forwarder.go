@@ -30,7 +30,8 @@ type forwarder struct {
 
 	staleCount, staleAnnouncementCount, invalidCount, writeFailureCount atomic.Int64
 
-	fences fenceReader
+	fences      fenceReader
+	inputLimits inputLimits
 
 	// outputLocks has a mutex for each VM, by its ID. A shard holds it from a lease check to the TUN write, so the epochs of a
 	// VM never decrease on the device, although its hosts use different shards. It is acquired between outboundMu and inboundMu.

@@ -37,7 +37,7 @@ func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Messag
 // tryInboundLocked returns false if destination has no valid route.
 func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message, now time.Time) bool {
 	route, ok := s.inboundRoutes.GetRoute(destination, now)
-	if ok {
+	if ok && s.inputLimits.admitPacket(route.Owner, route.VM, message.Payload, now) {
 		if message.Kind == tunnel.KindFromGuest {
 			tunnel.AddSenderTag(message.Payload, message.VM, message.Epoch)
 		}

@@ -58,6 +58,8 @@ func (s *shard) handleMessageLocked(message tunnel.Message) {
 		s.prober.recordAnswer(message.From, int64(message.Epoch))
 	case tunnel.KindEcho:
 		s.writer.AppendControl(message.From, message.Record)
+	case tunnel.KindInputLimit:
+		s.inputLimits.setLimit(message, time.Now())
 	case tunnel.KindRedirect:
 		if owner, ok := message.GetRedirectOwner(); ok {
 			s.table.ObserveOwner(message.VM, owner, message.Epoch)

@@ -44,6 +44,7 @@ import (
 	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 	"evac/internal/route/overlay/tunnel"
@@ -122,7 +123,7 @@ func Start(config Config) (*Endpoint, error) {
 		socket: socket, writer: socket.GetWriter(0), ports: make(map[ids.VMID][]*Port),
 		inheritedPermitExpiry: time.Now().Add(addClockMargin(tunnel.MaxPermitLifetime)),
 	}
-	if err := e.startPolling(config.Poller); err != nil {
+	if err := e.startPolling(config.Poller, config.Transport.GetScheduler()); err != nil {
 		_ = socket.Close()
 		return nil, err
 	}
@@ -145,7 +146,7 @@ func Start(config Config) (*Endpoint, error) {
 	return e, nil
 }
 
-func (e *Endpoint) startPolling(shared *poller.Poller) (err error) {
+func (e *Endpoint) startPolling(shared *poller.Poller, link *linksched.Scheduler) (err error) {
 	var stops []func()
 	e.stopPolling = func() {
 		for _, stop := range stops {
@@ -160,8 +161,10 @@ func (e *Endpoint) startPolling(shared *poller.Poller) (err error) {
 	}
 	receiver := e.socket.NewReceiver(0)
 	input := &inputBatch{endpoint: e, indexes: map[ids.VMID]int{}}
+	meter := &inputMeter{link: link, writer: e.writer}
 	handleBatch := func(messages []tunnel.Message) {
 		startTime := time.Now()
+		meter.chargePackets(messages)
 		if isInterleaved := input.handleMessages(messages); isInterleaved {
 			receiver.PostponePackets(getInputInterval(e.socket.GetInterval()) - time.Since(startTime))
 		}

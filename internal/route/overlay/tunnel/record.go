@@ -97,6 +97,9 @@ const (
 
 	// KindServiceProbe goes from a gateway to an agent, which returns it unchanged.
 	KindServiceProbe
+
+	// KindInputLimit asks a gateway to limit the KindToGuest of the VM that it sends to this host; see NewInputLimit.
+	KindInputLimit
 )
 
 // Record is one message.
