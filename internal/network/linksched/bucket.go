@@ -14,7 +14,7 @@ const (
 	targetUtilization = 0.98
 
 	// burstDuration is the link time that a bucket accumulates, so that a late timer loses nothing. A
-	// host that is short of processor time adds estimator.getStallAllowance to it, and to windowDuration.
+	// host that is short of processor time adds getStallAllowanceLocked to it, and to windowDuration.
 	burstDuration = 4 * time.Millisecond
 	// maxDebtDuration limits how long a past burst of unpaced traffic delays the paced classes.
 	maxDebtDuration = 100 * time.Millisecond
@@ -164,7 +164,7 @@ func (b *bucket) updateDepths() {
 func (b *bucket) expireLevels(now time.Time) {
 	levelCount := len(b.levels)
 	// On a slow link, a flow waits longer than activityDuration for the credit of its window.
-	lifetime := max(activityDuration, time.Duration(2*minWindowQuantumCount*minQuantumBytes/b.rate*float64(time.Second)))
+	lifetime := max(activityDuration+b.stallAllowance, time.Duration(2*minWindowQuantumCount*minQuantumBytes/b.rate*float64(time.Second)))
 	b.levels = slices.DeleteFunc(b.levels, func(l *level) bool {
 		return l.waiterCount == 0 && now.Sub(l.grantTime) > lifetime
 	})

@@ -14,6 +14,7 @@ const (
 	// holds for the mean jitter.
 	schedulingDelayFactor      = 8
 	schedulingDelaySampleCount = 16
+	peakDelaySampleCount       = 128
 	// A policer drops instead of queueing. It shows as a loss of policedLossFraction of the probes, over
 	// about averageTimeConstant, which is far more than a working network loses at random.
 	policedLossFraction = 0.08
@@ -72,6 +73,8 @@ type estimator struct {
 
 	// schedulingDelay is the exponential moving average of the lateness of the probe timer.
 	schedulingDelay time.Duration
+	// peakSchedulingDelay is its maximum, which decays over peakDelaySampleCount rounds.
+	peakSchedulingDelay time.Duration
 	// jitter and lossFraction are the moving averages of the observations.
 	jitter       time.Duration
 	lossFraction float64
@@ -101,6 +104,7 @@ func (e *estimator) updateAverage(now time.Time) {
 
 func (e *estimator) recordTimerLateness(lateness time.Duration) {
 	e.schedulingDelay += (lateness - e.schedulingDelay) / schedulingDelaySampleCount
+	e.peakSchedulingDelay = max(lateness, e.peakSchedulingDelay-e.peakSchedulingDelay/peakDelaySampleCount)
 }
 
 // getStallAllowance returns the queue that bridges most waits for a processor. It stays below getNoiseDelay.

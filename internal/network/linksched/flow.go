@@ -12,6 +12,8 @@ const (
 	quantumDuration = 1500 * time.Microsecond
 	minQuantumBytes = 4 * segmentBytes
 	maxQuantumBytes = 256 << 10
+	// Each quantum costs several wake-ups, so a critical flow takes its stall allowance in stallQuantumCount quanta.
+	stallQuantumCount = 8
 
 	// windowDuration is the link time that a sender may have in flight beyond two round trips. It
 	// covers the scheduling delays of both processes.
@@ -75,13 +77,15 @@ func (f *Flow) GetLimits() Limits {
 		return Limits{QuantumBytes: maxQuantumBytes, WindowBytes: defaultWindowBytes}
 	}
 	rate, roundTrip := s.estimator.rate, s.paths.getBaseline(f.peer)
-	isCritical := f.priority.class.isRepair() && s.isCriticalLocked(time.Now())
+	now, quantumTime, stallAllowance := time.Now(), quantumDuration, s.estimator.getStallAllowance()
+	isCritical := f.priority.class.isRepair() && s.isCriticalLocked(now)
 	if isCritical {
-		rate, roundTrip = s.estimator.configuredRate, roundTrip+s.assumedLatency
+		rate, roundTrip, stallAllowance = s.estimator.configuredRate, roundTrip+s.assumedLatency, s.getStallAllowanceLocked(now)
+		quantumTime = max(quantumTime, stallAllowance/stallQuantumCount)
 	}
 	getBytes := func(duration time.Duration) int { return int(rate * duration.Seconds()) }
-	quantum := min(max(getBytes(quantumDuration)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
-	window := min(getBytes(windowDuration+s.estimator.getStallAllowance()), defaultWindowBytes) + getBytes(2*roundTrip)
+	quantum := min(max(getBytes(quantumTime)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
+	window := min(getBytes(windowDuration+stallAllowance), defaultWindowBytes) + getBytes(2*roundTrip)
 	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, minWindowQuantumCount*quantum), maxWindowBytes), IsPaced: true, IsCritical: isCritical}
 }
 

@@ -68,6 +68,7 @@ func (s *Scheduler) runProbeRound() {
 	defer s.mu.Unlock()
 	now := time.Now()
 	s.estimator.recordTimerLateness(now.Sub(s.probeDueTime))
+	s.applyStallAllowanceLocked(now)
 	if !s.isPacing || s.probeRound == roundsPerInterval && !s.finishIntervalLocked(now) {
 		s.probeTimer = nil
 		return
@@ -132,6 +133,12 @@ func (s *Scheduler) applyRateLocked(now time.Time, drainDuration time.Duration) 
 	}
 	for direction := range s.buckets {
 		s.buckets[direction].setRate(now, rate*targetUtilization, drainDuration)
-		s.buckets[direction].stallAllowance = s.estimator.getStallAllowance()
+	}
+	s.applyStallAllowanceLocked(now)
+}
+
+func (s *Scheduler) applyStallAllowanceLocked(now time.Time) {
+	for direction := range s.buckets {
+		s.buckets[direction].stallAllowance = s.getStallAllowanceLocked(now)
 	}
 }

@@ -6,6 +6,10 @@ const (
 	// maxAssumedLatency is the standing delay up to which a critical link is paced at its configured rate. A longer queue
 	// would delay the Raft commands that the copy needs.
 	maxAssumedLatency = 200 * time.Millisecond
+	// A critical link bridges criticalStallFactor times the longest recent wait for a processor, since a byte passes several
+	// threads on two hosts, but at most maxCriticalStall.
+	criticalStallFactor = 3
+	maxCriticalStall    = 500 * time.Millisecond
 	// A direction is late once the sum of Demand.MinRate reaches lateFraction of its capacity.
 	lateFraction = 0.85
 )
@@ -114,6 +118,16 @@ func (s *Scheduler) isCriticalLocked(now time.Time) bool {
 	return false
 }
 
+// getStallAllowanceLocked returns the link time that buckets and windows add for waits for a processor. Other transfers keep the queue
+// too short to be seen, and lose the rest of a longer wait. A critical copy cannot make that time up.
+func (s *Scheduler) getStallAllowanceLocked(now time.Time) time.Duration {
+	allowance := s.estimator.getStallAllowance()
+	if s.isCriticalLocked(now) {
+		return max(allowance, min(criticalStallFactor*s.estimator.peakSchedulingDelay, maxCriticalStall))
+	}
+	return allowance
+}
+
 // recordStandingDelayLocked ends the critical pacing for estimateLifetime if the delay proves a queue of the paced classes.
 // A queue that other traffic has built would not drain if they sent less.
 func (s *Scheduler) recordStandingDelayLocked(now time.Time, observed observation) {
@@ -122,7 +136,7 @@ func (s *Scheduler) recordStandingDelayLocked(now time.Time, observed observatio
 	}
 	s.assumedLatency = min(observed.standingDelay, maxAssumedLatency)
 	isMostlyPaced := 2*s.estimator.pacedByteCount > max(s.estimator.byteCounts[Egress], s.estimator.byteCounts[Ingress])
-	if isMostlyPaced && observed.standingDelay > max(maxAssumedLatency, s.estimator.getNoiseDelay(s.estimator.rate)) && s.isCriticalLocked(now) {
+	if isMostlyPaced && observed.standingDelay > max(maxAssumedLatency+s.getStallAllowanceLocked(now), s.estimator.getNoiseDelay(s.estimator.rate)) && s.isCriticalLocked(now) {
 		s.provenQueueExpiry = now.Add(estimateLifetime)
 	}
 }

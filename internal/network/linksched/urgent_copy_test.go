@@ -112,3 +112,29 @@ func TestInputLimitsOfAllSendersAddUpToTheShare(t *testing.T) {
 		})
 	}
 }
+
+// The sender has no processor for 80 of every 100 ms.
+func TestCriticalCopyMakesUpItsWaitsForAProcessor(t *testing.T) {
+	runOnLink(t, time.Hour, func(t *testing.T, f *linkFixture) {
+		const stallTime, runTime = 80 * time.Millisecond, 20 * time.Millisecond
+		s, resumeTime := f.scheduler, time.Now()
+		s.NewReservation(Egress).SetDemand(Demand{Rate: testRate, IsCritical: true})
+		f.goroutines.Go(func() {
+			saturateFlow(f.ctx, s.NewFlow(Egress, 1, ClassUrgentRepair), func(wireBytes int) {
+				if f.link.enqueueBytes(wireBytes); time.Since(resumeTime) >= runTime {
+					time.Sleep(stallTime)
+					s.mu.Lock()
+					s.estimator.recordTimerLateness(stallTime - probeInterval)
+					s.mu.Unlock()
+					resumeTime = time.Now()
+				}
+			})
+		})
+		if share := f.measureShare(ClassUrgentRepair, 5*time.Second); share < 0.9 {
+			t.Errorf("the copy got %.2f of the link, expected at least 0.9", share)
+		}
+		if queueDelay := f.link.enqueueBytes(0); queueDelay > maxAssumedLatency {
+			t.Errorf("the queue delay is %v, expected at most %v", queueDelay, maxAssumedLatency)
+		}
+	})
+}
