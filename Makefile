@@ -103,12 +103,12 @@ cluster-test-programs: test-packages
 	$(SUDO) scripts/build-test-guest
 
 # Each script shows an open or a fixed bug on a real cluster, and waits for minutes to do so. They also need python3 and loop devices.
-# Those that upgrade a cluster are skipped unless PREVIOUS_EVAC names the evac program of the release with format version 3.
+# Those that upgrade a cluster are skipped unless PREVIOUS_EVAC names the evac program of the release with format version 3, or VERSION_4_EVAC that of version 4.
 known-bugs-test: build test-packages
 	CGO_ENABLED=0 go build -tags aws -o bin/ ./cmd/evac-provider-aws
 	$(SUDO) scripts/install-qemu
 	$(SUDO) scripts/build-test-guest
-	$(SUDO) env EVAC_QEMU_IMAGE_DIR=$(CURDIR)/.tools/test-guest PREVIOUS_EVAC=$(abspath $(PREVIOUS_EVAC)) \
+	$(SUDO) env EVAC_QEMU_IMAGE_DIR=$(CURDIR)/.tools/test-guest PREVIOUS_EVAC=$(abspath $(PREVIOUS_EVAC)) VERSION_4_EVAC=$(abspath $(VERSION_4_EVAC)) \
 		go test -count 1 -parallel 4 -timeout 180m ./test/bugs -binary-directory $(CURDIR)/bin
 
 # Checks the promise that the pause of a migration is under 200 ms. It needs an idle machine.

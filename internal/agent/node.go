@@ -168,17 +168,22 @@ func (s *cleanupStack) run() (err error) {
 
 // StartNode starts every component. The caller keeps ownership of the transport.
 func StartNode(config NodeConfig) (*Node, error) {
-	node := &Node{}
-	err := node.startComponents(config)
+	member, _ := config.Members.GetMember(config.Transport.GetHost())
+	fresh := vmrecord.Owner{Host: member.ID, Incarnation: ids.New[ids.Incarnation](), Name: member.Name}
+	local := supervisor.SelectOwner(config.Keeper, fresh)
+	node := &Node{Liveness: liveness.NewStopped(config.Transport, fresh.Incarnation)}
+	node.cleanup.pushCloser(node.Liveness.Close)
+	finishStart := coverSlowStart(node.Liveness, local != fresh)
+	err := node.startComponents(config, member, local)
 	if err == nil && config.Announce != nil {
 		err = config.Announce()
 	}
 	if err != nil {
+		finishStart(false)
 		return nil, errors.Join(err, node.Close())
 	}
 	config.Transport.SetStarting(false)
-	// Heartbeats from a start that fails, repeated every second, would prevent the failover of its VMs.
-	node.Liveness.Start()
+	finishStart(true)
 	node.Supervisor.AdoptOrphans()
 	return node, nil
 }
@@ -186,11 +191,8 @@ func StartNode(config NodeConfig) (*Node, error) {
 // Close stops the node as a power loss would: its guests are killed and nothing is handed over.
 func (n *Node) Close() error { return n.cleanup.run() }
 
-func (n *Node) startComponents(config NodeConfig) (err error) {
-	t, logger, settings := config.Transport, config.Logger, config.Authority.GetSettings()
-	member, _ := config.Members.GetMember(t.GetHost())
-	incarnation := ids.New[ids.Incarnation]()
-	local := supervisor.SelectOwner(config.Keeper, vmrecord.Owner{Host: member.ID, Incarnation: incarnation, Name: member.Name})
+func (n *Node) startComponents(config NodeConfig, member membership.Member, local vmrecord.Owner) (err error) {
+	t, logger, settings, monitor := config.Transport, config.Logger, config.Authority.GetSettings(), n.Liveness
 
 	versions := clusterversion.Follower{Tracker: t.GetVersions(), Members: config.Members, FS: config.FS, DataDirectory: config.DataDirectory, Logger: logger}
 	directoryState, err := clusterversion.LoadDirectoryState(config.FS, config.DataDirectory, t.GetVersions().GetSupportedRange())
@@ -203,13 +205,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.VersionRefusal = make(chan error, 1)
 	n.cleanup.pushCloser(startTask(context.Background(), func(ctx context.Context) { n.VersionRefusal <- versions.FollowVersion(ctx) }))
 
-	monitor := liveness.NewStopped(t, incarnation)
 	if directoryState.ConvertedFrom != 0 {
 		logger.Info("converting the data directory", "former_version", directoryState.ConvertedFrom)
 		monitor.SetFirstContactTimeout(clusterversion.ConversionFailoverTimeout)
 	}
-	n.Liveness = monitor
-	n.cleanup.pushCloser(monitor.Close)
 	quorumcheck.Serve(t, monitor)
 	t.EnableRelays(func(peer ids.HostID) []ids.HostID {
 		return hoststate.View{Members: config.Members, Liveness: monitor}.ListRelays(member.ID, peer)

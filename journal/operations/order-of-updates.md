@@ -1,6 +1,6 @@
 # An undo took the wrong update for the latest
 
-Independent tests of the operator's tools and of the clients (models) found five more faults after [pending updates](pending-updates.md). The first four exited with 0.
+Independent tests of the operator's tools and of the clients (models) found six more faults after [pending updates](pending-updates.md). The first five exited with 0.
 
 | Showed as | Cause | Fix |
 |---|---|---|
@@ -8,6 +8,7 @@ Independent tests of the operator's tools and of the clients (models) found five
 | After the undo of one VM of an old update, the next undo reverted that update for all VMs. | Updates were ordered by their rollouts' start, which an undo renews. | An undo inherits the time of the rollout that it reverts. |
 | A repetition that also raised the memory of a completed VM made the undo leave that VM on the new image. | The second rollout overwrote the only record of the former disk. | A further rollout of one update carries the earlier target, also through its own rollback. |
 | Removing the key `update` made `--prune` delete a member and create an empty one. | The label `evac-member-of` counted only with a policy. | It always counts. A test had asserted the deletion, and now asserts it only for a VM without the label. |
+| After a recovery from a voter that had missed an update, the undo served the disk of two updates ago under the newest image's name. | The recovery took the spec from the bucket, and kept the outdated record's rollout. | It records an unknown later update, so the undo refuses. Dropping the rollout would have let the undo select an earlier update of other VMs. |
 | A delayed request of a failed apply blocked the undo of the next one. | `SetPendingUpdate` had no precondition. | It names the rollout that its caller has seen. A revision would have failed an apply for any unrelated change. |
 
 An apply that only creates, deletes, starts or stops VMs is no update, so that scaling does not block an undo.
@@ -17,5 +18,5 @@ The rule for whether an undo has an effect existed in the client and in the clus
 
 **Cost.** One Raft write for each VM whose settings an apply changes. Such an apply changes nothing while the group of one of those VMs has no leader.
 
-**Tests.** `TestUndoRevertsNoEarlierUpdateAfterOneWithoutARollout`, `TestPendingUpdateLastsUntilTheNextRollout`, the simulations `TestUndoOfOneVMMakesNoEarlierUpdateTheLatest` and `TestUndoRevertsAllRolloutsOfOneUpdate`, and the scripts
-`undo-after-settings-reverts-earlier-update`, `undo-of-one-vm-reorders-updates`, `second-rollout-loses-undo-target`, `prune-without-update-replaces-member` and `delayed-pending-update-blocks-undo`.
+**Tests.** `TestUndoRevertsNoEarlierUpdateAfterOneWithoutARollout`, `TestPendingUpdateLastsUntilTheNextRollout`, `TestRecoveryOfAnOutdatedRecordSupersedesItsRollout`, the simulations `TestUndoOfOneVMMakesNoEarlierUpdateTheLatest` and `TestUndoRevertsAllRolloutsOfOneUpdate`, and the scripts
+`undo-after-settings-reverts-earlier-update`, `undo-of-one-vm-reorders-updates`, `second-rollout-loses-undo-target`, `undo-after-recovery-serves-older-disk`, `prune-without-update-replaces-member` and `delayed-pending-update-blocks-undo`.

@@ -160,6 +160,9 @@ func (s *Server) beginUndo(ctx context.Context, entry catalog.Entry, drainTimeou
 	if target == nil {
 		return record, newError(connect.CodeFailedPrecondition, "the failed undo of VM %s is from an earlier release, and cannot be repeated; apply the former manifest, and restore a snapshot", record.Spec.Name)
 	}
+	if image := record.Spec.Image; image != target.Applied.Image && image != target.Former.Image {
+		return record, newError(connect.CodeFailedPrecondition, "VM %s has the image %q from an update that a recovery has lost; apply the former manifest, or restore a snapshot", record.Spec.Name, image)
+	}
 	hasFailedInService := undone.Phase == vmrecord.RolloutFailed && undone.WasRunning
 	rollout := vmrecord.Rollout{
 		ID: undone.ID, IsUndo: true, UndoneTime: undone.GetUpdateTime(), Spec: new(target.RevertSpec(record.GetDesiredSpec()).WithSlotsOf(record.Spec)), Target: target,

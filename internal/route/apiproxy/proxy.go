@@ -5,6 +5,8 @@
 package apiproxy
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -31,7 +33,11 @@ const (
 	maxConnectionCount = 2048
 	dialTimeout        = 500 * time.Millisecond
 	maxDialCount       = 8
-	acceptRetryDelay   = 50 * time.Millisecond
+	// firstAnswerTimeout doubles with each silent agent, because all of them may only be slow.
+	firstAnswerTimeout, lastAnswerTimeout = time.Second, time.Minute
+	// maxOpeningBytes exceeds the size of a TLS ClientHello.
+	maxOpeningBytes  = 64 << 10
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // GetAddress returns the API address of the node at node.
@@ -72,29 +78,65 @@ func listAgents(members membership.Directory) []membership.Member {
 	return agents
 }
 
-// relayConnection ends with either direction, since the API's clients do not half-close a connection.
+// relayConnection gives client to the first agent that answers it. The kernel also accepts connections for a frozen agent.
 func relayConnection(ctx context.Context, client net.Conn, source netip.Addr, members membership.Directory) {
 	defer client.Close()
+	defer context.AfterFunc(ctx, func() { client.Close() })()
 	agentDialer, agents := dialer.New(source), listAgents(members)
 	agentDialer.Timeout = dialTimeout
-	for _, member := range agents[:min(len(agents), maxDialCount)] {
+	var opening bytes.Buffer
+	timeout := firstAnswerTimeout
+	agents = agents[:min(len(agents), maxDialCount)]
+	for index, member := range agents {
+		if index == len(agents)-1 {
+			timeout = lastAnswerTimeout
+		}
 		agent, err := agentDialer.DialContext(ctx, "tcp", GetAddress(member.Address).String())
 		if err != nil {
 			continue
 		}
-		closeBoth := func() {
-			agent.Close()
-			client.Close()
+		answer, isClientOpen := waitForAnswer(client, agent, &opening, timeout)
+		if answer != nil {
+			copyBothWays(client, agent, answer)
 		}
-		defer context.AfterFunc(ctx, closeBoth)()
-		var directions sync.WaitGroup
-		for _, ends := range [][2]net.Conn{{agent, client}, {client, agent}} {
-			directions.Go(func() {
-				_, _ = io.Copy(ends[0], ends[1]) // The client sees an error as the end of its connection.
-				closeBoth()
-			})
+		if agent.Close(); answer != nil || !isClientOpen {
+			return
 		}
-		directions.Wait()
-		return
+		timeout *= 2
 	}
+}
+
+// waitForAnswer sends agent the bytes of opening, and those that client adds to them. It returns nil unless agent answers within
+// timeout. The bytes are the start of a TLS handshake, so their repetition has no effect.
+func waitForAnswer(client, agent net.Conn, opening *bytes.Buffer, timeout time.Duration) (answer io.Reader, isClientOpen bool) {
+	_ = agent.SetDeadline(time.Now().Add(timeout)) // A closed connection also fails the calls that follow.
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		received := io.TeeReader(io.LimitReader(client, int64(maxOpeningBytes-opening.Len())), opening)
+		_, err := io.Copy(agent, io.MultiReader(bytes.NewReader(opening.Bytes()), received))
+		if isClientOpen = err != nil && !errors.Is(err, net.ErrClosed); !isClientOpen {
+			agent.Close()
+		}
+	})
+	reader := bufio.NewReader(agent)
+	if _, err := reader.Peek(1); err == nil {
+		answer = reader
+	}
+	_ = client.SetReadDeadline(time.Now())
+	sending.Wait()
+	_, _ = client.SetReadDeadline(time.Time{}), agent.SetDeadline(time.Time{})
+	return answer, isClientOpen
+}
+
+// copyBothWays ends with either direction, since the API's clients do not half-close a connection. answer reads from agent.
+func copyBothWays(client, agent net.Conn, answer io.Reader) {
+	copyUntilEnd := func(destination io.Writer, source io.Reader) {
+		_, _ = io.Copy(destination, source) // The client sees an error as the end of its connection.
+		agent.Close()
+		client.Close()
+	}
+	var directions sync.WaitGroup
+	directions.Go(func() { copyUntilEnd(agent, client) })
+	copyUntilEnd(client, answer)
+	directions.Wait()
 }

@@ -61,7 +61,10 @@ func (r *Record) GetSettings() Settings {
 // no effect on a record that has reached newEpoch. A blocked record keeps its ChangeCount, so that a later recovery can
 // compare it with that of other sources.
 func ApplyRecovery(newEpoch ids.Epoch, outcome RecoveryOutcome) Command {
-	return Command{Operation: operationReportRecovery, Time: time.Now(), Epoch: newEpoch, IsCounted: outcome.Block == nil, Recovery: &outcome}
+	unknownUpdate := PendingUpdate{ID: "lost-in-recovery", StartTime: time.Now(), HasNoRollout: true}
+	return Command{
+		Operation: operationReportRecovery, Time: unknownUpdate.StartTime, Epoch: newEpoch, IsCounted: outcome.Block == nil, Recovery: &outcome, PendingUpdate: unknownUpdate,
+	}
 }
 
 // reportRecovery also takes the commands of earlier versions, which have no Recovery.
@@ -78,7 +81,7 @@ func (r *Record) reportRecovery(command Command) error {
 	r.Drain = Drain{} // The record may precede its cancellation.
 	diskBytes, event := command.DiskBytes, Event{Type: EventRecovered, Cause: CauseRecovery, Message: RecoveryWarning}
 	if outcome := command.Recovery; outcome != nil {
-		r.applyOutcome(*outcome)
+		r.applyOutcome(*outcome, command.PendingUpdate)
 		diskBytes = outcome.DiskBytes
 	}
 	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
@@ -100,7 +103,8 @@ func (r *Record) reportRecovery(command Command) error {
 	return nil
 }
 
-func (r *Record) applyOutcome(outcome RecoveryOutcome) {
+// applyOutcome records unknownUpdate if the record has missed changes, because its Rollout may then not be the latest.
+func (r *Record) applyOutcome(outcome RecoveryOutcome, unknownUpdate PendingUpdate) {
 	if r.Booted {
 		r.RecoveredBootEpoch = r.Epoch
 	}
@@ -111,6 +115,9 @@ func (r *Record) applyOutcome(outcome RecoveryOutcome) {
 		settings.Spec.Name = r.Spec.Name // Only the catalog grants a name.
 		r.ChangeCount, r.Spec, r.NextSpec = settings.Revision, settings.Spec, nil
 		r.Intent, r.IsRestarting = settings.Intent, false
+		if r.Rollout != nil && unknownUpdate.ID != "" {
+			r.PendingUpdate = unknownUpdate
+		}
 		r.ImportState, r.ImportID, r.ImportSource = settings.ImportState, settings.ImportID, settings.ImportSource
 	}
 	if outcome.IsImporting && !r.HasUnfinishedImport() && r.Intent != IntentDeleted {
