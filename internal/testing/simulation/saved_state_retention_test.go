@@ -106,8 +106,10 @@ func TestSuspendedVMWaitsForASilentHolderOnlyUntilItsDeadline(t *testing.T) {
 		c.RequireNoError(holder.Revoke(time.Minute))
 		time.Sleep(time.Second)
 		holder.Terminate()
+		c.AddHost() // The holder may have had a VM of its own.
+		time.Sleep(20 * time.Second)
 		target := c.AddHost()
-		time.Sleep(50 * time.Second)
+		time.Sleep(30 * time.Second)
 		vm, err := target.GetVM(subjectVM)
 		c.RequireNoError(err)
 		if usedBytes := target.GetNode().Supervisor.Ledger.GetMemoryLoad().UsedBytes; usedBytes > 0 || !strings.Contains(vm.StateReason, "silent") {
