@@ -310,6 +310,7 @@ func newGatewayCommand() *cobra.Command {
 	var shutdownDelay time.Duration
 	var publicPacketRate int
 	var packing tunnel.Packing
+	var allowsMissingExpiryFilter bool
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Forward packets between clients and VMs",
@@ -359,7 +360,7 @@ func newGatewayCommand() *cobra.Command {
 			return gateway.Run(command.Context(), gateway.Config{
 				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
 				Authority: authority, Zone: zone, PoolHook: strings.TrimSpace(poolHook), PublicPacketRate: publicPacketRate, Packing: packing,
-				TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
+				TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, AllowsMissingExpiryFilter: allowsMissingExpiryFilter, Logger: logger,
 				Keys: join.NewKeysConfig(authority, vfs.Default, filepath.Join(node.dataDirectory, pki.GatewayFile)), GuestAllowed: guestAllowed, DNSUpstream: upstream,
 				OnStart: func(getStats func() gateway.Stats) {
 					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))
@@ -374,6 +375,7 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().StringVar(&poolHook, "pool-hook", "", "shell `command` that makes the network route the address pool $PREFIX to this gateway; without it, pools do not fail over")
 	command.Flags().StringSliceVar(&allowedTexts, "guest-allow", nil, "`prefixes` that guests may reach although they are link-local or hold nodes")
 	command.Flags().StringVar(&upstreamText, "dns-upstream", "", "IP `address`, with an optional port, of the resolver for the guests' other names, after their dns_servers")
+	command.Flags().BoolVar(&allowsMissingExpiryFilter, "allow-missing-expiry-filter", false, "start without CAP_BPF, although a frozen gateway can then forward packets of a VM's former host")
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")
 	addDurationFlag(command, &shutdownDelay, "shutdown-delay", 0, "time after SIGTERM for which /readyz fails and packets are still forwarded, so that routes can move first")
 	_ = command.MarkFlagRequired("listen")

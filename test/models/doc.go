@@ -1,4 +1,4 @@
-// Package models holds Promela models of the handoff, route lease and checkpoint protocols. Its
+// Package models holds Promela models of the handoff, route lease, permit and checkpoint protocols. Its
 // test, which needs the build tag cluster, spin and gcc, checks them exhaustively at small size.
 //
 // Each NO_ macro of a model removes one fence. To print the resulting counter-example, run in an

@@ -39,6 +39,13 @@ var configurations = []configuration{
 		weakenings: []string{"NO_SUSPENSION_CHECK"},
 	},
 	{
+		name:   "permit",
+		search: search{model: "permit.pml", memoryMiB: 300},
+		weakenings: []string{
+			"NO_ACK_SEQUENCE_CHECK", "NO_EXPIRY_FILTER", "NO_EXPIRY_WAIT", "NO_PERMIT_CHECK", "NO_ROUND_TRIP_IN_WAIT", "NO_SEQUENCE_CHECK",
+		},
+	},
+	{
 		name:   "checkpoint",
 		search: search{model: "checkpoint.pml", memoryMiB: 600},
 		weakenings: []string{

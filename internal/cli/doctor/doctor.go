@@ -76,7 +76,7 @@ func RunChecks(config Config) []Result {
 			results = append(results, checkMigration(config.QEMU))
 		}
 	} else {
-		results = append(results, checkNetworkCapability(), checkSysctl(sysctls, "net.ipv4.ip_forward", 1, StatusWarn, "the gateway will enable it, and is not ready if it cannot"))
+		results = append(results, checkNetworkCapability(), checkBPFCapability(), checkSysctl(sysctls, "net.ipv4.ip_forward", 1, StatusWarn, "the gateway will enable it, and is not ready if it cannot"))
 	}
 	for _, name := range []string{"net.core.rmem_max", "net.core.wmem_max"} {
 		results = append(results, checkSysctl(sysctls, name, minSocketBufferBytes, StatusWarn, "without CAP_NET_ADMIN, packets can be dropped at a cutover"))

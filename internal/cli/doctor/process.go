@@ -19,6 +19,14 @@ func hasCapability(capability int) bool {
 	return err == nil && sets[capability/32].Effective&(1<<(capability%32)) != 0
 }
 
+func checkBPFCapability() Result {
+	var err error
+	if !hasCapability(unix.CAP_BPF) && !hasCapability(unix.CAP_SYS_ADMIN) {
+		err = errors.New("missing, so the gateway refuses to start")
+	}
+	return newResult("CAP_BPF", "present", err, StatusFail, "run with sudo; evac-gateway.service grants it by itself")
+}
+
 func checkNetworkCapability() Result {
 	var err error
 	if !hasCapability(unix.CAP_NET_ADMIN) {

@@ -36,7 +36,9 @@ import (
 const (
 	// namespaceVariable marks the copy of the test binary that runs in a new network namespace.
 	namespaceVariable = "EVAC_GATEWAY_TEST_NAMESPACE"
-	testTimeout       = 30 * time.Second
+	// requiresFilterVariable selects the default of Config.AllowsMissingExpiryFilter.
+	requiresFilterVariable = "EVAC_GATEWAY_TEST_REQUIRES_FILTER"
+	testTimeout            = 30 * time.Second
 )
 
 var clientAddress = netip.MustParseAddr("10.99.0.1")
@@ -168,7 +170,7 @@ func (c *testCluster) startAgent(address netip.AddrPort) *testAgent {
 func buildGatewayConfig(index int, authority *pki.Authority) Config {
 	return Config{
 		Name: fmt.Sprint("gateway-", index), Address: getNodeAddress(10 + index), TUNName: fmt.Sprint("evac", index),
-		Seeds: []string{getNodeAddress(0).String()}, Authority: authority,
+		Seeds: []string{getNodeAddress(0).String()}, Authority: authority, AllowsMissingExpiryFilter: os.Getenv(requiresFilterVariable) == "",
 		GuestAllowed: []netip.Prefix{netip.PrefixFrom(clientAddress, 32)},
 	}
 }

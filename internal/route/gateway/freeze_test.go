@@ -26,7 +26,7 @@ import (
 const (
 	// authorityVariable makes the test binary run gateway 0 with the authority in that directory.
 	authorityVariable = "EVAC_GATEWAY_TEST_AUTHORITY"
-	// freezeDuration exceeds the drill's transit allowance and is too short to void the leases.
+	// freezeDuration exceeds the drill's transit allowance and is shorter than the leases.
 	freezeDuration = 200 * time.Millisecond
 )
 
@@ -135,7 +135,10 @@ func (c *testCluster) pauseSource(source *overlay.Port, sendLastPacket func()) {
 }
 
 func TestFrozenGatewayPassesNoPacketOfSupersededEpoch(t *testing.T) {
-	for name, isAnnounced := range map[string]bool{"announcement is queued": true, "announcement is lost": false} {
+	for name, test := range map[string]struct {
+		isAnnounced bool
+		extraFreeze time.Duration
+	}{"announcement is queued": {true, 0}, "announcement is lost": {false, 0}, "announcement is lost and a tick is late": {false, 1500 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			runWhileFrozen := c.startGatewayProcess()
@@ -145,7 +148,7 @@ func TestFrozenGatewayPassesNoPacketOfSupersededEpoch(t *testing.T) {
 			runWhileFrozen(func() {
 				client.sendMarker(source, 1)
 				c.pauseSource(source, func() { client.sendMarker(source, 1) })
-				if isAnnounced {
+				if time.Sleep(test.extraFreeze); test.isAnnounced {
 					startEchoGuest(target)
 				}
 			})

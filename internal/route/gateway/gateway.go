@@ -86,6 +86,8 @@ type Config struct {
 	// PublicPacketRate limits the packets per second from public networks to one VM. Zero selects the default.
 	PublicPacketRate int
 	Packing          tunnel.Packing
+	// AllowsMissingExpiryFilter lets the gateway run although the kernel does not check the expiry of its packets.
+	AllowsMissingExpiryFilter bool
 	// Drain is closed to make the gateway hand its traffic to the others and return. It forwards for at
 	// least ShutdownDelay more.
 	Drain         <-chan struct{}
@@ -161,7 +163,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	var filterFailure string
-	if detachFilter, err := device.attachExpiryFilter(path.linkIndex); err != nil {
+	if detachFilter, err := device.attachExpiryFilter(path.linkIndex); err != nil && !config.AllowsMissingExpiryFilter {
+		return fmt.Errorf("install the expiry filter, which needs CAP_BPF, Linux 6.6 and no time namespace: %w; "+
+			"without it, a frozen gateway can forward packets of a VM's former host, which --allow-missing-expiry-filter accepts", err)
+	} else if err != nil {
 		filterFailure = err.Error()
 		logger.Warn("without its BPF filter, which needs CAP_BPF, a frozen gateway can pass one late packet per shard", "error", err)
 	} else {

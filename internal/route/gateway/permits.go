@@ -10,8 +10,9 @@ import (
 	"evac/internal/route/overlay/tunnel"
 )
 
-// permitRequestInterval limits the requests for the permit of one instance.
-const permitRequestInterval = 20 * time.Millisecond
+// The interval between the requests for the permit of one instance doubles within these bounds until one arrives in time. Each request
+// and each answer is a datagram that bypasses the packing, and a paused source answers none.
+const minPermitRequestInterval, maxPermitRequestInterval = 20 * time.Millisecond, 320 * time.Millisecond
 
 type instanceKey struct {
 	vm    ids.VMID
@@ -22,6 +23,8 @@ type permitState struct {
 	tunnel.Permit
 	// expiryTime is Expiry as a time.Time, which is cheaper to compare for each packet.
 	expiryTime, acceptTime, requestTime time.Time
+	// requestInterval is the time from requestTime to the next request.
+	requestInterval time.Duration
 }
 
 // permitTable holds the latest permit of each instance. The zero value is empty.
@@ -66,6 +69,18 @@ func (s *permitState) acceptPermit(permit tunnel.Permit) bool {
 		// acceptTime precedes the reading of the clock, so a delay between the two shortens the permit.
 		s.Permit, s.expiryTime = permit, s.acceptTime.Add(permit.Expiry-readClock())
 	}
+	if s.expiryTime.After(s.acceptTime) {
+		s.requestInterval = 0
+	}
+	return true
+}
+
+// startRequest returns false if no request is due.
+func (s *permitState) startRequest() bool {
+	if time.Since(s.requestTime) < s.requestInterval {
+		return false
+	}
+	s.requestTime, s.requestInterval = time.Now(), min(max(2*s.requestInterval, minPermitRequestInterval), maxPermitRequestInterval)
 	return true
 }
 
@@ -78,8 +93,7 @@ func (t *permitTable) getExpiry(message tunnel.Message) time.Time {
 }
 
 func (s *shard) requestPermitLocked(message tunnel.Message) {
-	if state := s.permits.ensureState(message); time.Since(state.requestTime) >= permitRequestInterval {
-		state.requestTime = time.Now()
+	if s.permits.ensureState(message).startRequest() {
 		s.sendClock(message.From)
 		s.writer.AppendControl(message.From, tunnel.Record{Kind: tunnel.KindPermitRequest, VM: message.VM, Epoch: message.Epoch})
 	}

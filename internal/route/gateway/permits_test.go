@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"evac/internal/route/overlay/tunnel"
@@ -101,4 +102,22 @@ func TestRevocationByANewAgentOutlastsInheritedPermits(t *testing.T) {
 	if source.RevokePermits(); time.Since(startTime) < tunnel.MaxPermitLifetime {
 		t.Errorf("the revocation ended %v after the agent's start, expected at least %v", time.Since(startTime), tunnel.MaxPermitLifetime)
 	}
+}
+
+func TestPermitRequestsBackOffUntilAPermitArrivesInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var state permitState
+		requestCount := 0
+		for range 1000 {
+			if state.startRequest() {
+				requestCount++
+				state.acceptPermit(tunnel.Permit{Sequence: 1, Expiry: 1})
+			}
+			time.Sleep(time.Millisecond)
+		}
+		state.acceptPermit(tunnel.Permit{Sequence: 1, Expiry: readClock() + time.Hour})
+		if isDue := state.startRequest(); requestCount != 7 || !isDue {
+			t.Errorf("the gateway has sent %d requests in a second, expected 7; a request is due after a valid permit: %t", requestCount, isDue)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/route/overlay"
@@ -276,5 +278,18 @@ func TestGatewayReportsWhetherItHasItsExpiryFilter(t *testing.T) {
 				t.Errorf("the gateway reports the failure %q and the error %v, expected a filter: %t", stats.ExpiryFilterFailure, err, hasFilter)
 			}
 		})
+	}
+}
+
+func TestGatewayWithoutItsExpiryFilterRefusesToStart(t *testing.T) {
+	c, directory := startCluster(t), t.TempDir()
+	skipWithoutBPF(t)
+	c.requireSuccess(c.authority.Save(vfs.Default, directory))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	child := exec.CommandContext(ctx, "setpriv", "--bounding-set", "-all,+net_admin,+net_bind_service", getExecutablePath())
+	child.Env = append(os.Environ(), authorityVariable+"="+directory, requiresFilterVariable+"=1")
+	if output, err := child.CombinedOutput(); !bytes.Contains(output, []byte("needs CAP_BPF")) || ctx.Err() != nil {
+		t.Errorf("the gateway has ended with %v and the output %q, expected a refusal that names CAP_BPF", err, output)
 	}
 }

@@ -22,7 +22,7 @@
 //
 // # Limits
 //
-//   - A gateway that does not answer delays a move's pause by about 0.4 s, and prolongs it by up to 84 ms.
+//   - A gateway that does not answer delays a move's pause by about 0.4 s, and prolongs it by up to 84 ms plus a round trip.
 //   - An agent delays moves and stops for its first 3.15 s, until the permits of its previous process have expired.
 //   - A source forwards for a slow gateway for up to 6 s, and its host is released only afterwards. Clients retransmit what
 //     that gateway sends there later, or after a deadline.

@@ -40,8 +40,10 @@ type gatewayContact struct {
 	// pingTime is the send time of the unanswered ping, or zero. roundTrip is that of the last answered one.
 	pingTime, slowUntil time.Time
 	roundTrip           time.Duration
-	pingNumber          ids.Epoch
-	clockSample         clockSample
+	// answerDelays holds the round trips of the latest answered pings, or zeros.
+	answerDelays [3]time.Duration
+	pingNumber   ids.Epoch
+	clockSample  clockSample
 }
 
 // getAffinity is higher for a gateway that the output of address should prefer.
@@ -53,6 +55,16 @@ func (c *gatewayContact) getAffinity(address netip.Addr) (affinity int) {
 		affinity++
 	}
 	return affinity
+}
+
+// getPathDelay returns the round trip to the gateway without its occasional stalls, or zero if that is unknown.
+func (c *gatewayContact) getPathDelay() (delay time.Duration) {
+	for _, sample := range c.answerDelays {
+		if sample > 0 && (delay == 0 || sample < delay) {
+			delay = sample
+		}
+	}
+	return delay
 }
 
 // gatewaySet tracks which gateways are alive. Its methods are safe for concurrent use.
@@ -115,8 +127,10 @@ func (s *gatewaySet) startPing(gateway ids.HostID) (number ids.Epoch) {
 
 func (s *gatewaySet) recordPingReply(gateway ids.HostID, number ids.Epoch) {
 	s.updateContact(gateway, func(contact *gatewayContact) {
-		if number == contact.pingNumber {
+		if number == contact.pingNumber && !contact.pingTime.IsZero() {
 			s.finishPingLocked(contact)
+			copy(contact.answerDelays[1:], contact.answerDelays[:])
+			contact.answerDelays[0] = contact.roundTrip
 		}
 	})
 }

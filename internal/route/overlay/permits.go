@@ -15,7 +15,8 @@ const (
 	// A permit normally lasts for basePermitLifetime plus two round trips to its gateway. That is how long
 	// a gateway that does not answer delays the start of a pause.
 	basePermitLifetime = 400 * time.Millisecond
-	// shortPermitLifetime is how long a gateway that does not answer prolongs a pause.
+	// A short permit lasts for shortPermitLifetime plus the path's round trip: one way for the age of the clock sample, and one for
+	// its own transit. A revocation takes that round trip anyway, so this is how long a gateway that does not answer prolongs a pause.
 	shortPermitLifetime = 80 * time.Millisecond
 	// shortPermitPeriod is how long after ShortenPermits a port without a pause returns to normal permits.
 	shortPermitPeriod = 2 * time.Second
@@ -69,8 +70,8 @@ func getLaterTime(a, b time.Time) time.Time {
 	return a
 }
 
-// ShortenPermits precedes a pause, while the guest runs. It returns nil when no gateway has a permit that lasts
-// longer than shortPermitLifetime, which takes one round trip if the gateways that carry the guest's output answer.
+// ShortenPermits precedes a pause, while the guest runs. It returns nil when no gateway has a permit other than
+// a short one, which takes one round trip if the gateways that carry the guest's output answer.
 // In an agent's first seconds it also waits out the permits of the previous process.
 func (p *Port) ShortenPermits(ctx context.Context) error { return p.changePermits(ctx, permitsShort) }
 
@@ -210,11 +211,11 @@ func (p *Port) issuePermit(gateway ids.HostID, isRenewal bool) tunnel.Permit {
 	if s.mode == permitsRevoked || isRenewal && time.Until(issued.renewalTime) > 0 {
 		return permit
 	}
-	clock, roundTrip := p.endpoint.gateways.estimateClock(gateway)
+	clock, roundTrip, pathDelay := p.endpoint.gateways.estimateClock(gateway)
 	if clock == 0 {
 		return permit
 	}
-	lifetime, renewalInterval := shortPermitLifetime, shortPermitLifetime/renewalsPerLifetime
+	lifetime, renewalInterval := min(shortPermitLifetime+pathDelay, tunnel.MaxPermitLifetime), shortPermitLifetime/renewalsPerLifetime
 	if s.mode == permitsNormal {
 		lifetime, renewalInterval = min(basePermitLifetime+2*roundTrip, tunnel.MaxPermitLifetime), basePermitLifetime/renewalsPerLifetime
 	}
@@ -265,13 +266,13 @@ func (s *gatewaySet) recordClock(gateway ids.HostID, clock time.Duration) {
 }
 
 // estimateClock returns zero for a gateway that has not sent its clock.
-func (s *gatewaySet) estimateClock(gateway ids.HostID) (clock, roundTrip time.Duration) {
+func (s *gatewaySet) estimateClock(gateway ids.HostID) (clock, roundTrip, pathDelay time.Duration) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for index := range s.contacts {
 		if contact := &s.contacts[index]; contact.id == gateway {
-			return contact.clockSample.estimateClock(), contact.roundTrip
+			return contact.clockSample.estimateClock(), contact.roundTrip, contact.getPathDelay()
 		}
 	}
-	return 0, 0
+	return 0, 0, 0
 }

@@ -8,8 +8,12 @@ import (
 	"evac/internal/base/ids"
 )
 
-// maxCachedRouteCount is the size at which a Cache drops its entries, among them those of deleted VMs.
-const maxCachedRouteCount = 1 << 16
+const (
+	// maxCachedRouteCount is the size at which a Cache drops its entries, among them those of deleted VMs.
+	maxCachedRouteCount = 1 << 16
+	// maxGrantDuration makes a Cache tell the Table that a route is in use before its owner would count as idle.
+	maxGrantDuration = 2 * HeartbeatInterval
+)
 
 // grant states that the Table routes an address and accepts its owner until expiry. The Table revokes
 // it before any change that could alter that answer. Only isRevoked is mutable.
@@ -46,8 +50,7 @@ func (t *Table) getGrant(vm ids.VMID) *grant {
 	}
 	if now := time.Now(); !route.grant.isValid(now) {
 		route.revokeGrant()
-		// A freeze voids leases only after freezeThreshold without a tick, so it needs no revocation.
-		duration := min(LeaseDuration-getElapsed(route.leaseStart, now), freezeThreshold-now.Sub(t.lastTick))
+		duration := min(LeaseDuration-getElapsed(route.leaseStart, now), maxGrantDuration)
 		route.grant = &grant{Route: route.Route, expiry: now.Add(duration)}
 	}
 	return route.grant

@@ -27,7 +27,7 @@ func TestCacheAnswersLikeTable(t *testing.T) {
 						applyVouch(target, vouch{VM: vm, Address: address, Owner: owner, Epoch: epoch, Voters: []ids.HostID{ids.HostID(vm)}}, ids.HostID(vm))
 					}
 				case 1:
-					time.Sleep(rapid.SampledFrom([]time.Duration{time.Millisecond, HeartbeatInterval, freezeThreshold}).Draw(t, "delay"))
+					time.Sleep(rapid.SampledFrom([]time.Duration{time.Millisecond, HeartbeatInterval, maxGrantDuration}).Draw(t, "delay"))
 				case 2:
 					advance := rapid.IntRange(0, 6).Draw(t, "tickCount")
 					for range advance {

@@ -96,14 +96,9 @@ func (c *Client) runTicks() {
 	timer := time.NewTimer(HeartbeatInterval)
 	defer timer.Stop()
 	for {
-		wasFrozen := c.table.recordTick()
+		c.table.recordTick()
 		members := c.members.ListMembers()
 		c.mu.Lock()
-		if wasFrozen {
-			for _, trigger := range c.triggers {
-				workqueue.Notify(trigger)
-			}
-		}
 		for _, member := range members {
 			if member.Role == membership.RoleAgent && c.triggers[member.ID] == nil {
 				c.triggerHeartbeatLocked(member.ID)

@@ -24,6 +24,9 @@
 // No replica vouches for a suspended record. If SetOwner(e) is the first change after a Suspend, the
 // same proof therefore lets TakeoverDelay start at the commit of the Suspend.
 //
+// A lease does not fence the source of a planned handoff; its permits do (package overlay, test/models/permit.pml).
+// A gateway that has been frozen therefore keeps the leases that have not expired.
+//
 // A lease outlives the vouches that granted it. A change of owner or configuration thus has about
 // 2.5 s to gather a new majority before the route has a gap.
 package routelease

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// freezeThreshold is the gap between two ticks that voids all leases. Packets that waited in a
-	// frozen gateway may predate a planned handoff, so they are judged by fresh vouches.
-	freezeThreshold = 2 * HeartbeatInterval
 	// routeRetention is how long the epoch of a route without vouches or packets is remembered.
 	routeRetention = time.Minute
 	// minFullRenewalInterval leaves room for the jitter of periodic heartbeats.
@@ -92,8 +89,6 @@ type Table struct {
 	// of the newest VM.
 	routesByAddress map[netip.Addr]*routeState
 	lastTick        time.Time
-	// minLeaseStart is the end of the last freeze.
-	minLeaseStart time.Time
 	// pools holds the addresses that the network routes to the gateway.
 	pools             addresspool.Ranges
 	agentsPerIdleTick int
@@ -195,9 +190,7 @@ func (t *Table) isSupersededLocked(route *routeState, generation multiraft.Gener
 }
 
 func (t *Table) isLeaseValidLocked(route *routeState) bool {
-	now := time.Now()
-	return getElapsed(route.leaseStart, now) < LeaseDuration &&
-		!route.leaseStart.Before(t.minLeaseStart) && now.Sub(t.lastTick) < freezeThreshold
+	return getElapsed(route.leaseStart, time.Now()) < LeaseDuration
 }
 
 // getElapsed returns the larger of the monotonic and the wall-clock interval. The monotonic clock
@@ -217,15 +210,11 @@ func (t *Table) ensureRouteLocked(vm ids.VMID) *routeState {
 	return route
 }
 
-// recordTick must be called every HeartbeatInterval. It reports whether it has voided the leases,
-// which only heartbeats that are sent after the call renew.
-func (t *Table) recordTick() (wasFrozen bool) {
+// recordTick must be called every HeartbeatInterval. A late call affects no lease.
+func (t *Table) recordTick() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	if wasFrozen = now.Sub(t.lastTick) >= freezeThreshold; wasFrozen {
-		t.minLeaseStart = now
-	}
 	t.lastTick = now
 	for vm, route := range t.routes {
 		if len(route.vouches) == 0 && now.Sub(route.lastUse) > routeRetention {
@@ -236,7 +225,6 @@ func (t *Table) recordTick() (wasFrozen bool) {
 			}
 		}
 	}
-	return wasFrozen
 }
 
 func (t *Table) buildRequest(host ids.HostID) (request heartbeatRequest) {
@@ -298,20 +286,20 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 	for _, updated := range reply.Updated {
 		renewRoute(agent.routes[updated.VM], true)
 	}
-	if !needsFullRenewal(sendTime, agent.fullRenewalTime, t.minLeaseStart) {
+	if !needsFullRenewal(sendTime, agent.fullRenewalTime) {
 		return
 	}
 	agent.fullRenewalTime = sendTime
 	dueStart := sendTime.Add(-ownerlessRenewalAge)
 	for _, route := range agent.routes {
-		renewRoute(route, route.Owner != 0 || route.leaseStart.Before(dueStart) || route.leaseStart.Before(t.minLeaseStart))
+		renewRoute(route, route.Owner != 0 || route.leaseStart.Before(dueStart))
 	}
 }
 
 // needsFullRenewal reports whether a reply renews all routes of its agent, and not only the updated ones. Nudges would otherwise
 // make the gateway's work the product of the changes and the routes.
-func needsFullRenewal(sendTime, fullRenewalTime, minLeaseStart time.Time) bool {
-	return getElapsed(fullRenewalTime, sendTime) >= minFullRenewalInterval || fullRenewalTime.Before(minLeaseStart)
+func needsFullRenewal(sendTime, fullRenewalTime time.Time) bool {
+	return getElapsed(fullRenewalTime, sendTime) >= minFullRenewalInterval
 }
 
 func (t *Table) removeAgent(host ids.HostID) {

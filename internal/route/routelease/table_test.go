@@ -85,14 +85,18 @@ func TestHigherEpochSwitchesRouteAheadOfVouches(t *testing.T) {
 	})
 }
 
-func TestFreezeVoidsLeasesUntilFreshHeartbeats(t *testing.T) {
+func TestLeaseOutlastsALateTickButNotItsDuration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, sendTime := newTable(), time.Now()
 		applyVouch(table, newTestVouch(1, 1, []ids.HostID{1}, nil), 1)
-		time.Sleep(freezeThreshold)
-		expectVerdict(t, table, 1, VerdictNoLease)
+		time.Sleep(LeaseDuration - time.Millisecond)
+		expectVerdict(t, table, 1, VerdictAccepted)
 		table.recordTick()
-		table.applyReply(1, sendTime.Add(time.Millisecond), heartbeatReply{})
+		expectVerdict(t, table, 1, VerdictAccepted)
+		time.Sleep(time.Second)
+		expectVerdict(t, table, 1, VerdictNoLease)
+		// The reply has waited in the frozen gateway.
+		table.applyReply(1, sendTime.Add(HeartbeatInterval), heartbeatReply{})
 		expectVerdict(t, table, 1, VerdictNoLease)
 		table.applyReply(1, time.Now(), heartbeatReply{})
 		expectVerdict(t, table, 1, VerdictAccepted)

@@ -147,7 +147,8 @@ func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 
 // AddGateway implements Launcher.
 func (l *LocalLauncher) AddGateway(name string) (Node, error) {
-	arguments := []string{"gateway"}
+	// A testbed also runs in containers without CAP_BPF. The status then reports the missing filter.
+	arguments := []string{"gateway", "--allow-missing-expiry-filter"}
 	if l.config.MaxDatagramRate != 0 {
 		arguments = append(arguments, "--max-datagram-rate", strconv.Itoa(l.config.MaxDatagramRate))
 	}
