@@ -8,6 +8,7 @@
 
 Rejected: letting any reachable process replace an unreachable one. A peer with an outdated view would then revive an earlier process, with its earlier notice and address.
 
-**What remains.** The number is lost with the cache, so the bug needs a damaged or rolled-back cache beside the clock's step, or a last start with format version 4.
+**Without the cache.** The number is lost with a damaged or rolled-back cache, and format version 4 did not store it. A peer whose dead entry hides a reachable process now adds that entry to its exchanges of
+the member list. The process takes it like any report of its predecessor's death, and raises its number. An answer to the claim at the start was considered, but a start during a partition reaches nobody.
 
-**Test.** `TestGenerationExceedsThatOfAnEarlierStartWithFasterClock`.
+**Tests.** `TestGenerationExceedsThatOfAnEarlierStartWithFasterClock` and `TestProcessOutranksDeadPredecessorThatOnlyPeersRemember`.

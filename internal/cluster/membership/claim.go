@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"evac/internal/base/ids"
@@ -21,7 +22,7 @@ import (
 // claims its ID and name at its seeds and some cached members. They answer with the members and the
 // recent claimants that have either, and the agent gives up if one of those is running. Agents that
 // start together therefore find each other if they reach one common node. FindDuplicate covers the rest.
-// Both set Member.HasTakenName after they have probed namesakes in vain.
+// Both set Member.HasTakenName once every namesake has provably ended. A silent one keeps the name until gossip reports its death.
 
 // Errors of ClaimIdentity and FindDuplicate.
 var (
@@ -166,31 +167,47 @@ func (g *Gossip) sendClaims(ctx context.Context, t *transport.Transport) []Membe
 	return slices.Concat(answers...)
 }
 
-// probeDuplicates returns those of candidates that run. If none does, the local process takes the name over from them.
-func (g *Gossip) probeDuplicates(ctx context.Context, candidates []Member) []Member {
-	running := g.selectRunning(ctx, candidates)
-	isNamesake := func(other Member) bool { return other.ID != g.config.Local.ID }
-	if len(running) == 0 && ctx.Err() == nil && slices.ContainsFunc(candidates, isNamesake) {
+// probeResult is what a connection to the address of a process shows.
+type probeResult uint8
+
+const (
+	probeSilent probeResult = iota
+	probeRunning
+	probeEnded
+)
+
+// probeDuplicates returns those of candidates that run. If all have ended, the local process takes the name over from them.
+// Gossip alone takes 10 s to report the crash of a host that the local one replaces.
+func (g *Gossip) probeDuplicates(ctx context.Context, candidates []Member) (running []Member) {
+	results := make([]probeResult, len(candidates))
+	var probes sync.WaitGroup
+	for index, candidate := range candidates {
+		probes.Go(func() { results[index] = g.probeProcess(ctx, candidate) })
+	}
+	probes.Wait()
+	var namesakeResults []probeResult
+	for index, candidate := range candidates {
+		if results[index] == probeRunning {
+			running = append(running, candidate)
+		}
+		if candidate.ID != g.config.Local.ID {
+			namesakeResults = append(namesakeResults, results[index])
+		}
+	}
+	if len(running) == 0 && len(namesakeResults) > 0 && !slices.Contains(namesakeResults, probeSilent) {
 		g.UpdateLocal(func(member *Member) { member.HasTakenName = true })
 	}
 	return running
 }
 
-// selectRunning returns the candidates that present their certificates at their addresses. Gossip
-// alone takes 10 s to report the crash of a host that the local one replaces.
-func (g *Gossip) selectRunning(ctx context.Context, candidates []Member) []Member {
-	running := make([]Member, len(candidates))
-	var probes sync.WaitGroup
-	for index, candidate := range candidates {
-		probes.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-			defer cancel()
-			host, _, err := g.config.Authority.IdentifyNode(ctx, g.config.Local.Address.Addr(), candidate.Address.String())
-			if err == nil && host == candidate.ID {
-				running[index] = candidate
-			}
-		})
+func (g *Gossip) probeProcess(ctx context.Context, candidate Member) probeResult {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	switch host, _, err := g.config.Authority.IdentifyNode(ctx, g.config.Local.Address.Addr(), candidate.Address.String()); {
+	case err == nil && host == candidate.ID:
+		return probeRunning
+	case err == nil, errors.Is(err, syscall.ECONNREFUSED):
+		return probeEnded
 	}
-	probes.Wait()
-	return slices.DeleteFunc(running, func(member Member) bool { return member.ID == 0 })
+	return probeSilent
 }

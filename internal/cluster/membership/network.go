@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"evac/internal/format/wire"
 	"evac/internal/network/dialer"
 	"evac/internal/network/linksched"
 )
@@ -67,5 +68,23 @@ func (d delegate) NotifyUpdate(node *memberlist.Node) { d.gossip.handleEvent(nod
 func (d delegate) NotifyLeave(node *memberlist.Node)  { d.gossip.handleEvent(node, false) }
 func (delegate) NotifyMsg([]byte)                     {}
 func (delegate) GetBroadcasts(int, int) [][]byte      { return nil }
-func (delegate) LocalState(bool) []byte               { return nil }
-func (delegate) MergeRemoteState([]byte, bool)        {}
+
+// LocalState tells a process of the predecessors that memberlist has forgotten. It cannot know them if its clock was stepped back
+// and its member cache is lost.
+func (d delegate) LocalState(bool) []byte {
+	if hiding := d.gossip.table.listHidingEntries(); len(hiding) > 0 {
+		return wire.Encode(hiding)
+	}
+	return nil
+}
+
+func (d delegate) MergeRemoteState(data []byte, _ bool) {
+	hiding, _ := wire.DecodeKnownFields[[]metadata](data) // A later exchange repeats an unreadable state.
+	for _, predecessor := range hiding {
+		if predecessor.Member.ID == d.gossip.config.Local.ID {
+			for _, id := range d.gossip.table.applyEvent(predecessor, false) {
+				d.gossip.publishChange(id)
+			}
+		}
+	}
+}

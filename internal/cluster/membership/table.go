@@ -48,6 +48,8 @@ type entry struct {
 	reachable bool
 	// deathTime is when Member.Alive became false.
 	deathTime time.Time
+	// hidesProcess is true if the entry is unreachable, and a process with its ID and a lower generation has since been reachable.
+	hidesProcess bool
 }
 
 // conflictsWith reports whether a and b cannot both be current.
@@ -132,7 +134,10 @@ func (t *table) applyEventLocked(reported metadata, reachable bool) (changed []i
 		delete(t.duplicates, reported.Member.Address)
 	}
 	current := t.entries[id]
-	if current == local || (current != nil && reported.Generation < current.Generation) {
+	if current == local {
+		return changed
+	} else if current != nil && reported.Generation < current.Generation {
+		current.hidesProcess = reachable && !current.reachable
 		return changed
 	}
 	if current == nil {
@@ -146,7 +151,7 @@ func (t *table) applyEventLocked(reported metadata, reachable bool) (changed []i
 		changed = append(changed, local.Member.ID)
 	}
 	previous := current.Member
-	current.metadata, current.reachable = reported, reachable
+	current.metadata, current.reachable, current.hidesProcess = reported, reachable, false
 	current.Member.Alive = previous.Alive
 	if t.updateAliveLocked(current) || current.Member != previous {
 		changed = append(changed, id)
@@ -239,6 +244,18 @@ func (t *table) listOlderDuplicates() (members []Member) {
 		}
 	}
 	return members
+}
+
+// listHidingEntries returns the dead entries that a running process with their ID must outrank.
+func (t *table) listHidingEntries() (hiding []metadata) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, e := range t.entries {
+		if e.hidesProcess {
+			hiding = append(hiding, e.metadata)
+		}
+	}
+	return hiding
 }
 
 // isAddressAliveLocked reports whether an alive member has the node address.
