@@ -333,7 +333,7 @@ func (n *Node) startComponents(config NodeConfig, member membership.Member, loca
 	n.cleanup.pushCloser(rolloutstep.Start(backups, logger).Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
 		GetBackupFailure: backups.GetFailure, HasNoticeSource: config.HasNoticeSource, MeasureCPURate: config.MeasureCPURate,
-		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,
+		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, WaitForKeys: n.Keys.WaitUntilSaved, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, IsForwarding: network.IsForwarding, Logger: logger,

@@ -4,6 +4,7 @@
 // order that all nodes share and that begins with the stable signing nodes. An entry thus reaches every
 // node in two exchanges, without consensus and whether or not a signing node runs. A node that reaches no
 // hub, perhaps because it has missed the retirement of a key, or that no signing node renews, falls back to pki.JoinProtocol.
+// Nodes that have lost the first hubs choose one among themselves, which keeps asking the rest of the cluster (reconnect.go).
 // Nodes that the cluster refuses still answer each other, so every node also uses that protocol on some of the
 // nodes that do not answer it.
 //
@@ -97,6 +98,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer cancel()
 	// Neither a slow disk nor a dead node must delay a revocation.
 	workers.Go(func() { s.saveChanges(ctx) })
+	workers.Go(func() { s.reconnectPeriodically(ctx) })
 	if s.Resume != nil {
 		workers.Go(func() { s.resumePeriodically(ctx) })
 	}
@@ -190,19 +192,13 @@ func (s *Service) listSigners() []*membership.Member {
 	return slices.DeleteFunc(s.listHubs(), func(member *membership.Member) bool { return member.LacksSigningKeys })
 }
 
-// listHubs returns the other alive nodes in the order in which they are asked.
-func (s *Service) listHubs() []*membership.Member {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var ranks [4][]*membership.Member
+// listSharedOrder returns the alive nodes, including the local one, in the order that all nodes share.
+func (s *Service) listSharedOrder() []*membership.Member {
+	var ranks [3][]*membership.Member
 	members := s.Members.ListMembers()
 	for index := range members {
 		member, rank := &members[index], 0
 		switch {
-		case member.ID == s.local.Host:
-			continue
-		case time.Since(s.failureTimes[member.ID]) < failureRetention:
-			rank = 3
 		case member.LacksSigningKeys:
 			rank = 2
 		case !member.OnDemand:
@@ -211,6 +207,27 @@ func (s *Service) listHubs() []*membership.Member {
 		ranks[rank] = append(ranks[rank], member)
 	}
 	return slices.Concat(ranks[:]...)
+}
+
+func (s *Service) hasFailed(host ids.HostID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.failureTimes[host]) < failureRetention
+}
+
+// listHubs returns the other alive nodes in the order in which they are asked.
+func (s *Service) listHubs() (hubs []*membership.Member) {
+	var failed []*membership.Member
+	for _, member := range s.listSharedOrder() {
+		switch {
+		case member.ID == s.local.Host:
+		case s.hasFailed(member.ID):
+			failed = append(failed, member)
+		default:
+			hubs = append(hubs, member)
+		}
+	}
+	return append(hubs, failed...)
 }
 
 // syncWithHub reports whether a node has answered.
@@ -285,5 +302,17 @@ func (s *Service) SetDiscarded(isDiscarded bool) {
 	if s.authority.SetDiscarded(s.local.Host, isDiscarded) {
 		s.saveSignal.Notify()
 		s.syncSignal.Notify()
+	}
+}
+
+// WaitUntilSaved stores the authority, unless ctx ends first.
+func (s *Service) WaitUntilSaved(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() { result <- s.saveAuthority() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }

@@ -27,9 +27,11 @@ const (
 // store is a Pebble database whose failures reach the caller as errors, and never as a call that
 // does not return. store.go has its format.
 type store struct {
-	path string
-	db   *pebble.DB
-	host hostRecord
+	files  vfs.FS
+	logger *slog.Logger
+	path   string
+	db     *pebble.DB
+	host   hostRecord
 
 	// health ends with the first failure as its cause. The store must not be written afterwards.
 	health        context.Context
@@ -55,34 +57,39 @@ func openStore(files vfs.FS, directory string, logger *slog.Logger) (*store, err
 	if files == nil {
 		files = vfs.Default
 	}
-	s := &store{path: files.PathJoin(directory, storeDirectory)}
+	s := &store{files: files, logger: logger, path: files.PathJoin(directory, storeDirectory)}
 	s.health, s.recordFailure = context.WithCancelCause(context.Background())
 	if err := durable.CreateDirectory(files, s.path); err != nil {
 		return nil, fmt.Errorf("create consensus store %s: %w", s.path, err)
 	}
-	// The store is read only at startup, so it needs almost no block cache.
-	options := &pebble.Options{
-		FS:                 logFailureFS{orderedMarkerFS{files}, s},
-		CacheSize:          1 << 20,
-		MemTableSize:       1 << 20,
-		MaxOpenFiles:       64,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             storeLogger{libraryLogger{logger}, s},
-		EventListener:      s.newEventListener(logger),
-	}
-	// The default scheduler wakes every 100 ms to see whether more concurrent compactions are allowed.
-	// Here the limit is always one, and the end of each compaction starts the next.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	if err := s.runCall("open", func() (err error) {
-		s.db, err = pebble.Open(s.path, options)
-		return err
-	}); err != nil {
+	if err := s.runCall("open", s.openDatabase); err != nil {
 		return nil, err
 	}
 	if err := s.loadHostRecord(); err != nil {
 		return nil, errors.Join(fmt.Errorf("consensus store %s: %w", s.path, err), s.closeStore())
 	}
 	return s, nil
+}
+
+func (s *store) openDatabase() error {
+	// The store is read only at startup, so it needs almost no block cache.
+	options := &pebble.Options{
+		FS:                 logFailureFS{orderedMarkerFS{s.files}, s},
+		CacheSize:          1 << 20,
+		MemTableSize:       1 << 20,
+		MaxOpenFiles:       64,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Logger:             storeLogger{libraryLogger{s.logger}, s},
+		EventListener:      s.newEventListener(s.logger),
+	}
+	// The default scheduler wakes every 100 ms to see whether more concurrent compactions are allowed.
+	// Here the limit is always one, and the end of each compaction starts the next.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	db, err := pebble.Open(s.path, options)
+	if err == nil {
+		s.db = db
+	}
+	return err
 }
 
 // newEventListener fails the store when a write waits for a flush or a compaction that fails. Pebble

@@ -50,6 +50,8 @@ type loopState struct {
 	responses []func()
 
 	pending *writeBatch
+	// isStoreErased is true from a call of EraseRemovedData until the next removal of a replica.
+	isStoreErased bool
 	// writeStart is the submission time of the batch in flight, or zero if there is none.
 	writeStart time.Time
 	// lastSyncDuration is the time that the last synced batch took.
@@ -230,7 +232,11 @@ func (n *Node) runWriter() {
 			n.postTask(func() { n.reportFailure(err) })
 			return
 		case w := <-n.writeQueue:
-			if err := n.store.commitBatch(w); err != nil {
+			err := n.store.commitBatch(w)
+			if err == nil && w.mustRewrite {
+				err = n.store.rewriteFiles()
+			}
+			if err != nil {
 				n.postTask(func() { n.reportFailure(err) })
 				return
 			}

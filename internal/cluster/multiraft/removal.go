@@ -43,6 +43,7 @@ func (r *replica) removeReplica(evidence removal.Evidence, removed tombstone) {
 	}
 	removed.MinReplicaID = cmp.Or(removed.MinReplicaID, r.id+1)
 	n.pending.deleteReplica(r.group)
+	n.isStoreErased = false
 	n.setTombstone(r.group, removed)
 	delete(n.replicas, r.group)
 	n.hints.addHosts(r.group, removed.Config.listAllHosts())

@@ -110,6 +110,8 @@ func encodeStateKey(group ids.GroupID, key string) []byte {
 type writeBatch struct {
 	batch    pebble.Batch
 	mustSync bool
+	// mustRewrite lets store.rewriteFiles follow the write.
+	mustRewrite bool
 	// callbacks run on the event loop after this batch and all earlier ones are written.
 	callbacks []func()
 }

@@ -94,6 +94,8 @@ type Config struct {
 	GetBackupFailure func() backup.Failure
 	// SetDiscarded says whether the data directory is about to be abandoned. It must not block.
 	SetDiscarded func(bool)
+	// WaitForKeys is keysync.Service.WaitUntilSaved.
+	WaitForKeys func(context.Context) error
 	// CanRestart reports whether the data directory has an identity. It must not block.
 	CanRestart func() bool
 	// HasNoticeSource is set if the agent polls a cloud, which alone can end its saved drain or cordon.
@@ -151,6 +153,7 @@ func Start(config Config) *Controller {
 	c.restoreState()
 	c.group.Go(c.saveOnSignal)
 	c.group.Go(c.watchRelease)
+	c.group.Go(c.eraseAfterRelease)
 	relayMethod.Handle(c.Transport, func(ctx context.Context, _ ids.HostID, events []catalog.Event) (struct{}, error) {
 		c.outbox.addRelayedEvents(events)
 		_ = c.saves.waitForSave(ctx) // New events also cause a saveSignal, whose receiver logs a failure.

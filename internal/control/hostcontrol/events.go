@@ -135,6 +135,9 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 	if !isReleased {
 		return true
 	}
+	if isDiscarded {
+		c.eraseData(ctx)
+	}
 	c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.reportChangesLocked(true) })
 	c.outbox.waitUntilReplicated(ctx)
 	c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.isReleaseReported.Store(true) })

@@ -85,7 +85,8 @@ func Join(ctx context.Context, source netip.Addr, local Node, addresses []string
 // local.Token if that is refused. Afterwards the node has what it needs to run.
 //
 // A token from a key that the node does not know goes first: other nodes that have missed that key would
-// accept the identity, and have nothing to add.
+// accept the identity, and have nothing to add. A stable node without signing keys presents only its token, because an identity
+// does not say which token has admitted it.
 func (a *Authority) Resume(ctx context.Context, source netip.Addr, local Node, addresses []string) error {
 	a.mu.Lock()
 	addresses = slices.Concat(a.joinAddresses, addresses)
@@ -93,6 +94,12 @@ func (a *Authority) Resume(ctx context.Context, source netip.Addr, local Node, a
 		a.stored = newIdentity() // The host has lost its Raft state, and with it its former ID.
 	}
 	a.mu.Unlock()
+	if local.IsStable && !a.IsSigner() {
+		if err := a.resumeWithToken(ctx, source, local, addresses); err != nil {
+			return fmt.Errorf("an on-demand agent without the signing keys needs a join token that is not --spot-only: %w", err)
+		}
+		return nil
+	}
 	if a.LacksTokenKey(local.Token) && a.resumeWithToken(ctx, source, local, addresses) == nil {
 		return nil
 	}
