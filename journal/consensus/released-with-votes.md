@@ -17,7 +17,7 @@ and a new VM's groups leave it out.
 A group of three also kept a failed voter in case it returned, even after `evac host remove`. It now drops that voter.
 
 **Tried and undone:** letting every released host make the announcement. A new VM can still get a host that a notice has released as its third voter, if no other answers.
-Refusing that fails creations that `TestNewVMSurvivesCrashWhileRevokedVoterIsIsolated` requires.
+Refusing that fails creations that `TestNewVMSurvivesCrashWhileRevokedVoterIsIsolated` requires. [A later fix](released-voter-of-new-vm.md) refuses it.
 
 Removing the votes at the start of the drain would need no announcement. But a drain can wait for capacity for hours, and during that time the third vote lets the cluster survive a crash.
 

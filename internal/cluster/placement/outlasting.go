@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -59,6 +60,9 @@ func ComputeMinLifetime(lifetimes []time.Duration, requiredCount int) time.Durat
 	return 0
 }
 
+// ErrShortLifetime is the result of RetainHost for a host that has answered.
+var ErrShortLifetime = errors.New("the remaining lifetime is too short")
+
 // RetainHost returns nil if host has the remaining lifetime of request, and will not be released for RetentionTime, unless request accepts
 // that it already is.
 func RetainHost(ctx context.Context, t *transport.Transport, host ids.HostID, request RetentionRequest) error {
@@ -66,7 +70,7 @@ func RetainHost(ctx context.Context, t *transport.Transport, host ids.HostID, re
 	defer cancel()
 	lifetime, err := RetentionMethod.Call(ctx, t, host, request)
 	if err == nil && lifetime < request.MinLifetime {
-		return fmt.Errorf("host %s has a remaining lifetime of %v, expected at least %v", host, lifetime, request.MinLifetime)
+		return fmt.Errorf("%w: host %s has %v, expected at least %v", ErrShortLifetime, host, lifetime, request.MinLifetime)
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -13,7 +12,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
-	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -208,22 +206,6 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
 	return nil
-}
-
-// chooseVotersOfNewVM returns errRetry instead of voters that would not survive one crash, unless the
-// fleet is that small.
-func (p *Provisioner) chooseVotersOfNewVM(ctx context.Context, vm ids.VMID, diskHosts []ids.HostID) ([]ids.HostID, error) {
-	groupSize, _ := p.GetGroupSize()
-	voters := p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(vm), Count: groupSize, Required: diskHosts, IsNew: true})
-	eligible := hoststate.ListGossipedMembers(p.Placer.Members, func(state hoststate.State) bool { return state.IsRunningAgent() && !state.RenouncesVotes() })
-	if minCount := min(placement.MinVoterCount, len(eligible)); len(voters) < minCount {
-		return nil, fmt.Errorf("%w: %d voters needed, but only %d hosts answer", errRetry, minCount, len(voters))
-	}
-	// The first voter leads, and the reconciler would move a leadership away from the hosts of the disk.
-	if index := slices.IndexFunc(voters, func(host ids.HostID) bool { return !slices.Contains(diskHosts, host) }); index > 0 {
-		voters[0], voters[index] = voters[index], voters[0]
-	}
-	return voters, nil
 }
 
 // reserveMemory falls back on the memory that the replaced VM will free.

@@ -295,18 +295,17 @@ func TestNewVMSurvivesCrashWhileRevokedVoterIsIsolated(t *testing.T) {
 				waitUntilReleased(c, time.Minute, hosts[3:]...)
 				time.Sleep(time.Second)
 				hosts[2].Isolate()
-				if hostCount == 3 {
-					time.AfterFunc(3*time.Second, c.Heal) // The creation waits for its third voter.
-				}
+				time.AfterFunc(3*time.Second, c.Heal) // The creation waits for its third voter.
 				c.RequireNoError(hosts[0].CreateVM(&evacv1.VMSpec{Name: subjectVM}))
+				for _, released := range hosts[3:] {
+					released.Terminate()
+				}
 				hosts[1].Terminate()
 				c.Heal()
 				c.AddHost()
 				c.AddHost()
-				waitUntilReleased(c, time.Minute, hosts[2:]...)
-				for _, host := range hosts[2:] {
-					host.Terminate()
-				}
+				waitUntilReleased(c, time.Minute, hosts[2])
+				hosts[2].Terminate()
 				restoreCluster(c)
 			})
 		})
