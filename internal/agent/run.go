@@ -142,7 +142,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	member.ExpectedNotice = config.ExpectedNotice
 	member.ID = directory.Host
 	if !config.AllowOvercommit {
-		if err := validateCapacities(member, config.DataDirectory); err != nil {
+		if err := fitCapacities(&member, config.DataDirectory, logger); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"evac/internal/base/durable"
 	"evac/internal/base/units"
 	"evac/internal/cluster/membership"
+	"evac/internal/disk/replicastore"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 )
@@ -21,9 +23,9 @@ import (
 // ErrInvalidSetup is the class of errors that a restart with the same settings would meet again.
 var ErrInvalidSetup = errors.New("invalid setup")
 
-// validateCapacities rejects capacities that the machine does not have. Guest memory and replicas
-// are allocated on first write, so the shortage would appear much later, on all holders at once.
-func validateCapacities(member membership.Member, dataDirectory string) error {
+// fitCapacities rejects capacities that the machine does not have, and lowers member.DiskBytes by the headroom that its volume lacks.
+// Guest memory and replicas are allocated on first write, so the shortage would appear much later, on all holders at once.
+func fitCapacities(member *membership.Member, dataDirectory string, logger *slog.Logger) error {
 	var system unix.Sysinfo_t
 	var volume unix.Statfs_t
 	if err := errors.Join(unix.Sysinfo(&system), unix.Statfs(dataDirectory, &volume)); err != nil {
@@ -36,9 +38,19 @@ func validateCapacities(member membership.Member, dataDirectory string) error {
 			ErrInvalidSetup, units.FormatBytes(member.MemoryBytes), units.FormatBytes(memoryBytes))
 	}
 	// A tmpfs without a size limit reports no blocks.
-	if diskBytes := int64(volume.Blocks) * volume.Frsize; diskBytes > 0 && member.DiskBytes > diskBytes {
+	volumeBytes := int64(volume.Blocks) * volume.Frsize
+	if volumeBytes == 0 {
+		return nil
+	}
+	offeredBytes := replicastore.LimitCapacity(member.DiskBytes, volumeBytes)
+	if member.DiskBytes > volumeBytes || offeredBytes == 0 {
 		return fmt.Errorf("%w: --disk %s exceeds the %s of the file system of %s; lower it or pass --allow-overcommit",
-			ErrInvalidSetup, units.FormatBytes(member.DiskBytes), units.FormatBytes(diskBytes), dataDirectory)
+			ErrInvalidSetup, units.FormatBytes(member.DiskBytes), units.FormatBytes(volumeBytes), dataDirectory)
+	}
+	if offeredBytes < member.DiskBytes {
+		logger.Warn("the host offers less than --disk, because its volume lacks the headroom", "offered", units.FormatBytes(offeredBytes),
+			"volume", units.FormatBytes(volumeBytes), "needed_volume", units.FormatBytes(member.DiskBytes+replicastore.ComputeHeadroom(member.DiskBytes)))
+		member.DiskBytes = offeredBytes
 	}
 	return nil
 }

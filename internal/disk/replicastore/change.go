@@ -202,5 +202,7 @@ func (r *Replica) requestCommitIfNeededLocked() {
 }
 
 // getRetiredSlotLimit returns the number of replaced slots that starts a table commit: a sixteenth
-// of the disk, and at most 256 MiB.
-func (r *Replica) getRetiredSlotLimit() int { return int(min(max(r.GetExtentCount()/16, 2), 512)) }
+// of the disk, and at most 256 MiB or half of its spare slots.
+func (r *Replica) getRetiredSlotLimit() int {
+	return int(min(max(min(r.GetExtentCount()/16, r.getSpareSlotLimit()/2), 2), 512))
+}

@@ -111,6 +111,8 @@ func (c *Copy) submitEntry(stored *change, images []slotImage, writer diskrecord
 	err := r.cachePages(&stored.record)
 	if err == nil && len(images) > 0 {
 		stored.record.Rows, err = r.storeImages(images)
+	} else {
+		r.claimedSlotCount.Add(-int64(len(images)))
 	}
 	if err == nil {
 		_, err = r.submitChange(stored, func(*Status) (bool, error) {

@@ -139,7 +139,7 @@ func (c *Copy) stageExtent(content *record, offered []Block, covered coverage.Se
 			accepted, merged[block.Index-first] = append(accepted, block), block
 		}
 	}
-	if prefersSlot && len(accepted) >= minDirectBlockCount && !slices.ContainsFunc(merged, isLost) {
+	if prefersSlot && len(accepted) >= minDirectBlockCount && !slices.ContainsFunc(merged, isLost) && c.replica.claimSlot() {
 		return c.stageSlot(content, merged, view.row.Digest)
 	}
 	for _, block := range accepted {

@@ -48,4 +48,5 @@
 // per extent of the used parts of its disk. journal/disks/replica-format.md has the reasons for the design.
 //
 // A discard frees whole extents of 512 KiB. Overwrites and pins take spare space: usually an eighth of the disk, and at most 5/16 of it or 1.25 GiB.
+// They take less on a volume that lacks it; see headroom.go.
 package replicastore

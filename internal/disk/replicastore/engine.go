@@ -37,7 +37,7 @@ type Config struct {
 	Directory string
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
-	// SegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
+	// SegmentBytes is the amount of journal between table commits. Zero selects 32 MiB, or less on a small volume.
 	SegmentBytes int64
 	Logger       *slog.Logger
 	// OnDamage is called when a replica finds a damaged extent. It must neither block nor call the Engine.
@@ -54,6 +54,8 @@ type Engine struct {
 	done       chan struct{}
 	syncs      syncTimer
 	copyWrites copyWriteLimiter
+	// spareFraction is a result of divideHeadroom.
+	spareFraction float64
 	// damagedExtentCount counts the extents in which damage has been found.
 	damagedExtentCount atomic.Int64
 	// commitPhase counts the starts and the ends of table commits, so it is odd during one.
@@ -75,13 +77,15 @@ type Engine struct {
 
 // Open creates or recovers the directory. The engine is read-only if an existing one cannot be written.
 func Open(config Config) (*Engine, error) {
-	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, directory: directory{config.FS, config.Directory}, done: make(chan struct{}), directoryLock: semaphore.NewWeighted(1)}
 	e.copyWrites.running = make(chan struct{}, maxCopyWriteCount)
 	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create replica directory %s: %w", config.Directory, err)
 	}
+	volume, _ := config.FS.GetDiskUsage(config.Directory) // After an error the size is zero.
+	segmentBytes, spareFraction := divideHeadroom(config.CapacityBytes, int64(volume.TotalBytes))
+	e.config.SegmentBytes, e.spareFraction = cmp.Or(config.SegmentBytes, segmentBytes), spareFraction
 	if err := e.recoverState(nil); err != nil && (!isWriteFailure(err) || e.recoverState(err) != nil) {
 		return nil, fmt.Errorf("recover replica directory %s: %w", config.Directory, err)
 	}

@@ -121,13 +121,27 @@ func (j *journal) requestCommit() {
 	workqueue.Notify(j.wake)
 }
 
+// takeBatchLocked ends a batch after the size of a segment, so that the files stay within the headroom. A stopped journal takes all entries.
+func (j *journal) takeBatchLocked() []journalEntry {
+	entries, byteCount := j.queue, int64(0)
+	for index, entry := range entries {
+		if byteCount >= j.segmentBytes && j.err == nil {
+			j.queue = entries[index:]
+			workqueue.Notify(j.wake)
+			return entries[:index:index]
+		}
+		byteCount += int64(len(entry.header) + len(entry.body))
+	}
+	j.queue = nil
+	return entries
+}
+
 // run commits entries until the journal stops. All entries have completed when it returns.
 func (j *journal) run() error {
 	for {
 		<-j.wake
 		j.mu.Lock()
-		entries, err, isCommitRequested := j.queue, j.err, j.isCommitRequested
-		j.queue = nil
+		entries, err, isCommitRequested := j.takeBatchLocked(), j.err, j.isCommitRequested
 		j.mu.Unlock()
 
 		isStopped := err != nil

@@ -52,6 +52,9 @@ type Replica struct {
 	durableChanges []*change
 
 	// mu guards the remaining fields, which reflect only durable changes, and the writes in place.
+	// claimedSlotCount counts the results of claimSlot that have no slot yet.
+	claimedSlotCount atomic.Int64
+
 	mu           stateMutex
 	state        State
 	recordNumber uint64

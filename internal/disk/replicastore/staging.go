@@ -15,7 +15,7 @@ func (r *Replica) splitChanges(c *record, ranges []BlockRange, written []Block) 
 	}
 	usesSlots := len(written) >= ExtentBlockCount && r.hasSpareSlots()
 	for blocks := range splitByExtent(written, func(block Block) int64 { return block.Index }) {
-		if usesSlots && len(blocks) == ExtentBlockCount {
+		if usesSlots && len(blocks) == ExtentBlockCount && r.claimSlot() {
 			images = append(images, newSlotImage(acquireSlotBuffer(), blocks))
 			continue
 		}
@@ -66,10 +66,12 @@ func newSlotImage(buffer *slotBuffer, blocks []Block) slotImage {
 func (r *Replica) writeImage(image slotImage) (rowChange, error) {
 	defer image.buffer.releaseBuffer()
 	if err := r.acquireFiles(); err != nil {
+		r.claimedSlotCount.Add(-1)
 		return rowChange{}, err
 	}
 	defer r.users.Done()
 	slot := r.slots.allocateSlot(image.extent)
+	r.claimedSlotCount.Add(-1)
 	file, offset := r.files.locateSlot(slot)
 	if err := file.writeAligned(image.buffer[:image.length], offset); err != nil {
 		r.slots.freeSlot(slot)
