@@ -130,7 +130,7 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 	}
 	// The drain of a shutdown sets none of these fields: that host is expected back.
 	isEnding := time.Until(deadline) < discardLeadTime && time.Since(deadline) < discardLagTime
-	isDiscarded := isReleased && (inputs.Draining || inputs.isRevokedByCloud) || !deadline.IsZero() && (isReleased || isEnding)
+	isDiscarded := isReleased && (inputs.Draining || inputs.DrainedByPool || inputs.isRevokedByCloud) || !deadline.IsZero() && (isReleased || isEnding)
 	c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.SetDiscarded(isDiscarded) })
 	if !isReleased {
 		return true

@@ -38,6 +38,9 @@ type Change struct {
 	// Revoke gives a notice of Notice. Of several deadlines the earliest stands.
 	Revoke bool
 	Notice time.Duration
+	// DrainForPool and EndPoolDrain are those of a host pool, and leave the operator's drain alone. Uncordon ends both drains.
+	DrainForPool bool `cbor:"1,keyasint,omitempty"`
+	EndPoolDrain bool `cbor:"2,keyasint,omitempty"`
 
 	// Cloud replaces what the cloud said before. It leaves the operator's changes alone.
 	Cloud *notice.Notice `cbor:"-"`
@@ -78,6 +81,7 @@ type stateInputs struct {
 	Version          int           `json:"version"`
 	Cordoned         bool          `json:"cordoned"`
 	Draining         bool          `json:"draining"`
+	DrainedByPool    bool          `json:"drained_by_pool,omitempty"`
 	Retired          bool          `json:"retired,omitempty"`
 	InjectedDeadline time.Time     `json:"injected_deadline,omitzero"`
 	CloudDeadline    time.Time     `json:"cloud_deadline,omitzero"`
@@ -109,7 +113,7 @@ func (s stateInputs) getState() State {
 	return State{
 		Cordoned:     s.Cordoned || isAvoided,
 		IsLastResort: isAvoided && !s.Cordoned,
-		Draining:     s.Draining || s.isDrainedByCloud || !s.exitDeadline.IsZero(),
+		Draining:     s.Draining || s.DrainedByPool || s.isDrainedByCloud || !s.exitDeadline.IsZero(),
 		Deadline:     selectEarlier(s.InjectedDeadline, s.CloudDeadline),
 	}
 }
@@ -138,6 +142,7 @@ func (s stateInputs) applyChange(change Change, now time.Time) stateInputs {
 		s = s.dropPastDeadlines(now)
 		s.Cordoned, s.Draining = false, false
 	}
+	s.DrainedByPool = s.DrainedByPool && !change.Uncordon && !change.EndPoolDrain || change.DrainForPool
 	if change.WithdrawNotice {
 		s.InjectedDeadline = time.Time{}
 	}

@@ -45,7 +45,10 @@ type watchedHost struct {
 type demandReading struct {
 	demand planner.Demand
 	disks  []planner.Disk
-	time   time.Time
+	// waitingBytes is planner.Input.WaitingBytes, and groupSizes counts the VMs that should run by anti-affinity group.
+	waitingBytes []int64
+	groupSizes   map[string]int
+	time         time.Time
 }
 
 // watchHosts follows the agents that gossip lists, and the pools' hosts whatever it says about them.
@@ -167,6 +170,23 @@ func (t *term) listReportsLocked(records hostpool.Records) (reports []planner.Ho
 
 func (s reportState) isSupply() bool { return s == reportCurrent || s == reportLate }
 
+func newDemandReading(entries []catalog.Entry) demandReading {
+	reading := demandReading{demand: sumDemand(entries), disks: listDisks(entries), groupSizes: map[string]int{}, time: time.Now()}
+	for _, entry := range entries {
+		record := &entry.Record
+		if record.Intent != vmrecord.IntentRunning {
+			continue
+		}
+		if group := record.Spec.AntiAffinityGroup; group != "" {
+			reading.groupSizes[group]++
+		}
+		if !record.HasOwner() && !entry.DiskLost && (record.IsSuspended() || record.WaitReason != "") {
+			reading.waitingBytes = append(reading.waitingBytes, record.Spec.MemoryBytes)
+		}
+	}
+	return reading
+}
+
 // sumDemand counts the memory that a VM has or will have at its next start, whichever is more.
 func sumDemand(entries []catalog.Entry) (demand planner.Demand) {
 	for _, entry := range entries {
@@ -222,7 +242,7 @@ func (t *term) refreshDemand(ctx context.Context) {
 			if err == nil {
 				t.mu.Lock()
 				defer t.mu.Unlock()
-				t.demands[shard] = demandReading{sumDemand(entries), listDisks(entries), time.Now()}
+				t.demands[shard] = newDemandReading(entries)
 			}
 			return err
 		})
@@ -250,7 +270,7 @@ func (t *term) callHosts(ctx context.Context, plan planner.Plan) {
 		}
 	}
 	startCalls(plan.Drains, "", func(ctx context.Context, host ids.HostID) error {
-		return t.changeHost(ctx, host, hostcontrol.Change{Drain: true})
+		return t.changeHost(ctx, host, hostcontrol.Change{DrainForPool: true})
 	})
 	startCalls(plan.Resumptions, hostpool.StateJoined, t.resumeHost)
 	startCalls(plan.Retirements, hostpool.StateRetired, func(ctx context.Context, host ids.HostID) error {
@@ -261,7 +281,7 @@ func (t *term) callHosts(ctx context.Context, plan planner.Plan) {
 
 // resumeHost also updates the host's report, which would otherwise show a drain that an operator has started.
 func (t *term) resumeHost(ctx context.Context, host ids.HostID) error {
-	if err := t.changeHost(ctx, host, hostcontrol.Change{Uncordon: true}); err != nil {
+	if err := t.changeHost(ctx, host, hostcontrol.Change{EndPoolDrain: true}); err != nil {
 		return err
 	}
 	report, err := reportMethod.Call(ctx, t.Transport, host, nil)
@@ -279,8 +299,6 @@ func (t *term) changeHost(ctx context.Context, host ids.HostID, change hostcontr
 	if err != nil {
 		return err
 	}
-	// Uncordon ends a drain and a cordon. An operator's cordon must stay.
-	change.Cordon = status.Load.Host.IsCordoned
 	_, err = hostcontrol.ChangeMethod.Call(ctx, t.Transport, host, hostcontrol.ChangeRequest{Change: change, ExpectedRevision: status.Revision})
 	return err
 }

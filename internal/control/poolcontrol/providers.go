@@ -3,6 +3,7 @@ package poolcontrol
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,6 +44,14 @@ type providerFailure struct {
 	firstTime, lastTime time.Time
 }
 
+func (v *providerView) recordOutcome(method string, err error) {
+	if err == nil {
+		delete(v.failures, method)
+	} else {
+		v.failures[method] = providerFailure{err, cmp.Or(v.failures[method].firstTime, time.Now()), time.Now()}
+	}
+}
+
 func (t *term) getViewLocked(pool string) *providerView {
 	if t.pools[pool] == nil {
 		t.pools[pool] = &providerView{failures: map[string]providerFailure{}}
@@ -79,11 +88,7 @@ func (t *term) startProviderCall(ctx context.Context, spec hostpool.Spec, key ca
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if failures := t.getViewLocked(spec.Name).failures; err == nil {
-			delete(failures, key.method)
-		} else {
-			failures[key.method] = providerFailure{err, cmp.Or(failures[key.method].firstTime, time.Now()), time.Now()}
-		}
+		t.getViewLocked(spec.Name).recordOutcome(key.method, err)
 		return result, err
 	})
 }
@@ -101,7 +106,7 @@ func (t *term) callProvider(ctx context.Context, spec hostpool.Spec, records hos
 		}
 	}
 	for _, instance := range records.ListInstances(spec.Name) {
-		isListingUrgent = isListingUrgent || instance.State == hostpool.StateLaunched && !instance.Address.IsValid()
+		isListingUrgent = isListingUrgent || (instance.State == hostpool.StateLaunched || instance.State.MayTerminate()) && !instance.Address.IsValid()
 		if instance.State.MayTerminate() {
 			t.terminateInstance(ctx, spec, instance)
 		}
@@ -136,10 +141,10 @@ func (t *term) refreshOfferings(ctx context.Context, spec hostpool.Spec, key str
 	})
 }
 
-// advanceLaunch repeats a pending launch until its join token expires. It ends it when a later listing has had the
+// advanceLaunch repeats a pending launch while its join token leaves the time for a boot. It ends it when a later listing has had the
 // chance to show its instances.
 func (t *term) advanceLaunch(ctx context.Context, spec hostpool.Spec, launch hostpool.Launch, listTime time.Time) {
-	hasExpired := time.Now().After(launch.JoinDeadline)
+	hasExpired := !launch.MayRepeat(time.Now())
 	if hasExpired && listTime.Before(launch.JoinDeadline.Add(hostpool.ConsistencyDelay)) {
 		return
 	}
@@ -157,6 +162,9 @@ func (t *term) advanceLaunch(ctx context.Context, spec hostpool.Spec, launch hos
 		result, err := target.LaunchInstances(ctx, pool, provider.LaunchRequest{
 			Token: launch.ID.String(), Count: launch.Count, Offerings: launch.Offerings, JoinToken: token, Seeds: launch.Seeds,
 		})
+		t.mu.Lock()
+		t.throttledLaunches[launch.ID] = errors.Is(err, provider.ErrThrottled)
+		t.mu.Unlock()
 		if err != nil {
 			return nil, err
 		}
@@ -174,8 +182,12 @@ func (t *term) advanceLaunch(ctx context.Context, spec hostpool.Spec, launch hos
 
 func (t *term) terminateInstance(ctx context.Context, spec hostpool.Spec, instance hostpool.Instance) {
 	t.startProviderCall(ctx, spec, callKey{provider.MethodTerminateInstance, instance.ID}, func(ctx context.Context, target provider.Provider, pool provider.Pool) (*hostpool.Change, error) {
-		transition := &hostpool.Transition{Instance: instance.ID, State: hostpool.StateTerminated}
-		return &hostpool.Change{Transition: transition}, target.TerminateInstance(ctx, pool, instance.ID)
+		// A provider that has not reported the address may not know the instance yet, and takes that for its end.
+		isKnown := instance.Address.IsValid() || time.Since(instance.LaunchTime) > spec.Timing.JoinTimeout+hostpool.ConsistencyDelay
+		if err := target.TerminateInstance(ctx, pool, instance.ID); err != nil || !isKnown {
+			return nil, err
+		}
+		return &hostpool.Change{Transition: &hostpool.Transition{Instance: instance.ID, State: hostpool.StateTerminated}}, nil
 	})
 }
 
@@ -183,13 +195,20 @@ func (t *term) listInstances(ctx context.Context, spec hostpool.Spec, records ho
 	t.startProviderCall(ctx, spec, callKey{provider.MethodListInstances, spec.Name}, func(ctx context.Context, target provider.Provider, pool provider.Pool) (*hostpool.Change, error) {
 		startTime := time.Now()
 		instances, err := target.ListInstances(ctx, pool)
-		sightings, conversionErr := convertInstances(instances)
-		if err = cmp.Or(err, conversionErr); err != nil {
+		if err != nil {
 			return nil, err
 		}
+		sightings, conversionErr := convertInstances(instances)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.getViewLocked(spec.Name).listTime = startTime
+		t.getViewLocked(spec.Name).recordOutcome("a part of "+provider.MethodListInstances, conversionErr)
+		// An invalid instance is no evidence that it has ended.
+		for _, instance := range instances {
+			if _, hasRecord := records.Instances[instance.ID]; hasRecord && validateInstance(instance) != nil {
+				sightings = append(sightings, hostpool.Sighting{ID: instance.ID})
+			}
+		}
 		// Before its first reports, a term cannot tell which hosts answer.
 		mayBeRunning := func(host ids.HostID) bool {
 			return t.getReportStateLocked(host) != reportSilent || time.Since(t.startTime) < silenceTimeout
@@ -226,14 +245,20 @@ func validateOffering(offering hostpool.Offering) error {
 	return cmp.Or(hostpool.ValidateText("instance_type", offering.InstanceType), hostpool.ValidateText("zone", offering.Zone))
 }
 
-// convertInstances refuses what the catalog could not store or count.
-func convertInstances(instances []provider.Instance) (sightings []hostpool.Sighting, err error) {
+// validateInstance refuses what the catalog could not store or count.
+func validateInstance(instance provider.Instance) error {
+	if err := hostpool.ValidateText("id", instance.ID); err != nil || instance.IsTerminated {
+		return err
+	}
+	return validateOffering(instance.Offering)
+}
+
+// convertInstances returns the valid instances, and the error of the first other one.
+func convertInstances(instances []provider.Instance) (sightings []hostpool.Sighting, firstErr error) {
 	for _, instance := range instances {
-		if err = hostpool.ValidateText("id", instance.ID); err == nil && !instance.IsTerminated {
-			err = validateOffering(instance.Offering)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("instance %.40q: %w", instance.ID, err)
+		if err := validateInstance(instance); err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("instance %.40q: %w", instance.ID, err))
+			continue
 		}
 		sighting := hostpool.Sighting{ID: instance.ID, IsTerminated: instance.IsTerminated}
 		if !instance.IsTerminated {
@@ -242,5 +267,5 @@ func convertInstances(instances []provider.Instance) (sightings []hostpool.Sight
 		}
 		sightings = append(sightings, sighting)
 	}
-	return sightings, nil
+	return sightings, firstErr
 }

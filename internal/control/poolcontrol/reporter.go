@@ -151,6 +151,9 @@ func (r *Reporter) handleReport(ctx context.Context, _ ids.HostID, known *summar
 		Used:         planner.Resources{MemoryBytes: load.Memory.UsedBytes, DiskBytes: load.DiskUsedBytes},
 		ReserveBytes: load.Memory.ReserveBytes, UnplacedBytes: load.UnplacedBytes, Refused: r.listRefusals(),
 	}
+	if report.UnplacedBytes > 0 {
+		report.Unplaced = slices.Sorted(maps.Values(r.host.GetStatus(hostcontrol.StatusRequest{}).UnplacedVMs))
+	}
 	diskLoad, err := placement.DiskLoadMethod.Call(ctx, r.host.Transport, report.ID, placement.DiskLoadRequest{})
 	if err != nil {
 		return planner.Host{}, err

@@ -3,6 +3,7 @@ package poolcontrol
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -42,6 +43,8 @@ type term struct {
 	// demands has the latest reading of each catalog shard.
 	demands [catalog.ShardCount]demandReading
 	pools   map[string]*providerView
+	// throttledLaunches is planner.Input.ThrottledLaunches.
+	throttledLaunches map[hostpool.LaunchID]bool
 	// results waits for the next commit.
 	results []hostpool.Change
 	// busyCalls has the calls that run, or whose interval has not passed.
@@ -51,7 +54,7 @@ type term struct {
 func newTerm(c *Controller, lease hostpool.Lease) *term {
 	return &term{
 		Controller: c, lease: lease, startTime: time.Now(), wakeSignal: make(chan struct{}, 1),
-		hosts: map[ids.HostID]*watchedHost{}, pools: map[string]*providerView{}, busyCalls: map[callKey]bool{},
+		hosts: map[ids.HostID]*watchedHost{}, pools: map[string]*providerView{}, busyCalls: map[callKey]bool{}, throttledLaunches: map[hostpool.LaunchID]bool{},
 	}
 }
 
@@ -145,8 +148,13 @@ func (t *term) buildInput(state catalog.PoolState) (input planner.Input, isCompl
 	var reports reportState
 	input.Hosts, reports = t.listReportsLocked(state.Records)
 	input.Demand, input.IsDemandComplete = t.sumDemandLocked()
+	groupSizes := map[string]int{}
 	for _, reading := range t.demands {
-		input.Disks = append(input.Disks, reading.disks...)
+		input.Disks, input.WaitingBytes = append(input.Disks, reading.disks...), append(input.WaitingBytes, reading.waitingBytes...)
+		for group, size := range reading.groupSizes {
+			groupSizes[group] += size
+			input.LargestGroupSize = max(input.LargestGroupSize, groupSizes[group])
+		}
 	}
 	input.RiskHosts = t.describeRiskHosts(input.Hosts)
 	input.NodeAddresses = map[netip.Addr]bool{}
@@ -158,6 +166,8 @@ func (t *term) buildInput(state catalog.PoolState) (input planner.Input, isCompl
 		view := t.getViewLocked(spec.Name)
 		input.Offerings[spec.Name], input.HasOutdatedOfferings[spec.Name] = view.offerings, view.offeringKey != getOfferingKey(spec)
 	}
+	maps.DeleteFunc(t.throttledLaunches, func(id hostpool.LaunchID, _ bool) bool { return !state.Records.Launches[id].MayRepeat(input.Now) })
+	input.ThrottledLaunches = maps.Clone(t.throttledLaunches)
 	input.HasLateReports = reports == reportLate
 	return input, reports != reportAwaited && (input.IsDemandComplete || time.Since(t.startTime) >= firstReportTimeout)
 }

@@ -82,6 +82,11 @@ type Launch struct {
 // IsPending reports whether the provider has not answered yet.
 func (l Launch) IsPending() bool { return l.EndTime.IsZero() }
 
+// MayRepeat reports whether instances that were launched at now would have a third of the join timeout left.
+func (l Launch) MayRepeat(now time.Time) bool {
+	return l.JoinDeadline.Sub(now) >= l.JoinDeadline.Sub(l.Time)/3
+}
+
 // CountPending returns the number of instances that may exist without a record.
 func (l Launch) CountPending() int {
 	if !l.IsPending() {

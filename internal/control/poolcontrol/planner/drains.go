@@ -50,7 +50,7 @@ func (p *pool) lacksRoomForVMs() bool {
 func (p *pool) canSpare(instance hostpool.Instance) bool {
 	supply := p.getSupply(p.hostsByInstance[instance.ID])
 	hasRoom := p.joined.Add(supply, -1).covers(p.required) && p.holderCount-p.countHolders(supply) >= p.getRequiredHolderCount()
-	return hasRoom && (p.spec.IsDeleting || len(p.staying) > p.spec.Limits.MinHosts)
+	return hasRoom && p.countHostsForGroups()+p.pendingCount < 0 && (p.spec.IsDeleting || len(p.staying) > p.spec.Limits.MinHosts)
 }
 
 // compareDrainOrder puts recommended and incompatible hosts first, then on-demand ones, those of the fullest zone, and the emptiest.
@@ -95,7 +95,7 @@ func (p *pool) findSpareInstance() (_ hostpool.Instance, isFound bool) {
 }
 
 func (p *pool) startDrains() {
-	if !p.IsDemandComplete || p.HasLateReports || p.shortage != (Resources{}) || !p.joined.covers(p.required) {
+	if !p.IsDemandComplete || p.HasLateReports || p.shortage != (Resources{}) || len(p.largeBytes) > 0 || !p.joined.covers(p.required) {
 		p.explainBlockedDeletion()
 		return
 	}

@@ -7,7 +7,8 @@
 //   - Supply is the launches in flight and the hosts that answer and stay, also those of no pool.
 //
 // Beside the sums, each disk needs three copies on the hosts that stay. Those that fit on none are launched for, and no
-// host is drained whose copies do not fit on the others (copies.go).
+// host is drained whose copies do not fit on the others (copies.go). A VM without a host needs one of a type that holds it
+// (large_vms.go), and each VM of an anti-affinity group a host of its own, also after a wave.
 //
 // A deficit is launched at once: as spot in the zones with the fewest hosts, and otherwise on demand. A host that should
 // go, because of a recommendation or because it is an old on-demand one, is replaced by spot only. No drain starts
@@ -31,6 +32,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog/hostpool"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/cluster/placement/diskrisk"
 	"evac/internal/control/poolcontrol/provider"
 )
@@ -48,6 +50,15 @@ func (r Resources) Add(other Resources, factor int) Resources {
 
 func (r Resources) selectLarger(other Resources) Resources {
 	return Resources{max(r.MemoryBytes, other.MemoryBytes), max(r.DiskBytes, other.DiskBytes)}
+}
+
+func (r Resources) scale(factor float64) Resources {
+	return Resources{int64(float64(r.MemoryBytes) * factor), int64(float64(r.DiskBytes) * factor)}
+}
+
+// withAllReplicas takes the size of one VM.
+func (r Resources) withAllReplicas() Resources {
+	return Resources{r.MemoryBytes, r.DiskBytes * placement.DiskReplicaCount}
 }
 
 func (r Resources) covers(other Resources) bool { return r.selectLarger(other) == r }
@@ -96,6 +107,8 @@ type Host struct {
 	ReserveBytes int64 `cbor:"7,keyasint,omitempty"`
 	// UnplacedBytes is the memory of the VMs that must leave and have no target.
 	UnplacedBytes int64 `cbor:"8,keyasint,omitempty"`
+	// Unplaced has the memory of each of them for which a search has failed.
+	Unplaced []int64 `cbor:"30,keyasint,omitempty"`
 	// Refused has the size of each VM whose creation the agent has recently refused.
 	Refused []Resources `cbor:"9,keyasint,omitempty"`
 	// IsReleased is set if the host is released and has no replica of any kind.
@@ -161,6 +174,12 @@ type Input struct {
 	// Hosts holds the agents that answer.
 	Hosts  []Host
 	Demand Demand
+	// WaitingBytes has the memory of each VM of Demand that waits for a host.
+	WaitingBytes []int64
+	// LargestGroupSize is the number of VMs that should run in the largest anti-affinity group.
+	LargestGroupSize int
+	// ThrottledLaunches has the pending launches whose latest call the provider has throttled, as it would throttle another launch.
+	ThrottledLaunches map[hostpool.LaunchID]bool
 	// Disks has those of the VMs of Demand.
 	Disks []Disk
 	// RiskHosts describes the links and notices of Hosts. It is empty if the cluster is exempt from the invariants of package diskrisk.

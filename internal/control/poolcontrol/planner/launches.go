@@ -54,14 +54,15 @@ func (p *pool) failedWithin(duration time.Duration) func(hostpool.Offering) bool
 }
 
 // isFallbackDue reports whether a deficit for which every spot offering has failed should be launched on demand.
-func (p *pool) isFallbackDue() bool {
-	if p.hasUnplacedVM || p.lacksRoomForVMs() || len(p.listOfferings(hostpool.Spot, p.isIncompatible)) == 0 {
+func (p *pool) isFallbackDue(isExcluded func(hostpool.Offering) bool) bool {
+	isUnusable := func(offering hostpool.Offering) bool { return isExcluded(offering) || p.isIncompatible(offering) }
+	if p.hasUnplacedVM || p.lacksRoomForVMs() || len(p.listOfferings(hostpool.Spot, isUnusable)) == 0 {
 		return true
 	}
 	// The failures count back to the last spot launch that succeeded, or to a break of skip_failed_for.
 	failingSince := p.Now
 	for _, launch := range slices.Backward(p.launches) {
-		if launch.IsPending() || launch.Offerings[0].Lifecycle != hostpool.Spot {
+		if launch.IsPending() || launch.Offerings[0].Lifecycle != hostpool.Spot || slices.ContainsFunc(launch.Offerings, isExcluded) {
 			continue
 		} else if len(launch.Failures) == 0 || failingSince.Sub(launch.EndTime) > p.spec.Timing.SkipFailedFor {
 			break
@@ -83,7 +84,7 @@ func (p *pool) getRoom(lifecycle hostpool.Lifecycle) (room int, limit string) {
 	room, limit = p.Records.GetLaunchRoom(spec, lifecycle, p.Now)
 	overdueCount := 0
 	for _, launch := range p.launches {
-		if launch.IsPending() && p.Now.Sub(launch.Time) >= answerTimeout {
+		if launch.IsPending() && launch.MayRepeat(p.Now) && !p.isAwaited(launch) {
 			overdueCount++
 		}
 		if p.Now.Sub(launch.EndTime) < throttleDelay && slices.ContainsFunc(launch.Failures, isThrottled) {
@@ -144,7 +145,11 @@ func (p *pool) launchDeficit() {
 	if p.areJoinsFailing() {
 		p.status.JoinFailure = fmt.Sprintf("the last %d instances have not joined within %v", p.Records.Ledgers[p.spec.Name].FailedJoinCount, p.spec.Timing.JoinTimeout)
 	}
-	countMissing := func() int { return p.countMissingHosts(nil) }
+	p.launchMissingHosts(func(hostpool.Offering) bool { return false }, func() int { return p.countMissingHosts(nil) })
+}
+
+// launchMissingHosts tries spot and then on-demand offerings until countMissing reaches zero, and reports the rest as a shortage.
+func (p *pool) launchMissingHosts(isExcluded func(hostpool.Offering) bool, countMissing func() int) {
 	if countMissing() <= 0 {
 		return
 	}
@@ -153,14 +158,14 @@ func (p *pool) launchDeficit() {
 	launch := func(lifecycle hostpool.Lifecycle, skipDuration time.Duration) {
 		if p.spec.Allows(lifecycle) && countMissing() > 0 {
 			offerings := p.listOfferings(lifecycle, func(offering hostpool.Offering) bool {
-				return p.failedWithin(skipDuration)(offering) || p.isIncompatible(offering) && !acceptsAnyPlatform
+				return isExcluded(offering) || p.failedWithin(skipDuration)(offering) || p.isIncompatible(offering) && !acceptsAnyPlatform
 			})
 			limit = cmp.Or(p.addLaunches(offerings, hostpool.ReasonDeficit, countMissing), limit)
 		}
 	}
 	skipDuration := p.spec.Timing.SkipFailedFor
 	launch(hostpool.Spot, skipDuration)
-	if limit == "" && (!p.spec.Allows(hostpool.Spot) || p.isFallbackDue()) {
+	if limit == "" && (!p.spec.Allows(hostpool.Spot) || p.isFallbackDue(isExcluded)) {
 		launch(hostpool.OnDemand, skipDuration)
 		launch(hostpool.OnDemand, retryInterval)
 	}

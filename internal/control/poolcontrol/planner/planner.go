@@ -33,6 +33,13 @@ type balance struct {
 	// shortage is what lacks a host whatever the sums say, and recent the supply that may already be the answer to it.
 	shortage, recent Resources
 	hasUnplacedVM    bool
+	sizes            sizeRange
+	// largeBytes replaces shortage for each VM that only some instance types hold, and recentFreeBytes has recent by host.
+	largeBytes, recentFreeBytes []int64
+	// oversized covers the VMs without a host that no instance type holds.
+	oversized Resources
+	// openCount counts the hosts that take VMs and the launched instances.
+	openCount int
 	// holderCount and pendingHolderCount count the hosts and the launched instances that have room for a replica of any disk.
 	holderCount, pendingHolderCount int
 	// pendingDiskBytes has the disk capacity of each instance to come.
@@ -78,7 +85,7 @@ func MakePlan(input Input) Plan {
 	}
 	b.addHosts()
 	b.computeRequirement(pools)
-	for _, step := range []func(*pool){(*pool).addInstances, (*pool).reviewDrains, (*pool).launchDeficit, (*pool).launchReplacements, (*pool).startDrains} {
+	for _, step := range []func(*pool){(*pool).addInstances, (*pool).reviewDrains, (*pool).launchForLargeVMs, (*pool).launchDeficit, (*pool).launchReplacements, (*pool).startDrains} {
 		for _, p := range pools {
 			step(p)
 		}
@@ -144,6 +151,10 @@ func (b *balance) getRequiredHolderCount() int {
 func (b *balance) addJoined(host Host, factor int) {
 	b.joined = b.joined.Add(b.getSupply(host), factor)
 	b.holderCount += factor * b.countHolders(b.getSupply(host))
+	// A small controller takes no VM.
+	if host.Condition <= Recommended && b.getSupply(host).MemoryBytes > 0 {
+		b.openCount += factor
+	}
 }
 
 // addHosts leaves the supply of the pools' hosts to addInstances.
@@ -154,35 +165,35 @@ func (b *balance) addHosts() {
 		} else {
 			b.addJoined(host, 1)
 		}
-		b.shortage.MemoryBytes += host.UnplacedBytes
 	}
-	b.hasUnplacedVM = b.shortage.MemoryBytes > 0
 }
 
 func (b *balance) computeRequirement(pools []*pool) {
-	var wave, largestUnit, used Resources
+	var wave, used Resources
 	for _, p := range pools {
 		if !p.spec.IsDeleting {
-			wave, largestUnit = wave.selectLarger(Resources{}.Add(p.unit, p.spec.WaveHostCount)), largestUnit.selectLarger(Resources{p.unit.MemoryBytes, p.unitDiskBytes})
+			wave = wave.selectLarger(Resources{}.Add(p.unit, p.spec.WaveHostCount))
 		}
 	}
 	var capacityBytes, reserveBytes int64
 	b.demand = b.Demand.Resources
 	for _, host := range b.Hosts {
 		used, capacityBytes, reserveBytes = used.Add(host.Used, 1), capacityBytes+host.Capacity.MemoryBytes, reserveBytes+host.ReserveBytes
-		for _, vm := range host.Refused {
-			if largestUnit.covers(vm) { // No launch helps a larger VM.
-				vm.DiskBytes *= placement.DiskReplicaCount
-				b.demand, b.shortage = b.demand.Add(vm, 1), b.shortage.Add(vm, 1)
-			}
-		}
-	}
-	if !b.IsDemandComplete {
-		b.demand = b.demand.selectLarger(used)
 	}
 	reserveRatio := float64(reserveBytes) / float64(max(capacityBytes-reserveBytes, 1))
-	reserve := Resources{int64(float64(b.demand.MemoryBytes) * reserveRatio), int64(float64(b.demand.DiskBytes) * reserveRatio)}
-	b.required = b.demand.Add(wave.selectLarger(reserve), 1)
+	b.sizes = findSizeRange(pools)
+	if b.addHostlessVMs(reserveRatio); !b.IsDemandComplete {
+		b.demand = b.demand.selectLarger(used)
+	}
+	b.required = b.demand.Add(wave.selectLarger(b.demand.scale(reserveRatio)), 1)
+}
+
+// countHostsForGroups returns how many more hosts the largest anti-affinity group needs. It is negative for a surplus.
+func (p *pool) countHostsForGroups() int {
+	if p.LargestGroupSize < 2 {
+		return -p.openCount
+	}
+	return p.LargestGroupSize + p.spec.WaveHostCount - p.openCount
 }
 
 func (p *pool) addPending(offering hostpool.Offering, count int) {
@@ -192,6 +203,7 @@ func (p *pool) addPending(offering hostpool.Offering, count int) {
 	p.pending, p.recent = p.pending.Add(supply, count), p.recent.Add(supply, count)
 	p.pendingCount, p.pendingHolderCount = p.pendingCount+count, p.pendingHolderCount+count*p.countHolders(supply)
 	p.zoneCounts[offering.Zone] += count
+	p.openCount, p.recentFreeBytes = p.openCount+count, append(p.recentFreeBytes, slices.Repeat([]int64{capacity.MemoryBytes}, count)...)
 }
 
 func (p *pool) addTransition(transition hostpool.Transition) {
@@ -202,9 +214,14 @@ func (p *pool) explainAction(format string, arguments ...any) {
 	p.status.Explanation = append(p.status.Explanation, fmt.Sprintf(format, arguments...))
 }
 
+// isAwaited reports whether a pending launch counts as supply.
+func (p *pool) isAwaited(launch hostpool.Launch) bool {
+	return p.Now.Sub(launch.Time) < answerTimeout || p.ThrottledLaunches[launch.ID] && launch.MayRepeat(p.Now)
+}
+
 func (p *pool) addInstances() {
 	for _, launch := range p.launches {
-		if count := launch.CountPending(); count > 0 && p.Now.Sub(launch.Time) < answerTimeout {
+		if count := launch.CountPending(); count > 0 && p.isAwaited(launch) {
 			p.addPending(launch.Offerings[0], count)
 		}
 	}
@@ -257,7 +274,7 @@ func (p *pool) addReportingInstance(instance hostpool.Instance, host Host) {
 		p.staying = append(p.staying, instance)
 		p.zoneCounts[instance.Offering.Zone]++
 		if p.Now.Sub(instance.StateTime) < RefusalRetention {
-			p.recent = p.recent.Add(p.getSupply(host), 1)
+			p.recent, p.recentFreeBytes = p.recent.Add(p.getSupply(host), 1), append(p.recentFreeBytes, host.Capacity.MemoryBytes)
 		}
 	default:
 		p.addJoined(host, 1)
@@ -283,7 +300,7 @@ func (p *pool) countMissingHosts(excluded []hostpool.Instance) int {
 	if p.shortage != (Resources{}) {
 		deficit = deficit.selectLarger(p.shortage.Add(p.recent, -1))
 	}
-	count = max(count, deficit.countUnits(p.unit))
+	count = max(count, deficit.countUnits(p.unit), p.countHostsForGroups()+len(excluded))
 	if copyHostCount := p.countHostsForCopies(excluded); copyHostCount > 0 { // A negative count is a surplus.
 		return max(count, copyHostCount)
 	}

@@ -86,7 +86,7 @@ func (f *fleet) addFailure(age time.Duration, kind hostpool.FailureKind, zones .
 
 func (f *fleet) addPendingLaunch(age time.Duration) {
 	id := hostpool.LaunchID(len(f.Records.Launches) + 1)
-	f.Records.Launches[id] = hostpool.Launch{ID: id, Pool: "main", Count: 1, Offerings: []hostpool.Offering{newOffering("a", hostpool.Spot)}, Time: f.Now.Add(-age)}
+	f.Records.Launches[id] = hostpool.Launch{ID: id, Pool: "main", Count: 1, Offerings: []hostpool.Offering{newOffering("a", hostpool.Spot)}, Time: f.Now.Add(-age), JoinDeadline: f.Now.Add(5*time.Minute - age)}
 }
 
 func describePlan(plan Plan) string {

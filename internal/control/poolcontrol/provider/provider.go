@@ -17,11 +17,12 @@
 //
 // The program must give each instance the pool's tags, and report the request's token as its launch. A repeated token must
 // launch nothing new, and return the same instances. An exit status other than 0, or a response with error, means that the
-// outcome is unknown, and the call is repeated.
+// outcome is unknown, and the call is repeated. With "throttled": true beside the error, no other launch replaces it meanwhile.
 package provider
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 
 	"evac/internal/cluster/catalog/hostpool"
@@ -33,6 +34,9 @@ const (
 	TagPool    = "evac-pool"
 	TagLaunch  = "evac-launch"
 )
+
+// ErrThrottled marks an unknown outcome whose cause is a limit on all calls of the cloud's API.
+var ErrThrottled = errors.New("the provider throttles its API")
 
 // Provider launches and terminates instances. Its methods are safe for concurrent use.
 type Provider interface {

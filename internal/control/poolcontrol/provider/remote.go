@@ -42,6 +42,8 @@ type Response struct {
 	LaunchResult
 	Offerings []Offering `json:"offerings,omitempty"`
 	Error     string     `json:"error,omitempty"`
+	// IsThrottled marks Error as ErrThrottled.
+	IsThrottled bool `json:"throttled,omitempty"`
 }
 
 // remote is a Provider that exchanges one encoded Request for one encoded Response.
@@ -90,6 +92,8 @@ func (r remote) sendRequest(ctx context.Context, request Request) (response Resp
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&response); err != nil {
 		return Response{}, fmt.Errorf("the response to %s is not the expected JSON object: %w", request.Method, err)
+	} else if response.Error != "" && response.IsThrottled {
+		return Response{}, fmt.Errorf("%s: %w: %.300s", request.Method, ErrThrottled, response.Error)
 	} else if response.Error != "" {
 		return Response{}, fmt.Errorf("%s: %.300s", request.Method, response.Error)
 	}
@@ -135,7 +139,7 @@ func ServeRequest(ctx context.Context, target Provider, input io.Reader, output 
 		err = fmt.Errorf("method %.40q is unknown or lacks its argument", request.Method)
 	}
 	if err != nil {
-		response = Response{Error: err.Error()}
+		response = Response{Error: strings.TrimPrefix(err.Error(), ErrThrottled.Error()+": "), IsThrottled: errors.Is(err, ErrThrottled)}
 	}
 	return json.NewEncoder(output).Encode(response)
 }

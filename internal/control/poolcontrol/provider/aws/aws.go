@@ -201,6 +201,8 @@ func (p *Provider) LaunchInstances(ctx context.Context, pool provider.Pool, requ
 		result.Failures = []hostpool.Failure{newFailure(apiErr.ErrorCode(), apiErr.ErrorMessage())}
 		result.Instances, err = describeInstances(ctx, client, pool, newFilter("tag:"+provider.TagLaunch, request.Token))
 		return result, err
+	} else if apiErr != nil && failureKinds[apiErr.ErrorCode()] == hostpool.FailureThrottled {
+		return result, fmt.Errorf("%w: %w", provider.ErrThrottled, err)
 	} else if err != nil {
 		return result, err
 	}

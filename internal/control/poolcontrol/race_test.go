@@ -1,0 +1,5 @@
+//go:build race
+
+package poolcontrol
+
+import _ "evac/internal/testing/racetest"
