@@ -76,16 +76,16 @@ func (g observedGuest) findVMID(events []*evacv1.Event) (vmID string) {
 
 // findOutcome interprets the events of the guest's name.
 func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
-	vmID, outcome := g.findVMID(events), outcomeUnknown
+	vmID, outcome, isSaved := g.findVMID(events), outcomeUnknown, false
 	for _, event := range events {
 		if event.VmId != vmID || event.Epoch <= g.epoch {
 			continue
 		}
 		switch eventType := vmrecord.EventType(event.Type); {
-		case eventType == vmrecord.EventEvicted && (outcome != outcomeSuspended || event.Cause != string(vmrecord.CauseStartFailure)), eventType == vmrecord.EventRecovered:
+		case eventType == vmrecord.EventEvicted && (!isSaved || vmrecord.Cause(event.Cause).EndsSavedState()), eventType == vmrecord.EventRecovered:
 			return outcomeMemoryLost
-		case eventType == vmrecord.EventSuspended:
-			outcome = outcomeSuspended
+		case eventType == vmrecord.EventSuspended, eventType == vmrecord.EventResumed:
+			outcome, isSaved = outcomeSuspended, eventType == vmrecord.EventSuspended
 		case eventType == vmrecord.EventMigrated && outcome != outcomeSuspended:
 			outcome = outcomeMigrated
 		case eventType == vmrecord.EventStopped && outcome == outcomeUnknown:

@@ -157,7 +157,11 @@ func (p *Placer) ReserveMemoryUnlessBusy(ctx context.Context, host ids.HostID, d
 func (p *Placer) requestReservation(ctx context.Context, host ids.HostID, request reserveRequest) (reserveResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return reserveMethod.Call(ctx, p.Transport, host, request)
+	response, err := reserveMethod.Call(ctx, p.Transport, host, request)
+	if err == nil && response.NewerLoad == nil {
+		p.replaceHold(ctx, request.Demand.VM, host, false)
+	}
+	return response, err
 }
 
 // CancelReservation frees a reservation before it expires, if host can be reached.

@@ -144,6 +144,8 @@ type Placer struct {
 	// GetAddressPools must not block. It is nil if no VM has a home zone.
 	GetAddressPools func() addresspool.Set
 	Waves           *hoststate.WaveDetector
+
+	holds memoryHolds
 }
 
 // Candidate is a host that answered a request for its load.

@@ -50,6 +50,9 @@ func (s *memorySearch) requestPreemption(ctx context.Context) bool {
 			return false
 		}
 		_, err := PreemptionMethod.Call(ctx, s.placer.Transport, hosts[selected.hostIndex].ID, PreemptionRequest{Demand: s.demand})
+		if err == nil {
+			s.placer.replaceHold(ctx, s.demand.VM, hosts[selected.hostIndex].ID, true)
+		}
 		return err == nil
 	})
 }

@@ -39,6 +39,9 @@ func (p *Placer) callMakeRoom(ctx context.Context, host ids.HostID, demand Deman
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := MakeRoomMethod.Call(ctx, p.Transport, host, demand)
+	if err == nil {
+		p.replaceHold(ctx, demand.VM, host, true)
+	}
 	return err
 }
 

@@ -75,7 +75,7 @@
 // # Other rules
 //
 //   - Preemption cancels only evacuations that have not reached their pause, lowest priority first, from any source. Late in
-//     a notice, and for a suspended VM, it also suspends running VMs.
+//     a notice, and for a suspended VM, it also suspends running VMs (victims.go).
 //   - A VM that other targets could hardly receive in time takes reservations with more time on its standby holder, or has
 //     that host move VMs away (standby.go, relocation.go).
 //   - A rebalancing move for a VM at risk needs a target that would take a quarter less time to evacuate its memory.

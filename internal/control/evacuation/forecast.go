@@ -51,9 +51,10 @@ func (s *Snapshot) buildForecast(members []membership.Member, cpuRate float64, g
 			forecast.VMsAtRisk = append(forecast.VMsAtRisk, spec.Name)
 		}
 	}
-	// A VM sends about the same pages in either case, so it does not matter which of the others move.
+	// A VM sends about the same pages in either case, so it does not matter which of the others move. Without a notice, a
+	// refusal concerns only a standby copy, and FindLostSaves decides.
 	suspendable, _ := s.predictSuspensions(s.orderSuspensions(s.VMs), nil, s.getFleetRates(members), viewGrantedHolder, s.TimeToDeadline-StopMargin)
-	for _, vm := range slices.DeleteFunc(suspendable, func(vm *VM) bool { return vm.Save.IsUnlikely && !vm.isSuspending() }) {
+	for _, vm := range slices.DeleteFunc(suspendable, func(vm *VM) bool { return s.IsRevoked && vm.Save.IsUnlikely && !vm.isSuspending() }) {
 		spec := vm.Record.Spec
 		forecast.Saves = append(forecast.Saves, PlannedSave{
 			VM: spec.Name, Priority: spec.Priority, Holder: vm.getSaveHolder(), SizeBytes: spec.MemoryBytes, WireBytes: vm.estimateSaveBytes(), TimeToDeadline: s.TimeToDeadline,

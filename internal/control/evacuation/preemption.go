@@ -93,28 +93,35 @@ func (e *Evacuator) handlePreemption(ctx context.Context, _ ids.HostID, request 
 	// The ledger itself preempts these.
 	load.Reservations = slices.DeleteFunc(load.Reservations, func(reserved placement.Demand) bool { return reserved.Priority < demand.Priority })
 	_, missingBytes := computeMissingBytes(demand, load, instances)
-	preemptible := e.listPreemptible(instances, demand.Priority)
-	if demand.SuspendsVMs {
-		preemptible = append(preemptible, e.listVictims(instances, demand.Priority)...)
+	selected := selectPreempted(slices.Concat(e.listPreemptible(instances, demand.Priority), e.listVictims(instances, demand, load)), missingBytes)
+	victims := slices.DeleteFunc(slices.Clone(selected), func(instance supervisor.InstanceStatus) bool { return instance.Incoming != nil })
+	if len(victims) > 0 {
+		err := e.validateWaitTime(victims, demand)
+		if err == nil && !request.IsDryRun {
+			err = e.reserveHolders(ctx, victims)
+		}
+		if err != nil {
+			return 0, err
+		}
 	}
-	selected := selectPreempted(preemptible, missingBytes)
 	if missingBytes > 0 && len(selected) == 0 || !request.IsDryRun && !ledger.AwaitDemand(demand) {
 		return 0, fmt.Errorf("%w: the host cannot free the memory from VMs of lower priorities", placement.ErrNoCapacity)
 	}
 	highestPriority := int32(drainPriority)
 	for _, instance := range selected {
-		if highestPriority = instance.Record.Spec.Priority; request.IsDryRun {
-			continue
-		}
-		if instance.Incoming == nil {
-			reason := fmt.Sprintf("a VM of priority %d needs its memory on host %s", demand.Priority, e.Supervisor.Local.Name)
-			e.startSuspension(supervisor.SuspensionRequest{Key: instance.Key, Reason: reason}, false)
+		if highestPriority = instance.Record.Spec.Priority; request.IsDryRun || instance.Incoming == nil {
 			continue
 		}
 		// After an error the migration has reached its cutover, or the next request repeats the call.
 		if hasYielded, err := yieldMemoryMethod.Call(ctx, e.Transport, instance.Incoming.Source.Host, yieldRequest{instance.Key, demand.Priority}); err == nil && !hasYielded {
 			ledger.Cancel(demand.VM)
-			break
+			return highestPriority, nil
+		}
+	}
+	for _, victim := range victims {
+		if !request.IsDryRun {
+			reason := fmt.Sprintf("a VM of priority %d needs its memory on host %s", demand.Priority, e.Supervisor.Local.Name)
+			e.startSuspension(supervisor.SuspensionRequest{Key: victim.Key, Reason: reason}, false)
 		}
 	}
 	return highestPriority, nil

@@ -18,15 +18,13 @@ const (
 	firstReplicationRank = 1 << 20
 	// redundancyRetryDelay replaces suspensionRetryDelay for a saved state that is in no danger.
 	redundancyRetryDelay = 5 * time.Second
-	// replicationStallTimeout ends a copy to a host that has stopped reading, and for which no heartbeat is missed. The own
-	// guests of the sender and other sources can take the links for as long as a notice lasts.
-	replicationStallTimeout = 3 * time.Minute
 )
 
 // managedReplication is a running copy of a saved state. Evacuator.mu guards it.
 type managedReplication struct {
 	cancel context.CancelFunc
 	lease  managedMigration
+	sample progressSample
 	// upload is nil until a host has accepted the copy.
 	upload *standby.Replication
 }
@@ -58,16 +56,18 @@ func predictReplications(states []*heldState, guestBytes int64, rate float64, ti
 
 // runReplications sends the saved states that need another copy, like migrations: in the order of a plan, and each with a lease.
 func (e *Evacuator) runReplications() {
+	var meter uplinkMeter
 	for delay := time.Duration(0); e.heldStatesChanged.Wait(e.ctx, delay); {
-		if delay = 0; e.scheduleReplications() {
+		if delay = 0; e.scheduleReplications(&meter) {
 			delay = minSetupTime
 		}
 	}
 }
 
 // scheduleReplications reports whether any state needs a copy.
-func (e *Evacuator) scheduleReplications() bool {
+func (e *Evacuator) scheduleReplications(meter *uplinkMeter) bool {
 	rate := computeBestRate(e.Link.GetBudget(linksched.Egress))
+	isPreceded, isBusy := meter.readShares(time.Now(), e.Link.SumSentBytes(linksched.ClassMigration-1), e.Link.SumSentBytes(linksched.ClassMigration), rate)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var states, fitting, late []*heldState
@@ -108,9 +108,9 @@ func (e *Evacuator) scheduleReplications() bool {
 		}
 		if upload := held.replication.upload; upload != nil {
 			assigned.claim.Plan = e.claimPlans[upload.GetHolder().Host]
-			if upload.SetRank(assigned.Rank); time.Since(upload.GetProgress().LastProgress) > replicationStallTimeout {
-				held.replication.cancel()
-			}
+			upload.SetRank(assigned.Rank)
+			// On a host that stays, resumptions and migrations precede the first state too.
+			e.judgeReceiverLocked(held, rate, isPreceded || isBusy && (position > 0 || e.plannedBytes > 0 || !e.leaving), timeToStop)
 		}
 		held.replication.lease.assignment = assigned
 		position++
@@ -137,7 +137,7 @@ func (e *Evacuator) startReplicationLocked(held *heldState) {
 		}
 		switch {
 		case err == nil:
-			held.action = keepCopy // The next reconcileSavedState sees the new copy.
+			held.action, held.slowReceiverCount = keepCopy, 0 // The next reconcileSavedState sees the new copy.
 		case running.upload != nil && ctx.Err() == nil:
 			e.Logger.Warn("the copy of a saved state has failed", "vm", pinned.Name, "error", err)
 			e.suspensions.failedHolders.addFailure(running.upload.GetHolder().Host, time.Now())
@@ -147,9 +147,12 @@ func (e *Evacuator) startReplicationLocked(held *heldState) {
 
 func (e *Evacuator) replicateSavedState(ctx context.Context, running *managedReplication, record vmrecord.Record, pinned standby.PinnedCopy, isUrgent bool) error {
 	e.mu.Lock()
-	excluded := e.suspensions.failedHolders.listHosts(time.Now(), false)
+	avoided, excluded := e.suspensions.failedHolders.listHosts(time.Now(), true), e.suspensions.failedHolders.listHosts(time.Now(), false)
 	e.mu.Unlock()
-	upload, err := e.Supervisor.Standby.BeginReplication(ctx, *record.SavedState, pinned.Copy, isUrgent, excluded)
+	upload, err := e.Supervisor.Standby.BeginReplication(ctx, *record.SavedState, pinned.Copy, isUrgent, avoided)
+	if err != nil && len(excluded) < len(avoided) {
+		upload, err = e.Supervisor.Standby.BeginReplication(ctx, *record.SavedState, pinned.Copy, isUrgent, excluded)
+	}
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type heldState struct {
 	replication *managedReplication
 	retryTime   time.Time
 	lacksHolder bool
+	// slowReceiverCount counts the receivers that were given up since the last complete copy.
+	slowReceiverCount int
 }
 
 // observedCopy is one of the copies that a record names.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,11 +14,8 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// suspensionRetryDelay follows a failed suspension. A VM is no victim of a preemption for victimRetryDelay afterwards.
-const (
-	suspensionRetryDelay = 500 * time.Millisecond
-	victimRetryDelay     = 10 * time.Second
-)
+// suspensionRetryDelay follows a failed suspension.
+const suspensionRetryDelay = 500 * time.Millisecond
 
 var (
 	errSuspensionDue = errors.New("the VM would not arrive in time, and is suspended instead")
@@ -28,7 +26,7 @@ var (
 type suspensions struct {
 	// running has a function that aborts each suspension for the deadline, and nil for each one of a preemption.
 	running map[migration.Key]context.CancelCauseFunc
-	// failures holds the latest failed suspension of each instance, for victimRetryDelay.
+	// failures holds the latest failed suspension of each instance, for failureTTL.
 	failures      map[migration.Key]suspensionFailure
 	failedHolders targetFailures
 	// searchTimes holds since when each VM has had no target.
@@ -39,8 +37,10 @@ type suspensions struct {
 }
 
 type suspensionFailure struct {
-	time        time.Time
-	lacksHolder bool
+	time time.Time
+	// victimTime is when the instance may be a victim again, and abortCount counts its aborted suspensions.
+	victimTime time.Time
+	abortCount int
 }
 
 func newSuspensions() suspensions {
@@ -79,9 +79,7 @@ func (e *Evacuator) listExcludedHolders(key migration.Key) (excluded []ids.HostI
 
 // describeSuspensionLocked completes vm, and reports whether it is being suspended.
 func (e *Evacuator) describeSuspensionLocked(vm *VM) (isRunning bool) {
-	if failure, hasFailed := e.suspensions.failures[vm.Key]; hasFailed {
-		vm.Save.IsUnlikely, vm.IsSuspensionDelayed = vm.Save.IsUnlikely || failure.lacksHolder, time.Since(failure.time) < suspensionRetryDelay
-	}
+	vm.IsSuspensionDelayed = time.Since(e.suspensions.failures[vm.Key].time) < suspensionRetryDelay
 	if m := e.suspensions.managed[vm.Key]; m != nil && m.lease != nil && m.holder == vm.getSaveHolder() {
 		vm.HolderLease = m.lease.reply
 	}
@@ -154,6 +152,8 @@ func (e *Evacuator) startSuspension(request supervisor.SuspensionRequest, isForD
 	ctx, abort := context.WithCancelCause(e.ctx)
 	if e.suspensions.running[request.Key] = nil; isForDeadline {
 		e.suspensions.running[request.Key] = abort
+	} else {
+		e.group.Go(func() { e.superviseVictim(ctx, request.Key, abort) })
 	}
 	e.group.Go(func() {
 		defer e.Wake()
@@ -174,28 +174,14 @@ func (e *Evacuator) startSuspension(request supervisor.SuspensionRequest, isForD
 
 func (s *suspensions) addFailure(key migration.Key, holder ids.HostID, err error) {
 	now := time.Now()
-	for other, failure := range s.failures {
-		if now.Sub(failure.time) > victimRetryDelay {
-			delete(s.failures, other)
-		}
-	}
-	s.failures[key] = suspensionFailure{time: now, lacksHolder: errors.Is(err, supervisor.ErrNoHolder)}
+	maps.DeleteFunc(s.failures, func(_ migration.Key, failure suspensionFailure) bool { return now.Sub(failure.time) > failureTTL })
+	failure := suspensionFailure{time: now, victimTime: now.Add(victimRetryDelay), abortCount: s.failures[key].abortCount}
 	if errors.Is(err, supervisor.ErrAborted) && !errors.Is(err, supervisor.ErrShuttingDown) && !errors.Is(err, supervisor.ErrCanceled) {
+		failure.abortCount++
+		failure.victimTime = now.Add(victimRetryDelay * (computeBackoff(failure.abortCount) / minBackoff))
 		s.failedHolders.addFailure(holder, now)
 	}
-}
-
-// listVictims returns the running instances that a VM of priority may suspend.
-func (e *Evacuator) listVictims(instances []supervisor.InstanceStatus, priority int32) (victims []supervisor.InstanceStatus) {
-	for _, instance := range instances {
-		e.mu.Lock()
-		hasFailed := time.Since(e.suspensions.failures[instance.Key].time) < victimRetryDelay
-		e.mu.Unlock()
-		if instance.Movable && instance.Record.Spec.Priority < priority && !hasFailed && e.Supervisor.GetSaveOption(instance.Key, e.listExcludedHolders(instance.Key)).IsPossible {
-			victims = append(victims, instance)
-		}
-	}
-	return victims
+	s.failures[key] = failure
 }
 
 // getWaitTime returns the entry of vm in suspensionPlan.waitTimes.

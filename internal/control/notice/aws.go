@@ -62,13 +62,13 @@ func (s *awsSource) refreshSchedule(ctx context.Context, now time.Time) error {
 }
 
 // parseAWSInterruption treats terminate, stop and hibernate alike. The item exists only if the
-// instance is being interrupted, so one that cannot be parsed still starts a drain.
+// instance is being interrupted, so one that cannot be parsed has the documented notice.
 func parseAWSInterruption(body []byte) observation {
 	var item struct {
 		Time time.Time `json:"time"`
 	}
 	if json.Unmarshal(body, &item) != nil || item.Time.Unix() <= 0 {
-		return untimedRevocation
+		return observation{estimatedNotice: awsNotice}
 	}
 	return observation{deadlineSeconds: item.Time.Unix()}
 }

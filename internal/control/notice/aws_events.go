@@ -63,6 +63,9 @@ func mergeObservations(first, second observation) observation {
 	if first.deadlineSeconds == 0 || second.deadlineSeconds != 0 && second.deadlineSeconds < first.deadlineSeconds {
 		first.deadlineSeconds = second.deadlineSeconds
 	}
+	if first.estimatedNotice == 0 || second.estimatedNotice != 0 && second.estimatedNotice < first.estimatedNotice {
+		first.estimatedNotice = second.estimatedNotice
+	}
 	first.isUntimed = first.isUntimed || second.isUntimed
 	return first
 }

@@ -80,8 +80,12 @@ func parseAzureEvents(body []byte, vmName string, now time.Time) (observation, e
 		case isFreeze:
 			result.action = ActionDrain
 		// NotBefore is empty once an event has started.
-		case err != nil:
+		case event.NotBefore == "":
 			result = mergeObservations(result, untimedRevocation)
+		case err != nil && event.EventType == "Preempt":
+			result = mergeObservations(result, observation{estimatedNotice: azureNotice})
+		case err != nil:
+			result = mergeObservations(result, observation{estimatedNotice: azureEventNotice})
 		default:
 			result = mergeEvents(result, observation{deadlineSeconds: notBefore.Unix()}, now)
 		}

@@ -16,8 +16,9 @@
 //   - Azure scheduled events set the deadline to the earliest NotBefore. Events of other VMs are ignored. No event is approved,
 //     because that would give up the remaining time.
 //
-// A new notice with less than 1 s left, or with an unreadable time, is a drain without a deadline, whose release also erases
-// the identity. A known notice that starts or loses its time keeps its deadline, and adds a drain. If the local clock differs
+// A new notice with less than 1 s left is a drain without a deadline, whose release also erases the identity. So is an AWS
+// scheduled event with an unreadable time. Any other notice with such a time has the shortest deadline that its cloud
+// documents, as on GCP. A known notice that starts or loses its time keeps its deadline, and adds a drain. If the local clock differs
 // from the Date header of the response by more than 2 s, the deadline is corrected by that difference. Failed polls are logged
 // once a minute.
 package notice
@@ -63,6 +64,8 @@ const (
 	// The clouds document these times between a spot notice and the interruption. Azure's is a minimum.
 	awsNotice   = 2 * time.Minute
 	azureNotice = 30 * time.Second
+	// azureEventNotice is the shortest notice of the events other than Preempt, which is that of Terminate.
+	azureEventNotice = 5 * time.Minute
 
 	requestTimeout   = 2 * time.Second
 	maxResponseBytes = 1 << 20
@@ -78,8 +81,8 @@ type Notice struct {
 	Cordon bool
 	// Drain asks for an evacuation without a deadline.
 	Drain bool
-	// IsUntimed accompanies a Drain that stands for a revocation which has started, is late or has an unreadable
-	// time. It withdraws no deadline.
+	// IsUntimed accompanies a Drain that stands for a revocation which has started, is late or has no
+	// known time. It withdraws no deadline.
 	IsUntimed bool
 	// Deadline is on the local clock, or zero.
 	Deadline time.Time
@@ -133,21 +136,24 @@ type observation struct {
 	isUntimed bool
 }
 
-// untimedRevocation is a revocation whose time is missing or unreadable.
+// untimedRevocation is a revocation that has started, or whose time cannot be estimated.
 var untimedRevocation = observation{action: ActionDrain, isUntimed: true}
 
 // convertToNotice turns a deadline that has already passed into a drain. The host evidently still
 // runs, and a deadline would make it stop guests that might yet be migrated.
-func (o observation) convertToNotice(now time.Time, clockOffset time.Duration) Notice {
+func (o observation) convertToNotice(now time.Time, clockOffset, pollInterval time.Duration) Notice {
 	notice := Notice{Cordon: o.action == ActionCordon, Drain: o.action == ActionDrain, IsUntimed: o.isUntimed, IsPartial: o.isPartial}
-	if o.estimatedNotice > 0 {
-		notice.Deadline, notice.IsEstimate = now.Add(o.estimatedNotice), true
-	} else if o.deadlineSeconds != 0 {
+	if o.deadlineSeconds != 0 {
 		if remaining := time.Unix(o.deadlineSeconds, 0).Sub(now.Add(clockOffset)); remaining >= minUsefulNotice {
 			notice.Deadline = now.Add(remaining)
 		} else {
 			notice.Drain, notice.IsUntimed = true, true
 		}
+	}
+	// The cloud may have announced it right after the previous poll.
+	estimate := now.Add(max(o.estimatedNotice-pollInterval, minUsefulNotice))
+	if o.estimatedNotice > 0 && (notice.Deadline.IsZero() || estimate.Before(notice.Deadline)) {
+		notice.Deadline, notice.IsEstimate = estimate, true
 	}
 	return notice
 }
@@ -166,8 +172,7 @@ func Watch(ctx context.Context, config Config, logger *slog.Logger, apply func(N
 	case SourceAWS:
 		cloud = &awsSource{client: client, rebalanceAction: config.RebalanceAction}
 	case SourceGCP:
-		// The flag may have been set right after the previous poll.
-		cloud = &gcpSource{client: client, notice: max(config.GCPNotice-config.PollInterval, minUsefulNotice)}
+		cloud = &gcpSource{client: client, notice: config.GCPNotice}
 	default:
 		cloud = &azureSource{client: client}
 	}
@@ -188,7 +193,7 @@ func Watch(ctx context.Context, config Config, logger *slog.Logger, apply func(N
 		}
 		if (err == nil || current.isPartial) && (applied == nil || current != *applied) {
 			applied = &current
-			notice := current.convertToNotice(time.Now(), client.clockOffset)
+			notice := current.convertToNotice(time.Now(), client.clockOffset, config.PollInterval)
 			logger.Info("cloud notice state", "cordon", notice.Cordon, "drain", notice.Drain, "deadline", notice.Deadline)
 			apply(notice)
 		}

@@ -232,6 +232,14 @@ func TestGCPDeadlineAllowsForThePollInterval(t *testing.T) {
 	})
 }
 
+func TestInterruptionWithAnUnreadableTimeHasTheDocumentedNotice(t *testing.T) {
+	now := time.Now()
+	notice := parseAWSInterruption([]byte(`{"action":"terminate","time":"10.01.2027 12:00"}`)).convertToNotice(now, 0, time.Second)
+	if expected := (Notice{Deadline: now.Add(awsNotice - time.Second), IsEstimate: true}); notice != expected {
+		t.Errorf("the notice is %+v, expected %+v", notice, expected)
+	}
+}
+
 func TestParseAzureEvents(t *testing.T) {
 	const early, late = "Mon, 4 Jan 2027 10:00:00 GMT", "Mon, 11 Jan 2027 10:00:00 GMT"
 	earlySeconds := time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC).Unix()
@@ -239,12 +247,14 @@ func TestParseAzureEvents(t *testing.T) {
 		return fmt.Sprintf(`{"EventType":%q,"Resources":["x",%q],"NotBefore":%q,"DurationInSeconds":%d}`, eventType, resource, notBefore, seconds)
 	}
 	for events, expected := range map[string]observation{
-		formatEvent("Preempt", "set_10", early, -1):  {},
-		formatEvent("Terminate", "_Set_1", early, 0): {deadlineSeconds: earlySeconds},
-		formatEvent("Reboot", "set_1", "", -1):       untimedRevocation,
-		formatEvent("Freeze", "set_1", early, 2):     {},
-		formatEvent("Freeze", "set_1", early, 9):     {action: ActionDrain},
-		formatEvent("Freeze", "set_1", early, -1):    {action: ActionDrain},
+		formatEvent("Preempt", "set_10", early, -1):                                                  {},
+		formatEvent("Terminate", "_Set_1", early, 0):                                                 {deadlineSeconds: earlySeconds},
+		formatEvent("Reboot", "set_1", "", -1):                                                       untimedRevocation,
+		formatEvent("Preempt", "set_1", "soon", -1):                                                  {estimatedNotice: azureNotice},
+		formatEvent("Reboot", "set_1", "soon", -1) + "," + formatEvent("Preempt", "set_1", late, -1): {estimatedNotice: azureEventNotice, deadlineSeconds: earlySeconds + 7*24*3600},
+		formatEvent("Freeze", "set_1", early, 2):                                                     {},
+		formatEvent("Freeze", "set_1", early, 9):                                                     {action: ActionDrain},
+		formatEvent("Freeze", "set_1", early, -1):                                                    {action: ActionDrain},
 
 		formatEvent("Reboot", "set_1", "Mon, 4 Jan 2027 09:00:00 GMT", -1) + "," + formatEvent("Preempt", "set_1", early, -1): {action: ActionDrain, deadlineSeconds: earlySeconds},
 
@@ -273,7 +283,7 @@ func FuzzParseResponses(f *testing.F) {
 		if result, err := parseAWSEvents(body, time.Now()); err != nil && result != (observation{}) {
 			t.Errorf("AWS events %q give both %+v and error %v", body, result, err)
 		}
-		if notice := parseAWSInterruption(body).convertToNotice(time.Now(), 0); !notice.Drain && notice.Deadline.IsZero() {
+		if notice := parseAWSInterruption(body).convertToNotice(time.Now(), 0, 0); !notice.Drain && notice.Deadline.IsZero() {
 			t.Errorf("AWS interruption %q starts no evacuation", body)
 		}
 		if result, err := parseAzureEvents(body, "vm", time.Now()); err != nil && result != (observation{}) {

@@ -61,7 +61,7 @@ func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeByt
 // host. That room is held until ctx ends or, after a success, until the caller calls releaseRoom.
 func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record, shutdownTimeout time.Duration, precondition Precondition) (_ vmrecord.Record, releaseRoom func(), err error) {
 	if releaseRoom, err = p.reserveNextGuest(ctx, observed, observed.GetDesiredSpec()); err != nil {
-		return observed, nil, fmt.Errorf("VM %s keeps running, because its next guest fits on no host: %w", observed.Spec.Name, err)
+		return observed, nil, fmt.Errorf("VM %s keeps its guest, because the next one fits on no host: %w", observed.Spec.Name, err)
 	}
 	record, err := p.ChangeRecord(ctx, observed.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
 		command := vmrecord.Restart(record.Revision, observed.BootID, shutdownTimeout)
@@ -78,13 +78,16 @@ func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record
 // placement after the shutdown finds the room, and no other VM does. The guest's own room is not certain either: its
 // host may be closed, or another VM may wait for memory.
 func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Record, desired vmrecord.Spec) (releaseRoom func(), err error) {
-	if !record.Booted {
+	if !record.Booted && !record.IsSuspended() {
 		return func() {}, nil
 	}
 	demand := supervisor.GetDemand(vmrecord.Record{ID: record.ID, Spec: desired}, desired.MemoryBytes <= record.Spec.MemoryBytes)
 	demand.ReplacedVM, demand.AntiAffinityGroup = record.ID, ""
-	owner, err := p.Placer.ReserveMemoryOn(ctx, record.Owner.Host, demand)
-	if err != nil {
+	var owner vmrecord.Owner
+	if record.HasOwner() {
+		owner, err = p.Placer.ReserveMemoryOn(ctx, record.Owner.Host, demand)
+	}
+	if !record.HasOwner() || err != nil {
 		demand.Displaced = false // It must not preempt.
 		if owner, err = p.Placer.ReserveMemory(ctx, demand); err != nil {
 			return nil, err

@@ -90,8 +90,8 @@ func (i *instance) buildDriverConfig(record vmrecord.Record) driver.Config {
 		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch, MemoryBytes: record.Spec.MemoryBytes,
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
 		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.continuesGuest(), Boot: record.Spec.Boot,
-		NeedsOwnSession: i.GuestWeights != nil,
-		VM:              record.ID, HardwareRevision: record.SelectHardware().Revision, InstanceID: record.GetCloudInitInstanceID(),
+		NeedsOwnSession: i.GuestWeights != nil, IsResumption: i.savedState != nil,
+		VM: record.ID, HardwareRevision: record.SelectHardware().Revision, InstanceID: record.GetCloudInitInstanceID(),
 	}
 	config.Boot.DNSServers = directory.ListAnnouncedServers(i.VMNetwork, config.Boot.DNSServers)
 	return config

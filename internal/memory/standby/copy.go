@@ -59,6 +59,8 @@ type Copy struct {
 	wasRefused bool
 	// reserved is the empty copy that ReserveHolder has created for a guest without a usable replica, or zero.
 	reserved location
+	// reservationTime is when its lease was last requested.
+	reservationTime time.Time
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
 	// omitsBases is set if the latest migration loads no stale pages although their patches may pay.

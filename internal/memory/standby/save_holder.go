@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -37,7 +38,7 @@ func (c *Copy) findSaveCopyLocked(excluded []ids.HostID) (best *replica, _ locat
 	switch {
 	case best != nil:
 		return best, best.location
-	case isUsable(c.reserved.Holder):
+	case isUsable(c.reserved.Holder) && time.Since(c.reservationTime) < leaseDuration-renewInterval:
 		return nil, c.reserved
 	}
 	return nil, location{}
@@ -84,6 +85,9 @@ func (c *Copy) ReserveHolder(ctx context.Context, excluded []ids.HostID) error {
 	c.mu.Unlock()
 	if destination.Holder != 0 {
 		err := c.renewSaveCopy(ctx, r, destination)
+		if r == nil && err == nil {
+			c.replaceReservedCopy(destination)
+		}
 		if r != nil || !errors.Is(err, errUnknownCopy) {
 			return err
 		}
@@ -119,12 +123,13 @@ func (c *Copy) renewSaveCopy(ctx context.Context, r *replica, destination locati
 	return nil
 }
 
-// replaceReservedCopy removes the previous one, unless that is pinned.
+// replaceReservedCopy follows a creation or a renewal. It removes any other previous copy, unless that is pinned.
 func (c *Copy) replaceReservedCopy(reserved location) {
 	c.mu.Lock()
-	reserved, c.reserved = c.reserved, reserved
+	previous := c.reserved
+	c.reserved, c.reservationTime = reserved, time.Now()
 	c.mu.Unlock()
-	if reserved.Holder != 0 {
-		c.manager.removeCopy(reserved)
+	if previous.Holder != 0 && previous != reserved {
+		c.manager.removeCopy(previous)
 	}
 }

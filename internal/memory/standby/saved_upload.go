@@ -22,6 +22,9 @@ import (
 // maxSaveWorkerCount is lower than maxWorkerCount, because a holder writes one block of a file at a time.
 const maxSaveWorkerCount = 8
 
+// MaxUnreportedBytes is what an upload can send without a change of its progress.
+const MaxUnreportedBytes = maxSaveWorkerCount * blockBytes
+
 // savedUpload fills one pinned copy over upload streams. After a failure the copy needs a new pin, because a broken
 // stream may still deliver an old version of a page.
 type savedUpload struct {

@@ -212,6 +212,7 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		isSelected[member.ID] = true
 	}
 	var targets []*placement.Load
+	loads := map[ids.HostID]*placement.Load{}
 	hasNoDeadline, migrationTargets := map[ids.HostID]bool{}, map[string]ids.HostID{}
 	for _, report := range fleet {
 		status := report.Status
@@ -224,7 +225,7 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		if report.IsStaying() && !isSelected[report.Member.ID] {
 			isSurvivor[report.Member.ID] = true
 			if status.Load.Memory.ClosedReason == "" {
-				targets = append(targets, &status.Load)
+				targets, loads[report.Member.ID] = append(targets, &status.Load), &status.Load
 			}
 		}
 	}
@@ -238,6 +239,7 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		first, second := a.Record.Spec, b.Record.Spec
 		return cmp.Or(cmp.Compare(second.Priority, first.Priority), cmp.Compare(second.MemoryBytes, first.MemoryBytes), cmp.Compare(first.Name, second.Name))
 	})
+	victims := newVictimPlan(entries, loads)
 	for _, entry := range entries {
 		spec := entry.Record.Spec
 		if !slices.ContainsFunc(entry.ListCompleteHosts(), func(host ids.HostID) bool { return isSurvivor[host] }) {
@@ -254,7 +256,7 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		index := slices.IndexFunc(targets, func(load *placement.Load) bool { return load.CanRun(demand) })
 		if index >= 0 && targets[index].Memory.GetAvailableBytes(true) >= spec.MemoryBytes {
 			targets[index].Memory.UsedBytes += spec.MemoryBytes
-		} else if !hasNoDeadline[entry.Record.Owner.Host] {
+		} else if !hasNoDeadline[entry.Record.Owner.Host] && !victims.suspendVictims(response, entry.Record) {
 			addVMWithoutCapacity(response, entry.Record)
 		}
 	}

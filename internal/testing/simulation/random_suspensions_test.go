@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/operator/apiserver"
 )
 
 // createPrioritizedVMs fills the hosts of drawSuspensionOptions as far as they admit new VMs.
@@ -49,4 +52,58 @@ func (e *episode) planSuspensions() []string {
 		}
 	}
 	return plans
+}
+
+// planHolderFaults revokes a host of a full fleet, and aims one fault or command at a saved state after the deadline. No such
+// fault excuses a restart, unless it hits the last copy.
+func (e *episode) planHolderFaults() []string {
+	host, notice, delay := e.drawHost(), testNotice+e.drawDuration(maxOutage), e.drawDuration(10*time.Second)
+	secondNotice, hasEarlyCapacity := testNotice+e.drawDuration(maxOutage), e.drawOneIn(2)
+	replaceHost := func(replaced *Host, notice time.Duration) {
+		e.revokeHost(replaced, notice)
+		time.Sleep(notice)
+		e.waitUntilLossIsAllowed(replaced)
+		replaced.Terminate()
+	}
+	faults := map[string]func(holder *Host, name string){
+		"HolderReboot": func(holder *Host, _ string) {
+			holder.Crash()
+			time.Sleep(delay)
+			holder.Start()
+		},
+		"HolderAgentKill": func(holder *Host, _ string) {
+			holder.KillAgent()
+			time.Sleep(agentRestartDelay)
+			holder.Start()
+		},
+		"HolderNotice": func(holder *Host, _ string) {
+			replaceHost(holder, secondNotice)
+			e.AddHostInZone(holder.Zone)
+		},
+		"NoticeToResumingHost": func(*Host, string) {
+			added := e.AddHostInZone(host.Zone)
+			time.Sleep(time.Second + delay/5)
+			replaceHost(added, secondNotice)
+		},
+		"Restart": func(holder *Host, name string) {
+			e.AllowRestart(name)
+			_, _ = CallAPI(holder, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: name}) // It needs capacity.
+		},
+	}
+	faultName := drawElement(e, slices.Sorted(maps.Keys(faults)))
+	e.addAction(func() {
+		replaceHost(host, notice)
+		if time.Sleep(delay); hasEarlyCapacity {
+			e.AddHostInZone(host.Zone)
+		} else {
+			defer e.AddHostInZone(host.Zone)
+		}
+		for _, holder := range e.ListRunningHosts() {
+			if pinned := holder.GetNode().Standby.ListPinnedCopies(); len(pinned) > 0 {
+				faults[faultName](holder, pinned[0].Name)
+				return
+			}
+		}
+	})
+	return []string{faultName}
 }

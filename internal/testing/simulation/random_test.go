@@ -77,7 +77,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		runEpisodes(drawFullFleetOptions(seed, groupSize), createVMsUntilRefusal, 8, (*episode).planLastCopies)
 	}
 	if selection != "" || rand.New(rand.NewPCG(seed, 1<<39)).IntN(3) == 0 {
-		runEpisodes(drawSuspensionOptions(seed, groupSize), createPrioritizedVMs, 9, (*episode).planSuspensions, (*episode).planSuspensions)
+		runEpisodes(drawSuspensionOptions(seed, groupSize), createPrioritizedVMs, 9, (*episode).planSuspensions, (*episode).planSuspensions, (*episode).planHolderFaults)
 	}
 	if selection != "" || rand.New(rand.NewPCG(seed, 1<<43)).IntN(3) == 0 {
 		runEpisodes(drawOptions(seed, groupSize), func(c *Cluster) { createVMs(c, initialVMCount) }, 20, (*episode).planConnectionFault, (*episode).planConnectionFault)

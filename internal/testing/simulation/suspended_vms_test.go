@@ -14,6 +14,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/standby"
 	"evac/internal/operator/apiserver"
@@ -270,10 +271,17 @@ func TestSuspendedVMResumesOrRestarts(t *testing.T) {
 			updateVMSpec(c, subjectVM, func(spec *evacv1.VMSpec) { spec.SuspendTimeout = durationpb.New(time.Minute) })
 			time.Sleep(time.Minute)
 		}},
+		"restart is requested without capacity": {change: func(c *Cluster, holder *Host) {
+			if _, err := CallAPI(holder, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM}); !errors.Is(err, placement.ErrNoCapacity) {
+				c.t.Errorf("RestartVM returned %v, expected ErrNoCapacity", err)
+			}
+		}},
 		"restart is requested": {restartCause: vmrecord.CauseRequested, change: func(c *Cluster, holder *Host) {
 			c.AllowRestart(subjectVM)
-			_, err := CallAPI(holder, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM})
-			c.RequireNoError(err)
+			c.AddHost()
+			c.WaitUntil(resumeLimit, func() error {
+				return getError(CallAPI(holder, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM}))
+			})
 		}},
 		"start, update and recovery are requested": {change: func(c *Cluster, holder *Host) {
 			c.RequireNoError(holder.StartVM(subjectVM))

@@ -76,6 +76,8 @@ type Config struct {
 	NeedsOwnSession bool
 	// IsMigrationTarget is true if the instance will be resumed, and false if it will be booted.
 	IsMigrationTarget bool
+	// IsResumption is true if that guest has been suspended, and so has been paused for any length of time.
+	IsResumption bool
 }
 
 // BlockDevice is the guest's disk. Calls may be concurrent, and offsets and lengths are

@@ -169,6 +169,9 @@ type Command struct {
 	SavedState   *SavedState `cbor:"501,keyasint,omitempty"`
 	// RetriesResumption belongs to a Release, and sets that field of a suspended VM's record.
 	RetriesResumption bool `cbor:"502,keyasint,omitempty"`
+	// KeepsSuspendedGuest belongs to a CommitSuspension, a BeginDrain and a Resume. Without it, as in version 4, a suspension excludes
+	// a drain, and uses up the time in which a power-off restarts the VM.
+	KeepsSuspendedGuest bool `cbor:"503,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

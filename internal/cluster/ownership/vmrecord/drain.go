@@ -38,7 +38,7 @@ func (r *Record) IsServing() bool {
 // BeginDrain stops the VM with the given revision after at most timeout. It can only shorten an earlier drain.
 func BeginDrain(revision uint64, timeout time.Duration) Command {
 	now := time.Now()
-	return Command{Operation: operationBeginDrain, Time: now, Revision: revision, EndTime: now.Add(timeout), IsCounted: true}
+	return Command{Operation: operationBeginDrain, Time: now, Revision: revision, EndTime: now.Add(timeout), IsCounted: true, KeepsSuspendedGuest: true}
 }
 
 // EndDrain shuts the guest down, if it still has the drain that ends at endTime.
@@ -55,15 +55,16 @@ func (r *Record) beginDrain(command Command) error {
 	case r.Revision != command.Revision:
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
-	r.drainGuest(command.Time, command.EndTime)
+	r.drainGuest(command)
 	return nil
 }
 
-func (r *Record) drainGuest(now, endTime time.Time) {
+func (r *Record) drainGuest(command Command) {
+	now, endTime := command.Time, command.EndTime
 	switch {
 	case r.Intent != IntentRunning:
 		r.IsRestarting = false
-	case !r.Booted || !endTime.After(now):
+	case !r.Booted && (!r.IsSuspended() || !command.KeepsSuspendedGuest) || !endTime.After(now):
 		r.requestShutdown(DefaultShutdownTimeout)
 	case !r.IsDraining():
 		r.Drain = Drain{StartTime: now, EndTime: endTime}
@@ -89,7 +90,7 @@ func (r *Record) requestShutdown(timeout time.Duration) {
 
 // settleDrain follows each change. A guest that ends takes its clients with it, so no other one boots for them.
 func (r *Record) settleDrain() {
-	if r.IsDraining() && !r.Booted && (r.Intent == IntentRunning || r.IsRestarting) {
+	if r.IsDraining() && !r.Booted && !r.IsSuspended() && (r.Intent == IntentRunning || r.IsRestarting) {
 		r.requestShutdown(0)
 		r.ChangeCount++
 	}

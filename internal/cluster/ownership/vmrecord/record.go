@@ -10,7 +10,7 @@
 //   - The resources in Spec change only while there is neither an owner nor a SavedState.
 //   - Intent is not IntentRunning while an import is unfinished.
 //   - A record with a RecoveryBlock has no owner.
-//   - A record with a Drain has a booted guest and IntentRunning.
+//   - A record with a Drain has a booted or suspended guest, and IntentRunning.
 //   - No event is removed before the catalog has it, and none follows deleted.
 //   - Unfenced is true from a forced eviction until an owner has waited out the route leases.
 //

@@ -177,7 +177,7 @@ func (r *Record) beginRollout(command Command) error {
 	rollout.WasRunning = r.Intent == IntentRunning || r.IsRestarting
 	r.PendingUpdate = PendingUpdate{}
 	r.setRolloutPhase(rollout, RolloutDraining, command.Time)
-	r.drainGuest(command.Time, command.EndTime)
+	r.drainGuest(command)
 	return nil
 }
 

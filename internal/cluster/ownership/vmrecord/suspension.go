@@ -14,6 +14,12 @@ import (
 //   - While a record has a SavedState, Boot is rejected, so no guest can write the disk.
 //   - Every other use of the disk needs a stop or a recovery, and both discard the SavedState.
 //   - Resume removes the SavedState, and a removed one never returns.
+//
+// A suspended guest counts as one that runs and cannot react. docs/suspension.md has the table of commands and timers:
+//
+//   - A command that would ask the guest to shut down discards the SavedState. A drain only does so at its end.
+//   - A time that was promised to the guest's clients or its operator keeps running. One that the guest needs for its own shutdown
+//     stands still.
 
 const (
 	// DefaultSuspendTimeout applies to a Spec whose SuspendTimeout is zero.
@@ -71,7 +77,7 @@ func (r *Record) IsSuspended() bool { return r.SavedState != nil }
 
 // AllowsSuspension reports whether the VM has a whole guest whose memory is worth keeping.
 func (r *Record) AllowsSuspension() bool {
-	return r.Booted && r.PageSource.Host == 0 && r.Intent == IntentRunning && !r.IsDraining() && r.Spec.GetSuspendTimeout() > 0
+	return r.Booted && r.PageSource.Host == 0 && r.Intent == IntentRunning && r.Spec.GetSuspendTimeout() > 0
 }
 
 // GetSuspensionDeadline returns when the saved state of a suspended VM is to be discarded.
@@ -97,7 +103,7 @@ func BeginSuspension(epoch, suspensionEpoch ids.Epoch, holder Owner) Command {
 // CommitSuspension ends the epoch of the guest that saved holds. Only its owner may propose it, after the guest has
 // parked and its permits are revoked.
 func CommitSuspension(saved SavedState, reason string) Command {
-	return Command{Operation: operationCommitSuspension, Time: time.Now(), SavedState: &saved, Message: reason}
+	return Command{Operation: operationCommitSuspension, Time: time.Now(), SavedState: &saved, Message: reason, KeepsSuspendedGuest: true}
 }
 
 // DiscardSavedState makes the VM restart, unless the first copy of its saved state has changed or one was added.
@@ -107,7 +113,7 @@ func DiscardSavedState(saved SavedState, cause Cause, message string) Command {
 
 // Resume permits the owner of epoch to continue from saved, whose every page it must have verified. It is Boot otherwise.
 func Resume(epoch ids.Epoch, saved SavedState) Command {
-	return Command{Operation: operationResume, Time: time.Now(), Epoch: epoch, SavedState: &saved, UpdateID: ids.New[UpdateID]()}
+	return Command{Operation: operationResume, Time: time.Now(), Epoch: epoch, SavedState: &saved, UpdateID: ids.New[UpdateID](), KeepsSuspendedGuest: true}
 }
 
 func (r *Record) applySuspensionCommand(command Command) error {
@@ -142,7 +148,7 @@ func (r *Record) commitSuspension(command Command, saved SavedState) error {
 	if r.hasContent(saved) {
 		return errNoChange
 	}
-	if !r.IsMigratingTo(saved.Copy.Epoch) || !r.Migration.IsSuspension || !r.AllowsSuspension() {
+	if !r.IsMigratingTo(saved.Copy.Epoch) || !r.Migration.IsSuspension || !r.AllowsSuspension() || r.IsDraining() && !command.KeepsSuspendedGuest {
 		return r.newConflict("suspension %d is not in progress, or no longer allowed", saved.Copy.Epoch)
 	}
 	saved.SuspendTime = command.Time
@@ -164,6 +170,11 @@ func (r *Record) resumeGuest(command Command, saved SavedState) error {
 	}
 	duration := max(command.Time.Sub(r.SavedState.SuspendTime), 0).Round(100 * time.Millisecond)
 	r.appendEvent(command.Time, Event{Type: EventResumed, PreviousHost: r.PreviousHost, Message: fmt.Sprintf("after %v", duration)})
+	for _, end := range []*time.Time{&r.ExpectedShutdownEnd, &r.CanceledStopEnd} {
+		if command.KeepsSuspendedGuest && end.After(r.SavedState.SuspendTime) {
+			*end = end.Add(duration)
+		}
+	}
 	r.SavedState, r.ResumeID, r.Booted, r.Unfenced = nil, command.UpdateID, true, false
 	r.RestartCause, r.PreviousHost, r.FailureCount = "", "", 0
 	return nil
@@ -204,4 +215,9 @@ func (r *Record) settleSuspension(now time.Time) {
 	case r.FailureCount >= maxResumeFailureCount && !r.RetriesResumption:
 		r.discardSavedState(now, CauseSavedStateLost, fmt.Sprintf("%d attempts to resume the guest have failed", r.FailureCount))
 	}
+}
+
+// EndsSavedState is false for the causes with which a suspended VM loses only a host that was loading its memory.
+func (c Cause) EndsSavedState() bool {
+	return c == CauseSavedStateLost || c == CauseSuspendTimeout || c == CauseSuspensionCanceled
 }

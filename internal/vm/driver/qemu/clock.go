@@ -10,7 +10,8 @@ import (
 // the RTC derives from the section "timer" of the migration stream, so a target advances that section by the time lost.
 
 // maxClockCorrection bounds the effect of a difference between two hosts' clocks, and stays below the 4.7 s in
-// which the ACPI timer wraps. A longer pause is made up for at later migrations.
+// which the ACPI timer wraps. A longer pause is made up for at later migrations. A suspension can last for days, and
+// is made up for at once.
 const maxClockCorrection = 2 * time.Second
 
 // timerSectionHeader is the header of that section after its ID: the name, instance 0 and version 2. The section has the
@@ -40,13 +41,16 @@ func readClock(machine []byte) time.Duration {
 	return 0
 }
 
-// advanceClock changes machine so that its clock approaches expected. The clock never goes back.
-func advanceClock(machine []byte, expected time.Duration) {
+// advanceClock changes machine so that its clock approaches expected, or with isResumption reaches it. The clock never goes back.
+func advanceClock(machine []byte, expected time.Duration, isResumption bool) {
 	clock := readClock(machine)
 	if clock <= 0 {
 		return
 	}
-	section, correction := findTimerSection(machine), min(max(expected-clock, 0), maxClockCorrection)
+	section, correction := findTimerSection(machine), max(expected-clock, 0)
+	if !isResumption {
+		correction = min(correction, maxClockCorrection)
+	}
 	ticks := binary.BigEndian.Uint64(section)
 	binary.BigEndian.PutUint64(section, ticks+uint64(float64(ticks)*float64(correction)/float64(clock)))
 	binary.BigEndian.PutUint64(section[clockOffset:], uint64(clock+correction))

@@ -181,7 +181,7 @@ func (i *instance) Load(ctx context.Context, encoded []byte) error {
 	// A streamed guest has loaded its machine by IncomingStream.WaitUntilLoaded.
 	if !i.isStreamed {
 		if i.clockOrigin = state.ClockOrigin; i.isEmulated && !i.clockOrigin.IsZero() {
-			advanceClock(state.Machine, time.Since(i.clockOrigin))
+			advanceClock(state.Machine, time.Since(i.clockOrigin), i.config.IsResumption)
 		}
 		if err := i.loadMachine(ctx, state.Machine); err != nil {
 			return i.wrapError("load", i.failOperation(ctx, err))
