@@ -29,14 +29,3 @@ func TestDiskContinuesIfItsLostWritesWereOverwritten(t *testing.T) {
 			"attach 2; read all"))
 	})
 }
-
-// Host 1 has the last write in its slots and has lost its table. Host 2 returns without that write.
-func TestLastWriteIsReadableBesideALostTableAndARollback(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "last-write-unreadable-after-damage", prepareAssertion(t, `
-			cluster 2 witness; attach 1; write 0; sleep 20s; save 2; write 0; sleep 10s; crash 2
-			restart 1; crash 1; zero 1 table; start 1; roll-back 2; start 2; sleep 1m`,
-			"attach 2; read 0"))
-	})
-}

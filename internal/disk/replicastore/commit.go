@@ -124,6 +124,7 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 			snapshot.writes = append(snapshot.writes, pageWrite{file, offset, cached.content})
 		}
 	}
+	snapshot.description.Parity = r.table.computeParity()
 	for _, c := range r.table.chunks {
 		if c == nil {
 			continue

@@ -223,14 +223,13 @@ func FuzzReplayCopyRecord(f *testing.F) {
 
 func TestLostTableChunkIsRepairedOnlyFromACurrentSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		history := []LogEntry{makeEntry(1, 1, 200), makeEntry(2, 1)}
-		target, outdated, current := createTestCopy(t), createTestCopy(t), createTestCopy(t)
+		history := []LogEntry{makeEntry(1, 1, 200, parityStripeCount*chunkBlockCount), makeEntry(2, 1)}
+		target, outdated, current := createCopyWithTwoStripes(t), createCopyWithTwoStripes(t), createCopyWithTwoStripes(t)
 		commitEntries(t, outdated, history[0])
 		commitEntries(t, current, history...)
 		commitEntries(t, target, history...)
 		target = reopenCopy(t, target)
-		file, offset := target.replica.files.locateChunk(target.replica.table.chunks[0].reference)
-		requireNoError(t, file.writeRange([]byte("corrupt"), offset))
+		corruptChunks(t, target, 0, parityStripeCount)
 		target = reopenCopy(t, target)
 		fillCopy(t, target, outdated)
 		requireBlocksAt(t, target, 2, map[int64]string{1: "corrupt", 200: "corrupt", chunkRowCount * ExtentBlockCount: "zero at 0"})

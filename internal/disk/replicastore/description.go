@@ -29,7 +29,7 @@ func (f *replicaFiles) locateDescription() (offset, length int64) {
 
 // writeDescription does not sync.
 func (f *replicaFiles) writeDescription(description manifestReplica) error {
-	description.Copy = description.Copy.abbreviateForDescription()
+	description.Copy, description.Parity = description.Copy.abbreviateForDescription(), nil
 	encoded := encodeManifest(manifest{Replicas: []manifestReplica{description}})
 	data := append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
 	data = append(data, make([]byte, -len(data)&(BlockSize-1))...)

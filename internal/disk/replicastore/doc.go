@@ -26,7 +26,8 @@
 //
 // The manifest has the digest of each table chunk, a row has the digest of its entry page, and an
 // entry has the checksum of its block. Content that is zeroed, truncated, outdated or from another
-// file therefore fails a comparison, and reads as corrupt. Only peers can detect a rollback of the
+// file therefore fails a comparison, and reads as corrupt, unless the manifest's parity restores a chunk.
+// Only peers can detect a rollback of the
 // whole directory or of the journal's end. Files that the manifest does not name are kept; see Orphan.
 //
 // # Durability

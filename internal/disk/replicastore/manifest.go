@@ -47,6 +47,8 @@ type manifestReplica struct {
 	Undo []undoBatch `cbor:"7,keyasint,omitempty"`
 	// Copy is set for the files of a Copy.
 	Copy *storedCopy `cbor:"8,keyasint,omitempty"`
+	// Parity is omitted from the description in the index file; see table_parity.go.
+	Parity [][]byte `cbor:"9,keyasint,omitempty"`
 }
 
 func newReplicaIdentity(id fileID, disk ids.VMID, sizeBytes int64) replicaIdentity {

@@ -210,7 +210,7 @@ func (r *recovery) openReplica(identity replicaIdentity, state State) (*Replica,
 	return replica, replica.openFiles(r.directory)
 }
 
-// loadTable makes all extents of a chunk damaged if it does not have the digest in the manifest.
+// loadTable makes all extents of a chunk damaged if neither it nor its reconstruction has the digest in the manifest.
 func (r *Replica) loadTable(description manifestReplica) error {
 	r.recordNumber, r.describedNumber = description.RecordNumber, description.RecordNumber
 	if err := r.applyGrowthLocked(description.GrownBytes); err != nil { // No other goroutine has the replica.
@@ -222,11 +222,18 @@ func (r *Replica) loadTable(description manifestReplica) error {
 		if !isRangeValid(reference.Index, 1, int64(len(r.table.chunks))) {
 			return fmt.Errorf("table chunk %d is not from 0 up to %d: %w", reference.Index, len(r.table.chunks), ErrInvalidArgument)
 		}
-		file, offset := r.files.locateChunk(reference)
-		if err := r.files.directory.readOrClear(file, content[:], offset); err != nil {
-			return fmt.Errorf("read table chunk %d: %w", reference.Index, err)
+	}
+	for _, reference := range description.Chunks {
+		err := r.files.readChunk(reference, content)
+		isDamaged := err == nil && computeDigest(content) != reference.Digest
+		if isDamaged {
+			r.reportDamage(reference.Index * chunkRowCount)
+			err = r.files.reconstructChunk(description, reference, content)
 		}
-		isLost := computeDigest(content) != reference.Digest
+		if err != nil {
+			return err
+		}
+		isLost := isDamaged && computeDigest(content) != reference.Digest
 		for extent := reference.Index * chunkRowCount; extent < min((reference.Index+1)*chunkRowCount, r.GetExtentCount()); extent++ {
 			if isLost {
 				r.table.setRow(extent, lostRow)
@@ -235,7 +242,7 @@ func (r *Replica) loadTable(description manifestReplica) error {
 			}
 		}
 		// A lost chunk keeps its reference until it changes, so it is valid again if the file is restored.
-		r.table.chunks[reference.Index].reference, r.table.chunks[reference.Index].isDirty = reference, false
+		r.table.chunks[reference.Index].reference, r.table.chunks[reference.Index].isDirty = reference, isDamaged && !isLost
 	}
 	return errors.Join(r.loadUndoLog(description.Undo), r.loadCopy(description.Copy), r.inspectTable(description.FileLengths))
 }

@@ -64,6 +64,8 @@ type table struct {
 	absentExtentCount int64
 	// latestStamp is the highest that a row has had.
 	latestStamp diskrecord.Stamp
+	// parity caches the result of computeParity.
+	parity [parityStripeCount][]byte
 }
 
 // growTable adds zero rows up to extentCount.
