@@ -7,6 +7,7 @@ import (
 
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
 )
 
 // journal/disks/last-member-after-a-restart.md has the reasons for these values.
@@ -44,16 +45,30 @@ type commitLimit struct {
 	isRaising bool
 }
 
-// raiseLimit proposes stamp, unless the limit has reached it or a proposal is in flight.
-func (l *commitLimit) raiseLimit(ctx context.Context, stamp diskrecord.Stamp) {
+// summarizeRounds describes the entries after after and up to through, which must all be among rounds.
+func summarizeRounds(rounds []*round, after, through diskrecord.Stamp) diskrecord.WriteSummary {
+	var ranges []diskrecord.BlockRange
+	for _, r := range rounds {
+		if after.IsBefore(r.stamp) && !through.IsBefore(r.stamp) {
+			for _, write := range r.writes {
+				ranges = append(ranges, diskrecord.BlockRange{First: write.first, End: write.first + write.count})
+			}
+		}
+	}
+	return diskrecord.NewWriteSummary(after, through, ranges)
+}
+
+// raiseLimit proposes stamp, unless the limit has reached it or a proposal is in flight. rounds has the entries after committed.
+func (l *commitLimit) raiseLimit(ctx context.Context, stamp, committed diskrecord.Stamp, rounds []*round) {
 	if l.isRaising || !l.accepted.IsBefore(stamp) {
 		return
 	}
 	l.isRaising = true
+	command := diskrecord.RaiseCommitLimit(stamp).WithSummary(summarizeRounds(rounds, replicastore.GetLaterStamp(l.accepted, committed), stamp))
 	go func() {
 		d := l.device
 		for d.client.limitRaises.Wait(ctx) == nil {
-			record, err := d.client.node.ProposeCommand(ctx, d.disk, diskrecord.RaiseCommitLimit(stamp))
+			record, err := d.client.node.ProposeCommand(ctx, d.disk, command)
 			if d.observeRecord(record); err == nil {
 				l.events.postEvent(func() error {
 					l.accepted, l.isRaising = stamp, false

@@ -137,7 +137,7 @@ func (p *pipeline) advanceRounds() error {
 		return errFenced
 	}
 	if p.members.isLimited {
-		p.limit.raiseLimit(p.ctx, p.findLastStoredEntry())
+		p.limit.raiseLimit(p.ctx, p.findLastStoredEntry(), p.committed, p.rounds)
 	}
 	for len(p.rounds) < diskprotocol.MaxInFlightEntryCount && p.startRound() {
 		p.sendRequests(p.rounds[len(p.rounds)-1]) // It travels while the next one is encoded.

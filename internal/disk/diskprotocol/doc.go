@@ -51,7 +51,8 @@
 //
 // A log of two members has a commit limit, and so has one whose members but one refuse entries or are
 // about to end. The writer then commits an entry only after all members have it and the record has then accepted its stamp.
-// One member can so prove after a restart that it was not rolled back.
+// One member can so prove after a restart that it was not rolled back. The record also keeps which blocks the latest of these entries
+// have changed. A copy that has later values of all those blocks needs none of the entries; see diskrecord.WriteSummary.
 //
 // # Takeover
 //

@@ -76,7 +76,7 @@ func (f *Filler) RunPass(ctx context.Context, target *replicastore.Copy) (Outcom
 	}
 	// It spares the fill the extents that later writes have replaced, and ends holes that no source can fill.
 	if len(target.GetCoverage(diskrecord.Stamp{}).Holes) > 0 {
-		if err := target.CloseOverwrittenHoles(ctx); err != nil {
+		if err := errors.Join(target.CloseSummarizedHoles(ctx, f.getRecord()), target.CloseOverwrittenHoles(ctx)); err != nil {
 			return Delayed, err
 		}
 	}

@@ -27,6 +27,7 @@ var shortSearches = []model{
 	{name: "recorded-answers-change", hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, answers: 1, restarts: 1}},
 	{name: "restored-volumes", hostCount: 3, budget: budget{writes: 1, attachments: 1, restores: 3}},
 	{name: "restored-volume-rollback", hostCount: 3, budget: budget{writes: 1, attachments: 1, restores: 1, rollbacks: 1}},
+	{name: "summaries", hostCount: 3, budget: budget{writes: 2, changes: 2, limits: 2, summaries: 1}},
 	{name: "moved-copies", hostCount: 5, budget: budget{writes: 1, losses: 2, rollbacks: 1, moves: 2, copies: 1}},
 }
 
@@ -78,6 +79,7 @@ var mutations = []model{
 	{mutation: countAnswerBeforeItsHead, hostCount: 3, budget: budget{writes: 1, attachments: 1, answers: 1}},
 	{mutation: keepAnswersAfterChange, hostCount: 2, budget: budget{writes: 1, attachments: 1, changes: 1, answers: 2, restarts: 2}},
 	{mutation: takeOverWithoutMember, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1}},
+	{mutation: ignoreSummarizedBlocks, hostCount: 3, budget: budget{writes: 2, changes: 2, limits: 2, summaries: 1}},
 	{mutation: ignoreEntryMark, hostCount: 3, budget: budget{writes: 1, attachments: 1, restores: 2}},
 	{mutation: trustMemberBeforeLimit, hostCount: 3, budget: budget{writes: 1, attachments: 1, changes: 1, limits: 1, rollbacks: 1}},
 }
@@ -92,7 +94,7 @@ var randomWalks = []model{
 	{name: "random-one-loss", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, losses: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
 	{name: "random-one-rollback", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, revocations: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
 	{name: "random-all-faults", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 3, rollbacks: 1, losses: 2, damages: 2, revocations: 2, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
-	{name: "random-restores", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 2, rollbacks: 1, restores: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
+	{name: "random-restores", hostCount: 5, hasDelayedCopies: true, budget: budget{writes: 8, attachments: 3, changes: 5, restarts: 2, rollbacks: 1, restores: 3, summaries: 3, copies: 12, trims: 2, checkpoints: 3, limits: 4, answers: 4}},
 }
 
 func checkResult(t *testing.T, outcome result, expectsViolation bool) {

@@ -55,6 +55,8 @@ type Log struct {
 	CommitLimit    Stamp `cbor:"16,keyasint,omitzero"`
 	// Answers has at most one element for each of Members, and ends with them.
 	Answers []Answer `cbor:"17,keyasint,omitempty"`
+	// Summaries describes the latest entries that have raised CommitLimit, also those of earlier writers.
+	Summaries []WriteSummary `cbor:"18,keyasint,omitempty"`
 	// Conversion is nil unless the disk was one of format versions 1 to 3.
 	Conversion *Conversion `cbor:"20,keyasint,omitempty"`
 	History    History     `cbor:"30,keyasint,omitzero"`

@@ -55,6 +55,7 @@ type LogArguments struct {
 	HasCommitLimit bool         `cbor:"15,keyasint,omitempty"`
 	BackedHosts    []ids.HostID `cbor:"50,keyasint,omitempty"`
 	Answers        []Answer     `cbor:"16,keyasint,omitempty"`
+	Summary        WriteSummary `cbor:"18,keyasint,omitzero"`
 	// IsAtFullStrength makes ReportReplicas and DeleteReplicas clear FormerHosts.
 	IsAtFullStrength bool `cbor:"51,keyasint,omitempty"`
 }
@@ -99,6 +100,12 @@ func RaiseCommitLimit(limit Stamp) Command {
 	return Command{Operation: operationRaiseCommitLimit, Log: LogArguments{Committed: limit}}
 }
 
+// WithSummary makes a result of RaiseCommitLimit also extend Log.Summaries, if it raises the limit.
+func (c Command) WithSummary(summary WriteSummary) Command {
+	c.Log.Summary = summary
+	return c
+}
+
 // AddAnswers extends Log.Answers. The members must have answered after the record that the command expects.
 func AddAnswers(expected Version, answers []Answer) Command {
 	return Command{Operation: operationAddAnswers, Expected: expected, Log: LogArguments{Answers: answers}}
@@ -139,7 +146,7 @@ func SetImporting(expected Version, isImporting bool) Command {
 	return Command{Operation: operationSetImporting, Expected: expected, Log: LogArguments{IsImporting: isImporting}}
 }
 
-// applyLogCommand applies command to a record with Log.IsEnabled. Every change but those of Checkpoints and of Log.CommitLimit
+// applyLogCommand applies command to a record with Log.IsEnabled. Every change but those of Checkpoints and of RaiseCommitLimit
 // increments the version, so a compare-and-swap that has been rejected once is rejected for good.
 func (r *Record) applyLogCommand(command Command) error {
 	switch {
@@ -155,7 +162,7 @@ func (r *Record) applyLogCommand(command Command) error {
 	case command.Operation == operationAttachWriter:
 		return r.attachWriter(command)
 	case command.Operation == operationRaiseCommitLimit:
-		return r.raiseCommitLimit(command.Log.Committed)
+		return r.raiseCommitLimit(command.Log.Committed, command.Log.Summary)
 	case command.Expected != r.GetVersion():
 		return fmt.Errorf("expected version %s, record has %s: %w", command.Expected, r.GetVersion(), ErrVersionMismatch)
 	}
@@ -251,12 +258,13 @@ func (r *Record) attachWriter(command Command) error {
 	return nil
 }
 
-func (r *Record) raiseCommitLimit(limit Stamp) error {
+func (r *Record) raiseCommitLimit(limit Stamp, summary WriteSummary) error {
 	if !r.IsLogWritable() || limit.GetWriter() != r.Log.Writer {
 		return fmt.Errorf("entry %s is not in an open log of the latest attachment %s: %w", limit, r.GetWriter(), ErrStaleEpoch)
 	}
 	if r.Log.CommitLimit.IsBefore(limit) {
 		r.Log.CommitLimit = limit
+		r.Log.addSummary(summary)
 	}
 	return nil
 }
