@@ -130,9 +130,14 @@ func (h *requestHandler) handleStatus(ctx context.Context, _ ids.HostID, request
 	}
 	described := describeCopy(status, t.verification.isVerified(status), t.isFillBlocked.Load())
 	described.Backing, described.Mark = t.describeBacking(status), mark
-	described.IsReadOnly = described.IsReadOnly || h.replicas.engine.GetSyncLatency() >= stalledSyncLatency || !t.tryGrowth(local, request.SizeBytes)
+	described.IsReadOnly = described.IsReadOnly || h.replicas.isStalled(local, status) || !t.tryGrowth(local, request.SizeBytes)
 	described.IsFilling, described.IsReleased = h.replicas.receiver.HasFill(request.Disk), h.replicas.isReleased.Load()
 	return described, err
+}
+
+// isStalled reports whether local cannot gain writes. A fill stores its extents before any record, so the journal does not show its stall.
+func (r *replicaSet) isStalled(local *replicastore.Copy, status replicastore.CopyStatus) bool {
+	return r.engine.GetSyncLatency() >= stalledSyncLatency || len(status.Coverage.Holes) > 0 && local.GetWriteDelay() >= stalledSyncLatency
 }
 
 // describeCopy returns the answer to a poll.

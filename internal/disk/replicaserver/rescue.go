@@ -117,6 +117,10 @@ func (t *tracker) requestRescue(record diskrecord.Record, previous ids.HostID, w
 		watches.SetHosts(node.Hosts.Liveness, []ids.HostID{host})
 		ctx, cancel := node.LimitCall(t.ctx, host, hoststate.UnlimitedLifetime)
 		defer cancel()
+		t.goroutines.Go(func() {
+			t.waitForReceiverStall(ctx, host, record)
+			cancel()
+		})
 		_, err = rescueMethod.Call(ctx, node.Transport, host, rescueRequest{Record: record, Prepare: diskprotocol.PrepareRequest{
 			Disk: t.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), Demand: request.GetDemand(), MinLifetime: request.MinLifetime,
 		}})
@@ -130,6 +134,19 @@ func (t *tracker) requestRescue(record diskrecord.Record, previous ids.HostID, w
 		return hosts[index], nil
 	}
 	return 0, err
+}
+
+// waitForReceiverStall returns when ctx ends, or the copy on host cannot be written or has not answered for stalledSyncLatency. The
+// call itself has no timeout, because the receiver may wait for its link.
+func (t *tracker) waitForReceiverStall(ctx context.Context, host ids.HostID, record diskrecord.Record) {
+	request := diskprotocol.StatusRequest{Disk: t.disk, BranchID: record.GetBranchID()}
+	for answerTime := time.Now(); time.Since(answerTime) < t.config.Node.AddCommonDelay(stalledSyncLatency) && workqueue.SleepWhileActive(ctx, rescueInterval); {
+		if status, err := diskpeers.CallHost(ctx, t.config.Node, diskprotocol.StatusMethod, host, request); status.IsReadOnly {
+			return
+		} else if err == nil {
+			answerTime = time.Now()
+		}
+	}
 }
 
 func (r *replicaSet) handleRescue(ctx context.Context, source ids.HostID, request rescueRequest) (struct{}, error) {

@@ -43,6 +43,7 @@ type storageFile struct {
 	vfs.File
 	name   string
 	direct directFile
+	writes writeTimer
 	// writeCount counts the finished writes.
 	writeCount atomic.Uint64
 	// syncLock is held during a sync, and guards the remaining fields.
@@ -137,6 +138,7 @@ func (f *storageFile) writeAligned(data []byte, offset int64) error {
 
 func (f *storageFile) writeTo(destination io.WriterAt, data []byte, offset int64) error {
 	defer f.writeCount.Add(1)
+	defer f.writes.endWrite(f.writes.beginWrite())
 	if _, err := destination.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of %s: %w", len(data), offset, f.name, err)
 	}
@@ -147,6 +149,7 @@ func (f *storageFile) writeTo(destination io.WriterAt, data []byte, offset int64
 // sets aside up to 8 MiB, so that scattered writes to sparse files use up the free space. Syncs then
 // take minutes or fail with ENOSPC (journal/performance/wave-overload.md).
 func (f *storageFile) allocateRange(offset int64, length int) {
+	defer f.writes.endWrite(f.writes.beginWrite())
 	_ = f.Preallocate(offset, int64(length)) // The write reports the errors that matter.
 }
 
@@ -157,6 +160,7 @@ func (f *storageFile) syncWrites() error {
 	defer func() { <-f.syncLock }()
 	if f.syncErr == nil && f.syncedCount < requiredCount {
 		f.syncedCount = f.writeCount.Load()
+		defer f.writes.endWrite(f.writes.beginWrite())
 		if err := f.SyncData(); err != nil {
 			f.syncErr = fmt.Errorf("sync %s: %w", f.name, err)
 		}
