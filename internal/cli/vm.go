@@ -259,13 +259,7 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printActivityTotals(table, vm.Activity)
 	printRow(table, "Standby host:", vm.StandbyHolder)
 	for _, replica := range vm.DiskReplicas {
-		state := "rebuilding"
-		if replica.Backed {
-			state = "backed, fetching from the object store"
-		} else if replica.Complete {
-			state = "complete"
-		}
-		printRow(table, "Disk replica:", fmt.Sprintf("%s (zone %s, %s)", replica.Host, replica.Zone, state))
+		printRow(table, "Disk replica:", fmt.Sprintf("%s (zone %s, %s)", replica.Host, replica.Zone, describeReplicaState(replica)))
 	}
 	for _, group := range vm.Groups {
 		description := "no answer"
@@ -370,3 +364,15 @@ func (s *session) startVM(ctx context.Context, vm *evacv1.VM) error {
 
 // startingStates are those of a VM that should run, and whose guest does not run yet.
 var startingStates = []evacv1.VMState{evacv1.VMState_VM_STATE_PENDING, evacv1.VMState_VM_STATE_SUSPENDED, evacv1.VMState_VM_STATE_STARTING}
+
+func describeReplicaState(replica *evacv1.DiskReplica) string {
+	switch {
+	case replica.Backed:
+		return "backed, fetching from the object store"
+	case replica.Complete:
+		return "complete"
+	case replica.Dropped:
+		return "dropped, to be removed"
+	}
+	return "rebuilding"
+}

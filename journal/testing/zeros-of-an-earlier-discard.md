@@ -11,3 +11,5 @@ zeros of entry 86. The oracle identifies a write by its content, so it took the 
 acknowledged value itself, as before.
 
 **Test.** `TestOracleCountsCopiesThatReplaceAnAppliedValue`.
+
+**Later.** That also counted wrong data with a later stamp beside the *last* discard. A later block now counts only if some copy has an allowed value after the zeros, which proves them superseded.

@@ -1841,10 +1841,12 @@ type DiskReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Zone  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	// False while the replica is being rebuilt.
+	// False while the replica is being rebuilt, or is dropped.
 	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// True while a complete replica still fetches blocks from the object store.
-	Backed        bool `protobuf:"varint,4,opt,name=backed,proto3" json:"backed,omitempty"`
+	Backed bool `protobuf:"varint,4,opt,name=backed,proto3" json:"backed,omitempty"`
+	// True for an incomplete replica that is to be removed instead of rebuilt, such as a displaced one.
+	Dropped       bool `protobuf:"varint,5,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1905,13 @@ func (x *DiskReplica) GetComplete() bool {
 func (x *DiskReplica) GetBacked() bool {
 	if x != nil {
 		return x.Backed
+	}
+	return false
+}
+
+func (x *DiskReplica) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
 	}
 	return false
 }
@@ -11816,12 +11825,13 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"guest_port\x18\x02 \x01(\rR\tguestPort\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04port\x18\x04 \x01(\rR\x04port\"i\n" +
+	"\x04port\x18\x04 \x01(\rR\x04port\"\x83\x01\n" +
 	"\vDiskReplica\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x16\n" +
-	"\x06backed\x18\x04 \x01(\bR\x06backed\"g\n" +
+	"\x06backed\x18\x04 \x01(\bR\x06backed\x12\x18\n" +
+	"\adropped\x18\x05 \x01(\bR\adropped\"g\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +

@@ -103,6 +103,8 @@ type Summary struct {
 	BackedHosts []ids.HostID `cbor:"185,keyasint,omitempty"`
 	// LaggingHosts have replicas that the writer cannot keep up to date.
 	LaggingHosts []ids.HostID `cbor:"480,keyasint,omitempty"`
+	// DroppedHosts have incomplete replicas that are to be removed, such as displaced ones.
+	DroppedHosts []ids.HostID `cbor:"531,keyasint,omitempty"`
 	// ForkedHosts have quarantined copies with writes that a forced recovery has not kept.
 	ForkedHosts []ids.HostID `cbor:"430,keyasint,omitempty"`
 	// DiskSetVersion is the SetVersion of the disk's record from which the other fields were copied.
@@ -119,9 +121,12 @@ type DiskReplica struct {
 // SetDisk copies the replica set of disk.
 func (s *Summary) SetDisk(disk diskrecord.Record) {
 	s.DiskLost, s.DiskReplicas, s.BackedHosts, s.ForkedHosts = disk.Lost, nil, nil, disk.ForkedHosts
-	s.LaggingHosts, s.DiskSetVersion = disk.ListLaggingHosts(), disk.SetVersion
+	s.LaggingHosts, s.DroppedHosts, s.DiskSetVersion = disk.ListLaggingHosts(), nil, disk.SetVersion
 	for _, replica := range disk.Replicas {
 		s.DiskReplicas = append(s.DiskReplicas, DiskReplica{Host: replica.Host, Complete: replica.Complete})
+		if replica.IsLeaving && !replica.Complete {
+			s.DroppedHosts = append(s.DroppedHosts, replica.Host)
+		}
 		if replica.IsBacked() {
 			s.BackedHosts = append(s.BackedHosts, replica.Host)
 		}

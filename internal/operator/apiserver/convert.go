@@ -75,7 +75,7 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 		member, _ := s.Members.GetMember(replica.Host)
 		vm.DiskReplicas = append(vm.DiskReplicas, &evacv1.DiskReplica{
 			Host: s.getHostName(replica.Host), Zone: member.Zone, Complete: replica.Complete,
-			Backed: slices.Contains(summary.BackedHosts, replica.Host),
+			Backed: slices.Contains(summary.BackedHosts, replica.Host), Dropped: slices.Contains(summary.DroppedHosts, replica.Host),
 		})
 	}
 	if time.Now().Before(record.ExpectedShutdownEnd) {

@@ -64,7 +64,7 @@ func (i *vmIndex) fetchRows(ctx context.Context) ([]byte, error) {
 		for _, replica := range vm.DiskReplicas {
 			if replica.Complete {
 				row.Copies = append(row.Copies, replica.Host)
-			} else {
+			} else if !replica.Dropped {
 				row.Rebuilds = append(row.Rebuilds, replica.Host)
 			}
 		}

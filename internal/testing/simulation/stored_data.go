@@ -74,6 +74,8 @@ type storedCopy struct {
 	hasAppliedValue []bool
 	// applied has the intact blocks by index, whether or not the model allows their values.
 	applied map[int]replicastore.Block
+	// allowedStamps has the latest stamp of each block, applied or pending, whose value the model allows.
+	allowedStamps map[int]diskrecord.Stamp
 }
 
 // readStoredCopies returns the host's copies of disks. The host may be down.
@@ -107,7 +109,7 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 func compareCopy(local *replicastore.Copy, disk diskModel, readCheckpoint func() []replicastore.Block) storedCopy {
 	local.Grow(int64(len(disk.blocks)) * replicastore.BlockSize) // The new blocks of an older copy were never written.
 	status, _ := local.GetStatus()                               // A failed copy has no blocks either.
-	result := storedCopy{isRebuilding: len(status.Coverage.Holes) > 0, hasValue: make([]bool, len(disk.blocks))}
+	result := storedCopy{isRebuilding: len(status.Coverage.Holes) > 0, hasValue: make([]bool, len(disk.blocks)), allowedStamps: map[int]diskrecord.Stamp{}}
 	if !diskrecord.OriginStamp.IsBefore(status.Coverage.Applied) && status.LastValue.IsZero() && len(status.Pending) == 0 {
 		disk.discards = nil // The zeros of a copy that has received nothing are not the result of a discard.
 	}
@@ -127,12 +129,14 @@ func compareCopy(local *replicastore.Copy, disk diskModel, readCheckpoint func()
 		blocks = append(blocks, entry.Blocks...)
 		for _, discard := range entry.Discards {
 			for index := range min(discard.Count, int64(len(disk.blocks))) {
-				blocks = append(blocks, replicastore.Block{Index: discard.First + index})
+				blocks = append(blocks, replicastore.Block{Index: discard.First + index, Stamp: entry.Stamp})
 			}
 		}
 	}
 	for _, block := range slices.DeleteFunc(blocks, func(block replicastore.Block) bool { return block.Index >= int64(len(disk.blocks)) }) {
-		result.hasValue[block.Index] = result.hasValue[block.Index] || disk.allowsBlock(block)
+		if index := int(block.Index); disk.allowsBlock(block) {
+			result.hasValue[index], result.allowedStamps[index] = true, replicastore.GetLaterStamp(result.allowedStamps[index], block.Stamp)
+		}
 	}
 	if result.isRebuilding && slices.Contains(result.hasValue, false) {
 		for _, block := range readCheckpoint() {
@@ -176,11 +180,12 @@ func countCopiesOfBlock(copies []storedCopy, block int) (count int) {
 }
 
 // countReplacingCopies returns how many of copies replace the applied value of block in removed. Zeros do not show which discard has
-// left them, so a copy with a later write replaces those too, although the model's latest discard has not reached it.
+// left them. If a copy has an allowed value with a later stamp, they are superseded, and any later write replaces them.
 func countReplacingCopies(copies []storedCopy, removed storedCopy, block int) (count int) {
 	original := removed.applied[block]
+	isSuperseded := len(original.Data) == 0 && slices.ContainsFunc(copies, func(stored storedCopy) bool { return original.Stamp.IsBefore(stored.allowedStamps[block]) })
 	for _, stored := range copies {
-		if stored.hasValue[block] || len(original.Data) == 0 && original.Stamp.IsBefore(stored.applied[block].Stamp) {
+		if stored.hasValue[block] || isSuperseded && original.Stamp.IsBefore(stored.applied[block].Stamp) {
 			count++
 		}
 	}
