@@ -132,19 +132,24 @@ func (s survey) computeMinEnd() (diskrecord.Stamp, error) {
 	voters := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return !m.isVoter() })
 	current := slices.DeleteFunc(slices.Clone(voters), func(m member) bool { return m.isBehindHighWaterMark() || !s.isOnChain(m) })
 	intact := slices.DeleteFunc(slices.Clone(current), member.mayLackRecords)
-	hasAllAnswers := !slices.ContainsFunc(s.record.ListHosts(), func(host ids.HostID) bool {
-		_, hasAnswered := s.reports[host]
-		return !hasAnswered
-	})
 	switch {
 	case len(intact) >= diskrecord.MinCopyCount:
 		return intact[1].State.Progress, nil
-	case len(current) > 0 && len(voters) >= diskrecord.MinCopyCount, len(intact) > 0 && hasAllAnswers:
+	case len(current) > 0 && len(voters) >= diskrecord.MinCopyCount, len(intact) > 0 && HasNoSecondOpinion(s.record, s.reports):
 		// A batch that only one replica has may be one that the others have lost.
 		onChain := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return !s.isOnChain(m) })
 		return onChain[len(onChain)-1].State.Progress, nil
 	}
 	return diskrecord.Stamp{}, fmt.Errorf("%d of %d replicas may be current: %w", len(current), len(s.record.Replicas), ErrEndUnknown)
+}
+
+// HasNoSecondOpinion reports whether one replica must suffice to end the history of an unconverted record: no other was complete,
+// and every listed host has answered. A complete replica that is gone confirms nothing, because the last one may be the rollback.
+func HasNoSecondOpinion[Answer any](record diskrecord.Record, answers map[ids.HostID]Answer) bool {
+	return len(record.ListCompleteHosts()) < diskrecord.MinCopyCount && !slices.ContainsFunc(record.ListHosts(), func(host ids.HostID) bool {
+		_, hasAnswered := answers[host]
+		return !hasAnswered
+	})
 }
 
 // listEnds returns the possible ends, best first. A replica without a gap has every value as of its own progress, whereas a

@@ -5,6 +5,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/conversion"
 	"evac/internal/disk/diskcopy"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
@@ -70,15 +71,10 @@ func (e evidence) isBehindMark(report diskcopy.Report) bool {
 	return marked.Compare(report.Last.GetWriter()) > 0 && marked.Compare(e.record.Log.Writer) > 0
 }
 
-// isUnconvertedEndProven takes a record without a log. Like a conversion, it accepts one replica if every listed host has answered.
+// isUnconvertedEndProven takes a record without a log. Only a current one can show that a lone replica had no peer.
 func (e evidence) isUnconvertedEndProven() bool {
-	hosts := e.record.ListHosts()
-	answered := slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
-		_, hasAnswered := e.answers[host]
-		return !hasAnswered
-	})
 	written := slices.DeleteFunc(e.listWrittenHosts(), func(host ids.HostID) bool { return e.answers[host].Unconverted == nil })
-	return e.isCommitted && e.record.IsAcknowledgedFinal() || len(written) >= diskrecord.MinCopyCount || len(answered) == len(hosts)
+	return len(written) >= diskrecord.MinCopyCount || e.isCommitted && (e.record.IsAcknowledgedFinal() || conversion.HasNoSecondOpinion(e.record, e.answers))
 }
 
 // isLogContradicted reports whether a copy has a write of a later log than the record's, or one that has bypassed its members.

@@ -7,6 +7,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/coverage"
 	"evac/internal/disk/diskprotocol"
+	"evac/internal/disk/replicastore"
 )
 
 // The log has the members 1 and 2 in the incarnations 1 and 2, and starts at entry 2. Host 3 is listed outside it.
@@ -86,5 +87,15 @@ func TestEarlierRecordProvesAPendingEntryCommitted(t *testing.T) {
 	e := newEvidence(latest, nil, map[ids.HostID]diskprotocol.HostSurvey{1: {Copy: &surveyed, Record: earlier}})
 	if applied := e.listReports()[0].Coverage.Applied; applied != makeStamp(3) {
 		t.Errorf("the copy has the committed writes up to %s, expected %s", applied, makeStamp(3))
+	}
+}
+
+func TestLoneUnconvertedReplicaIsProvenOnlyIfItHadNoPeer(t *testing.T) {
+	for _, hadPeer := range []bool{false, true} {
+		record := diskrecord.Record{Epoch: 1, AttachCount: 1, SetVersion: 1, Replicas: []diskrecord.Replica{{Host: 1, Complete: true}, {Host: 2, Complete: hadPeer}}}
+		answers := map[ids.HostID]diskprotocol.HostSurvey{1: {Unconverted: &replicastore.State{Progress: makeStamp(2)}}, 2: {}}
+		if isUnproven := newEvidence(record, nil, answers).listReports()[0].IsUnproven; isUnproven != hadPeer {
+			t.Errorf("IsUnproven is %t beside an erased replica with Complete=%t", isUnproven, hadPeer)
+		}
 	}
 }

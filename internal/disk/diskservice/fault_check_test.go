@@ -15,9 +15,8 @@ import (
 
 // This file has the checks at the end of a seed of TestRandomFaults.
 
-func (r *faultRun) checkDisk() {
-	running := slices.DeleteFunc(slices.Clone(r.hosts), func(host *testHost) bool { return host.stop == nil })
-	var err error
+// checkReads returns the error of the last attempt to read the disk on one of running.
+func (r *faultRun) checkReads(running []*testHost) (err error) {
 	// The first attempts may find a report of a loss that the restarted hosts have ended.
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(5 * time.Second) {
 		r.epoch++
@@ -31,7 +30,16 @@ func (r *faultRun) checkDisk() {
 			r.Fatalf("the operations on block %d are not linearizable: %+v", index, operations)
 		}
 	}
-	if err != nil {
+	return err
+}
+
+func (r *faultRun) listRunningHosts() []*testHost {
+	return slices.DeleteFunc(slices.Clone(r.hosts), func(host *testHost) bool { return host.stop == nil })
+}
+
+func (r *faultRun) checkDisk() {
+	running := r.listRunningHosts()
+	if err := r.checkReads(running); err != nil {
 		r.Logf("the disk is unavailable after %d destructive faults: %s", r.destructiveFaultCount, r.explainUnavailability(running, err))
 		return
 	}
@@ -80,7 +88,8 @@ func (r *faultRun) readUsedExtents() error {
 }
 
 // explainUnavailability fails the test if the running hosts together have every acknowledged block. The one exception is an
-// open log whose end no answer proves, after as many destructive faults as countFaultsThatHideEnd returns.
+// open log of which at most one restarted member is left, after two destructive faults. Nothing tells that from a rollback of the
+// member, unless the log has a commit limit: then only the loss of all members hides its end.
 func (r *faultRun) explainUnavailability(running []*testHost, err error) string {
 	record, hasValue, survivorCount := r.readRecord(), map[int64]bool{}, 0
 	for _, host := range running {
@@ -102,26 +111,18 @@ func (r *faultRun) explainUnavailability(running []*testHost, err error) string 
 		}
 	}
 	missing := slices.DeleteFunc(r.listUsedBlocks(), func(index int64) bool { return hasValue[index] })
+	isEndHidden := record.Log.IsOpen() && survivorCount < diskrecord.MinCopyCount && (!record.Log.HasCommitLimit || r.destructiveFaultCount >= len(record.Log.Members))
 	switch {
 	case len(missing) > 0 && r.destructiveFaultCount > 1:
 		return fmt.Sprintf("no host has block %d", missing[0])
 	case len(missing) > 0:
 		r.Errorf("block %d is lost after %d destructive faults; the record is %+v", missing[0], r.destructiveFaultCount, record)
-	case record.Log.IsOpen() && survivorCount < diskrecord.MinCopyCount && r.destructiveFaultCount >= countFaultsThatHideEnd(record.Log):
+	case isEndHidden && r.destructiveFaultCount >= max(len(record.Log.Members)-1, diskrecord.MinCopyCount):
 		return fmt.Sprintf("%d of %d members are left, after a restart; commit limit: %t", survivorCount, len(record.Log.Members), record.Log.HasCommitLimit)
 	default:
 		r.Errorf("the running hosts have every acknowledged block, but a read returns %v; the record is %+v", err, record)
 	}
 	return "a failure"
-}
-
-// countFaultsThatHideEnd returns how many witnesses of the end of log must be destroyed or rolled back until a single, restarted
-// one is left. Nothing tells that state from a rollback of that witness.
-func countFaultsThatHideEnd(log diskrecord.Log) int {
-	if log.HasCommitLimit {
-		return len(log.Members)
-	}
-	return len(log.Members) - 1
 }
 
 // readStoredValues returns, for each block of the used extents, the value that host proves as of committed and the values in
