@@ -20,14 +20,14 @@ func (e evidence) isRecordCurrent() bool { return e.isCommitted && !e.record.Log
 
 // isEndProven reports whether no write after those of the record and of its members among reports was acknowledged.
 func (e evidence) isEndProven(reports []diskcopy.Report) bool {
-	log, writer := e.record.Log, findLatestWriter(reports)
+	log, common := e.record.Log, findCommonStamp(reports)
 	switch {
 	case !e.hasRecord():
 		return false
 	case !log.IsEnabled:
 		return e.isUnconvertedEndProven()
-	case e.mayHaveMissedOpening(writer):
-		return e.countIntactCopies(reports, writer) >= diskrecord.MinCopyCount
+	case e.mayHaveMissedOpening(common.GetWriter()):
+		return e.countIntactCopies(reports, common) >= diskrecord.MinCopyCount
 	case e.isLogContradicted(reports):
 		return false
 	case !e.isRecordCurrent():
@@ -36,14 +36,15 @@ func (e evidence) isEndProven(reports []diskcopy.Report) bool {
 	return !log.IsOpen() || e.listMemberStatuses(log).CanDenyEntry(log)
 }
 
-// findLatestWriter ignores forks.
-func findLatestWriter(reports []diskcopy.Report) (writer diskrecord.Writer) {
+// findCommonStamp returns a stamp that the members of the latest log among reports must have reached: the latest committed one, and at least
+// the first entry of that log. It ignores forks.
+func findCommonStamp(reports []diskcopy.Report) (common diskrecord.Stamp) {
 	for _, report := range reports {
-		if !report.IsForked && report.Last.GetWriter().Compare(writer) > 0 {
-			writer = report.Last.GetWriter()
+		if start := replicastore.GetEarlierStamp(report.Last, report.Last.GetWriter().GetStampAfter(diskrecord.Stamp{})); !report.IsForked {
+			common = replicastore.GetLaterStamp(common, replicastore.GetLaterStamp(start, report.Coverage.Applied))
 		}
 	}
-	return writer
+	return common
 }
 
 // mayHaveMissedOpening reports whether writer has a later log, whose members the record cannot know, although it is no older than other
@@ -52,13 +53,13 @@ func (e evidence) mayHaveMissedOpening(writer diskrecord.Writer) bool {
 	return writer.Compare(e.record.Log.Writer) > 0 && (e.record.Log.History.IsUndecided || writer == e.record.GetWriter())
 }
 
-// countIntactCopies counts the listed copies that know of no loss, and whose last write is one of minWriter or later. They stand in
+// countIntactCopies counts the listed copies that know of no loss, and whose last write is not before minStamp. They stand in
 // for the members of a log that the record does not name.
-func (e evidence) countIntactCopies(reports []diskcopy.Report, minWriter diskrecord.Writer) (count int) {
+func (e evidence) countIntactCopies(reports []diskcopy.Report, minStamp diskrecord.Stamp) (count int) {
 	for _, report := range reports {
 		surveyed := e.answers[report.Host].Copy
 		isIntact := surveyed != nil && !surveyed.MayLackEntries && !report.IsForked
-		if isIntact && e.record.HasReplica(report.Host) && report.Last.GetWriter().Compare(minWriter) >= 0 && !e.isBehindMark(report) {
+		if isIntact && e.record.HasReplica(report.Host) && !report.Last.IsBefore(minStamp) && !e.isBehindMark(report) {
 			count++
 		}
 	}
@@ -111,7 +112,7 @@ func (e evidence) isRecordConfirmed(reports []diskcopy.Report) bool {
 		surveyed := e.answers[host].Copy
 		return surveyed != nil && !surveyed.MayLackEntries && surveyed.LastMember != 0 && surveyed.LastMember == surveyed.Incarnation
 	})
-	return hasRunningMember || e.countIntactCopies(reports, diskrecord.Writer{}) >= diskrecord.MinCopyCount
+	return hasRunningMember || e.countIntactCopies(reports, diskrecord.Stamp{}) >= diskrecord.MinCopyCount
 }
 
 // listMemberStatuses returns the answers in the form of a takeover's. A member's volume under another host ID answers for that member.

@@ -22,6 +22,8 @@ func TestProofOfTheLastWrite(t *testing.T) {
 	salvaged, laterWriter := restarted, makeCopy(2)
 	salvaged.MayLackEntries = true
 	laterWriter.Coverage = coverage.Coverage{Applied: diskrecord.Stamp{Epoch: 2, Sequence: 1}}
+	laterEntry := laterWriter
+	laterEntry.Coverage.Applied.Sequence++
 	keepRecord := func(*diskrecord.Record) {}
 	closeLog := func(r *diskrecord.Record) { r.Log.Members = nil }
 	suspendLog := func(r *diskrecord.Record) { r.Log.Members, r.Log.History.IsUndecided = nil, true }
@@ -56,6 +58,7 @@ func TestProofOfTheLastWrite(t *testing.T) {
 		"two copies of a later log":            {copies{1: laterWriter, 2: laterWriter}, closeLog, false, false},
 		"two copies of the attachment's log":   {copies{1: laterWriter, 2: laterWriter}, attachLaterWriter, true, true},
 		"one copy of the attachment's log":     {copies{1: laterWriter, 2: otherRestarted}, attachLaterWriter, false, false},
+		"that log has bypassed two copies":     {copies{1: laterWriter, 2: laterWriter, 9: laterEntry}, attachLaterWriter, false, false},
 		"marks of a later log":                 {copies{1: restored, 2: restored}, keepRecord, false, false},
 		"closed log and marks of a later one":  {copies{1: restored, 2: restored}, closeLog, true, false},
 		"no record":                            {copies{1: running, 2: otherRestarted}, func(r *diskrecord.Record) { *r = diskrecord.Record{} }, false, false},
