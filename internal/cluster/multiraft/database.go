@@ -81,6 +81,8 @@ func (s *store) openDatabase() error {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             storeLogger{libraryLogger{s.logger}, s},
 		EventListener:      s.newEventListener(s.logger),
+		// The statistics only rank compactions. Their goroutine can wait for a mutex that Close holds across a sync, which stops a simulated clock.
+		DisableTableStats: true,
 	}
 	// The default scheduler wakes every 100 ms to see whether more concurrent compactions are allowed.
 	// Here the limit is always one, and the end of each compaction starts the next.
