@@ -118,6 +118,7 @@ func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
 			if i.hasProbeFailed.Store(err != nil); err == nil {
 				i.passedProbe.Store(&probe)
 				i.storeStartedProbe(probe, true)
+				i.reportPassedProbe()
 			} else {
 				i.passedProbe.Store(nil)
 			}

@@ -207,7 +207,7 @@ func (i *instance) bootGuest() error {
 	}
 	bootID, load := ids.New[ids.BootID](), (*standby.Load)(nil)
 	command, runGuest := vmrecord.Boot(i.key.Epoch, bootID), func(ctx context.Context) error { return i.guest.Boot(ctx, bootID) }
-	command.Platform, command.Hardware = i.getPlatform(), assigned.SelectHardware()
+	command.Platform, command.Hardware, command.AwaitsProbe = i.getPlatform(), assigned.SelectHardware(), assigned.Spec.Probe.Port != 0
 	if i.savedState != nil {
 		var err error
 		if runGuest, load, err = i.loadSavedGuest(*i.savedState); err != nil {

@@ -72,6 +72,8 @@ type instance struct {
 	passedProbe atomic.Pointer[vmrecord.Probe]
 	// hasProbeFailed is set if the latest attempt of the current probe has failed.
 	hasProbeFailed atomic.Bool
+	// isReportingProbe is set while reportPassedProbe has a proposal in flight.
+	isReportingProbe atomic.Bool
 	// startedProbeHash is the hashProbe of the probe that has passed since the boot and its last change, or zero.
 	startedProbeHash atomic.Uint64
 	throttles        throttles

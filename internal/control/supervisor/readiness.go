@@ -63,6 +63,20 @@ func describeUnpassedProbe(record vmrecord.Record, now time.Time) string {
 	return fmt.Sprintf("the probe of port %d has not passed yet", record.Spec.Probe.Port)
 }
 
+// reportPassedProbe lets clients find the VM by its labels. It does not block, and the next passed probe repeats a failed report.
+func (i *instance) reportPassedProbe() {
+	if record := i.getRecord(); record.IsProbePending && record.Epoch == i.key.Epoch && !i.isReportingProbe.Swap(true) {
+		i.watchers.Go(func() {
+			defer i.isReportingProbe.Store(false)
+			ctx, cancel := context.WithTimeout(i.ctx, attemptTimeout)
+			defer cancel()
+			if _, err := vmrecord.Type.Propose(ctx, i.Groups, i.key.VM, vmrecord.PassProbe(i.key.Epoch)); err != nil {
+				i.logger.Debug("reporting the passed probe failed and will be repeated", "error", err)
+			}
+		})
+	}
+}
+
 // Readiness says whether a guest can take clients.
 type Readiness struct {
 	// IsReady reports a guest that runs, has booted and passes its probe, if it has one.

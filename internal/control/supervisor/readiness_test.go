@@ -61,3 +61,16 @@ func TestUnpassedProbeIsNormalOnlyForAFirstStart(t *testing.T) {
 		}
 	}
 }
+
+func TestVMServesOnlyOnceItsProbeHasPassed(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.setProbe(vmrecord.Probe{Port: 80})
+		if record := f.syncOwner(); !record.Booted || record.IsServing() {
+			t.Fatalf("the record is %+v, expected a booted guest that does not serve", record)
+		}
+		f.source.listInstances()[0].reportPassedProbe()
+		if record := f.readRecord(); !record.IsServing() {
+			t.Errorf("the record is %+v after the probe has passed, expected a guest that serves", record)
+		}
+	})
+}

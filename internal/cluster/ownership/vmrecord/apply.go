@@ -113,6 +113,9 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.reportWait(command)
 	case operationDeferResources:
 		return r.deferResources(command)
+	case operationPassProbe:
+		r.IsProbePending = false
+		return nil
 	case operationEndWait:
 		r.WaitReason = ""
 		return nil
@@ -164,6 +167,7 @@ func (r *Record) bootGuest(command Command) error {
 		event = Event{Type: EventRestarted, Cause: r.RestartCause, PreviousHost: r.PreviousHost}
 	}
 	r.Booted, r.BootID, r.BootTime, r.Unfenced = true, command.BootID, command.Time, false
+	r.IsProbePending = command.AwaitsProbe
 	r.RestartCause, r.PreviousHost, r.Platform, r.Hardware = "", "", command.Platform, command.Hardware
 	r.ExpectedShutdownEnd, r.CanceledStopEnd, r.FormerSpec = time.Time{}, time.Time{}, nil
 	r.appendEvent(command.Time, event)

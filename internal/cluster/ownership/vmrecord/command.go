@@ -51,6 +51,7 @@ const (
 	operationBeginRollout     operation = 223
 	operationAdvanceRollout   operation = 224
 	operationSetPendingUpdate operation = 225
+	operationPassProbe        operation = 226
 
 	operationCommitSuspension  operation = 230
 	operationMoveSavedState    operation = 231
@@ -96,6 +97,7 @@ var operationVersions = map[operation]version.Number{
 	operationBeginRollout:     version.V4,
 	operationAdvanceRollout:   version.V4,
 	operationSetPendingUpdate: version.V5,
+	operationPassProbe:        version.V5,
 
 	operationCommitSuspension:  version.V4,
 	operationMoveSavedState:    version.V4,
@@ -153,6 +155,8 @@ type Command struct {
 	CanceledStopEnd time.Time    `cbor:"300,keyasint,omitzero"`
 	Successor       ids.VMID     `cbor:"301,keyasint,omitempty"`
 	Replacement     *Replacement `cbor:"320,keyasint,omitempty"`
+	// AwaitsProbe belongs to a Boot, and sets Record.IsProbePending.
+	AwaitsProbe bool `cbor:"463,keyasint,omitempty"`
 	// KeepsFormerSpec belongs to a Release, and lets it set Record.FormerSpec.
 	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty"`
 	// AppliesNextSpec belongs to a Restart, and lets it change the resources of a VM that waits for a host.

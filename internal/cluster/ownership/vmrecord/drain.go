@@ -3,6 +3,8 @@ package vmrecord
 import (
 	"fmt"
 	"time"
+
+	"evac/internal/base/ids"
 )
 
 const (
@@ -32,7 +34,12 @@ func (r *Record) IsDraining() bool { return !r.Drain.EndTime.IsZero() }
 
 // IsServing reports whether clients should be sent to the VM.
 func (r *Record) IsServing() bool {
-	return r.Booted && r.Intent == IntentRunning && !r.IsDraining() && !r.Rollout.IsActive()
+	return r.Booted && r.Intent == IntentRunning && !r.IsDraining() && !r.Rollout.IsActive() && (!r.IsProbePending || r.Spec.Probe.Port == 0)
+}
+
+// PassProbe reports that the guest of epoch has passed its probe.
+func PassProbe(epoch ids.Epoch) Command {
+	return Command{Operation: operationPassProbe, Time: time.Now(), Epoch: epoch}
 }
 
 // BeginDrain stops the VM with the given revision after at most timeout. It can only shorten an earlier drain.

@@ -177,6 +177,8 @@ type Record struct {
 	Rollout *Rollout `cbor:"461,keyasint,omitempty"`
 	// PendingUpdate is zero unless it was set after Rollout began.
 	PendingUpdate PendingUpdate `cbor:"462,keyasint,omitzero"`
+	// IsProbePending is set from a boot with a probe until that guest has passed it once.
+	IsProbePending bool `cbor:"463,keyasint,omitempty"`
 
 	// Generation is that of the VM group when it applied its latest command.
 	Generation multiraft.Generation `cbor:"40,keyasint,omitempty"`
