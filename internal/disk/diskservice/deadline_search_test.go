@@ -47,14 +47,27 @@ func TestDiskOutlastsEnforcedDeadlines(t *testing.T) {
 func requireDiskSurvives(t *testing.T, steps []string) {
 	t.Parallel()
 	t.Log("script:", strings.Join(steps, "; "))
+	mustRepeat := false
 	synctest.Test(t, func(t *testing.T) {
 		r := newDeadlineRun(t)
-		if err := r.runSteps(steps); err != nil && r.hasLostAllHosts {
-			t.Log("no host was left to keep the disk:", err)
-		} else {
+		if err := r.runSteps(steps); err == nil || !r.hasLostAllHosts {
 			r.requireSuccess(err)
+		} else {
+			t.Log("no host was left to keep the disk, so the script is repeated with earlier replacements:", err)
+			mustRepeat = true
 		}
 	})
+	if mustRepeat {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDeadlineRun(t)
+			r.requireSuccess(r.runSteps(slices.DeleteFunc(slices.Clone(steps), func(step string) bool { return strings.Contains(step, "set replacement-delay=") })))
+		})
+	}
+}
+
+// No host outlasts the notices unless the replacements come earlier.
+func TestScriptThatLeavesNoHostIsRepeatedWithEarlierReplacements(t *testing.T) {
+	requireDiskSurvives(t, strings.Split("cluster 4 witness; set replacement-delay=3m; attach w; write all; close; boot 4 100ms; run 1s; revoke 45s 1 2 3 4", ";"))
 }
 
 // Each receiver is revoked before three answers that share its link would have arrived. Only their partial copies together save the disk.

@@ -201,7 +201,7 @@ func (r *scenarioRun) runDiskCommand(name string, arguments []string) bool {
 	case "create": // DISK EXTENT_COUNT HOST...
 		d = &scenarioDisk{id: r.parseDiskID(arguments[0]), savedBlocks: map[string][][]change{}}
 		_, d.isRandom = r.settings["random-data"]
-		if _, isCompressible := r.settings["compressible-data"]; r.settings["kib-per-second"] != "" && !isCompressible {
+		if r.settings["kib-per-second"] != "" {
 			d.isRandom = true // Compressed writes and objects would put no load on the link.
 		}
 		d.addBlocks(r.parseNumber(arguments[1]) * replicastore.ExtentBlockCount)

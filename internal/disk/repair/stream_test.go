@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
@@ -63,6 +64,7 @@ func TestFillOverSeveralStreams(t *testing.T) {
 				source, receiver := startNode(t, network, members, 1), startNode(t, network, members, 2)
 				original, target := createCopyInEngine(t, engine, sizeBytes, extents...), createCopy(t, sizeBytes)
 
+				fills := NewReceiver(receiver)
 				var mu sync.Mutex
 				var streams []*transport.Stream
 				ServeFills(t.Context(), source, engine)
@@ -71,7 +73,13 @@ func TestFillOverSeveralStreams(t *testing.T) {
 					mu.Lock()
 					if streams = append(streams, stream); len(streams) == maxStreamCount && brokenIndex >= 0 {
 						broken := streams[brokenIndex]
-						time.AfterFunc(50*time.Millisecond, func() { broken.Close() })
+						// The other requests follow the first answer. After a fixed delay, all of them could have been answered.
+						go func() {
+							for isActive := true; isActive && fills.GetReceivedBytes() == 0; {
+								isActive = workqueue.SleepWhileActive(t.Context(), 100*time.Microsecond)
+							}
+							broken.Close()
+						}()
 					}
 					mu.Unlock()
 					server.handleStream(from, stream)
@@ -79,7 +87,7 @@ func TestFillOverSeveralStreams(t *testing.T) {
 
 				record := diskrecord.NewLogRecord(sizeBytes, []ids.HostID{1, 2})
 				record.Checkpoints.Latest.StoredBytes = 100 * maxStreamCount * minStreamBytes
-				filler := NewReceiver(receiver).NewFiller(1, func() diskrecord.Record { return record }, noCheckpoints{})
+				filler := fills.NewFiller(1, func() diskrecord.Record { return record }, noCheckpoints{})
 				defer filler.Close()
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()

@@ -13,6 +13,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
+	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/notice"
 	"evac/internal/operator/apiserver"
@@ -25,13 +26,13 @@ func setNoticeForDisks(diskCount float64) func(*membership.Member) {
 	}
 }
 
-// revokeAndCrash fails unless hosts are released before the end of their notice.
+// revokeAndCrash fails unless hosts are released 10 s before the end of their notice.
 func revokeAndCrash(c *Cluster, hosts ...*Host) {
 	c.t.Helper()
 	for _, host := range hosts {
 		c.RequireNoError(host.Revoke(time.Minute))
 	}
-	waitUntilReleased(c, time.Minute-time.Second, hosts...)
+	waitUntilReleased(c, 50*time.Second, hosts...)
 	for _, host := range hosts {
 		host.Crash()
 	}
@@ -127,7 +128,31 @@ func TestRevocationLosesNoDiskInFleetFilledUntilRefusal(t *testing.T) {
 			t.Errorf("%d VMs were created, expected the 9 that fit beside the reserve", len(names))
 		}
 		c.WaitUntilConverged()
-		revokeAndCrash(c, getVMHosts(c, subjectVM).replicas...)
+		// The fleet has no space for third copies, so the hosts keep theirs until DeadlineMargin before the deadline. The second ones must be complete earlier.
+		revoked := getVMHosts(c, subjectVM).replicas
+		for _, host := range revoked {
+			c.RequireNoError(host.Revoke(time.Minute))
+		}
+		releaseTime := time.Now().Add(time.Minute - copyrank.DeadlineMargin + 2*time.Second)
+		c.WaitUntil(50*time.Second, func() error {
+			for _, name := range names {
+				vm, err := getAPIHost(c).GetVM(name)
+				if err != nil {
+					return err
+				}
+				staying := slices.DeleteFunc(vm.DiskReplicas, func(replica *evacv1.DiskReplica) bool {
+					return !replica.Complete || slices.Contains(revoked, c.FindHost(replica.Host))
+				})
+				if len(staying) < copyrank.CrashSafeCount {
+					return fmt.Errorf("%s has %d complete copies on staying hosts, expected %d", name, len(staying), copyrank.CrashSafeCount)
+				}
+			}
+			return nil
+		})
+		waitUntilReleased(c, time.Until(releaseTime), revoked...)
+		for _, host := range revoked {
+			host.Crash()
+		}
 		for _, name := range names {
 			requireBootCount(c, name, 1)
 		}
