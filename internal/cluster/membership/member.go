@@ -88,6 +88,9 @@ type Member struct {
 // ConditionSet has one bit for each health.Kind.
 type ConditionSet uint32
 
+// VolumeConditions are those with which a host can store no new disk replica: its storage has failed or stalled, or that of its replicas is full.
+const VolumeConditions ConditionSet = 1<<6 | 1<<7 | 1<<8
+
 // Directory is one node's view of the cluster.
 type Directory interface {
 	// GetMember also returns members that died within the last 24 hours.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement/diskrisk"
@@ -16,7 +17,7 @@ import (
 )
 
 // This file supplies the inputs of package diskrisk. Each replica host knows every disk that shares all its hosts with one of its own,
-// so only the second invariant needs the catalog.
+// so only the second invariant and the free space need the catalog.
 
 // SharedDisk is a disk at its full size.
 type SharedDisk struct {
@@ -41,7 +42,7 @@ var SharedDisksMethod = transport.Method[SharedDisksRequest, []SharedDisk]{Name:
 func DescribeHost(member membership.Member) diskrisk.Host {
 	return diskrisk.Host{
 		Zone: member.Zone, LinkBytesPerSecond: member.LinkBytesPerSecond, CapacityBytes: member.DiskBytes, ExpectedNotice: member.ExpectedNotice,
-		IsOnDemand: member.OnDemand, IsLeaving: hoststate.FromGossip(member).IsLeaving(),
+		IsOnDemand: member.OnDemand, IsLeaving: hoststate.FromGossip(member).IsLeaving(), HasFailedVolume: member.Conditions&membership.VolumeConditions != 0,
 	}
 }
 
@@ -91,40 +92,76 @@ func (p *Placer) callLowestHost(ctx context.Context, hosts []ids.HostID, request
 	return nil, errors.Join(errs...)
 }
 
-// AdmitDisk assesses disk together with the used disks that have no copy outside its hosts. Concurrent admissions count it from now on,
-// so the caller must call WithdrawDisk if it does not go on to use the disk.
-func (p *Placer) AdmitDisk(ctx context.Context, disk diskrisk.Disk) (diskrisk.Assessment, error) {
-	fleet := BuildFleet(p.Members)
-	if fleet.GetNotice(disk.Hosts) == 0 {
-		return diskrisk.Assessment{}, nil
-	}
-	shared, err := p.announceDisk(ctx, SharedDisk{Disk: disk})
-	if err != nil {
-		return diskrisk.Assessment{}, fmt.Errorf("list the other disks on hosts %v: %w", disk.Hosts, err)
-	}
-	return fleet.AssessDisk(disk, SelectDisks(shared, false)), nil
+// DiskRisk has the first invariant of package diskrisk that a disk violates. Its zero value has none.
+type DiskRisk struct {
+	FirstCopy, SecondCopy diskrisk.Assessment
+	Space                 diskrisk.SpaceAssessment
 }
 
-// AdmitSecondCopy is AdmitDisk for the second invariant. listRecorded returns all used disks that have been created.
-func (p *Placer) AdmitSecondCopy(ctx context.Context, disk diskrisk.Disk, listRecorded func() []diskrisk.Disk) (diskrisk.Assessment, error) {
-	fleet := BuildFleet(p.Members)
-	if !fleet.ExpectsNotices() {
-		return diskrisk.Assessment{}, nil
+// RecordedDisks collects the inputs of package diskrisk from the catalog.
+type RecordedDisks struct {
+	// Used has the disks with data on the hosts of their complete copies. Replicas is the argument of diskrisk.Fleet.AddReplicas.
+	Used, Replicas []diskrisk.Disk
+}
+
+// AddVM adds the disk of vm.
+func (r *RecordedDisks) AddVM(vm *catalog.Summary) {
+	disk := diskrisk.Disk{ID: vm.Record.ID, Bytes: vm.Record.Spec.DiskBytes}
+	for _, replica := range vm.DiskReplicas {
+		disk.Hosts = append(disk.Hosts, replica.Host)
+	}
+	if r.Replicas = append(r.Replicas, disk); vm.IsDiskUsed() {
+		disk.Hosts = vm.ListCompleteHosts()
+		r.Used = append(r.Used, disk)
+	}
+}
+
+// AdmitDisk assesses disk together with the recorded ones and with those that are being admitted. Concurrent admissions count it from now on,
+// so the caller must call WithdrawDisk if it does not go on to use the disk.
+func (p *Placer) AdmitDisk(ctx context.Context, disk diskrisk.Disk, listRecorded func() RecordedDisks) (risk DiskRisk, err error) {
+	emptyFleet := BuildFleet(p.Members)
+	isRevocable := emptyFleet.GetNotice(disk.Hosts) > 0
+	if !isRevocable && !emptyFleet.ExpectsNotices() {
+		return risk, nil
+	}
+	var shared []SharedDisk
+	if isRevocable {
+		if shared, err = p.announceDisk(ctx, SharedDisk{Disk: disk}); err != nil {
+			return risk, fmt.Errorf("list the other disks on hosts %v: %w", disk.Hosts, err)
+		}
 	}
 	// In this order, a concurrent creation is in at least one of the two lists.
 	announced, err := p.announceDiskToFleet(ctx, SharedDisk{Disk: disk})
 	if err != nil {
-		return diskrisk.Assessment{}, fmt.Errorf("list the disks that are being admitted: %w", err)
+		return risk, fmt.Errorf("list the disks that are being admitted: %w", err)
 	}
-	others := map[ids.VMID]diskrisk.Disk{}
-	for _, other := range slices.Concat(SelectDisks(announced, false), listRecorded()) {
-		other.Bytes = max(other.Bytes, others[other.ID].Bytes)
-		others[other.ID] = other
+	recorded, concurrent := listRecorded(), SelectDisks(announced, false)
+	replicas := mergeDisks([]diskrisk.Disk{disk}, concurrent, recorded.Replicas)
+	fleet := emptyFleet.AddReplicas(replicas)
+	if risk.FirstCopy = fleet.AssessDisk(disk, SelectDisks(shared, false)); risk.FirstCopy.IsAtRisk() {
+		return risk, nil
 	}
-	return fleet.AssessSecondCopy(disk, slices.Collect(maps.Values(others))), nil
+	if risk.Space = fleet.FindDisksShortOfSpace([]diskrisk.Disk{disk})[disk.ID]; risk.Space.IsShort {
+		return risk, nil
+	}
+	previousFleet := emptyFleet.AddReplicas(slices.DeleteFunc(replicas, func(other diskrisk.Disk) bool { return other.ID == disk.ID }))
+	risk.SecondCopy = fleet.AssessSecondCopy(disk, mergeDisks(concurrent, recorded.Used), previousFleet)
+	return risk, nil
 }
 
-// WithdrawDisk undoes AdmitDisk and AdmitSecondCopy. An announcement that it misses expires.
+// mergeDisks gives each disk its largest size, and its hosts in the last list that has it.
+func mergeDisks(lists ...[]diskrisk.Disk) []diskrisk.Disk {
+	disks := map[ids.VMID]diskrisk.Disk{}
+	for _, disk := range slices.Concat(lists...) {
+		if disk.Bytes = max(disk.Bytes, disks[disk.ID].Bytes); len(disk.Hosts) == 0 {
+			disk.Hosts = disks[disk.ID].Hosts
+		}
+		disks[disk.ID] = disk
+	}
+	return slices.Collect(maps.Values(disks))
+}
+
+// WithdrawDisk undoes AdmitDisk. An announcement that it misses expires.
 func (p *Placer) WithdrawDisk(ctx context.Context, disk ids.VMID, hosts []ids.HostID) {
 	withdrawn := SharedDisk{Disk: diskrisk.Disk{ID: disk, Hosts: hosts}}
 	if _, _ = p.announceDisk(ctx, withdrawn); BuildFleet(p.Members).ExpectsNotices() {

@@ -66,34 +66,31 @@ func (p *Provisioner) admitDisk(ctx context.Context, disk diskrisk.Disk) error {
 
 // findDiskRisk describes the invariant of package diskrisk that disk would violate, with its first remedies. It returns "" for none.
 func (p *Provisioner) findDiskRisk(ctx context.Context, disk diskrisk.Disk) (risk string, err error) {
-	assessment, err := p.Placer.AdmitDisk(ctx, disk)
-	if err != nil {
-		return "", err
-	} else if assessment.IsAtRisk() {
-		return describeFirstCopyRisk(disk, assessment), nil
+	found, err := p.Placer.AdmitDisk(ctx, disk, func() placement.RecordedDisks { return p.listRecordedDisks(ctx) })
+	switch {
+	case found.FirstCopy.IsAtRisk():
+		risk = describeFirstCopyRisk(disk, found.FirstCopy)
+	case found.Space.IsShort:
+		risk = fmt.Sprintf("if the spot hosts of a disk of %s were revoked, the other hosts would lack the space to keep every disk at a copy count of %d; "+
+			"add hosts, choose a smaller disk", units.FormatBytes(disk.Bytes), found.Space.RequiredCopyCount)
+	case found.SecondCopy.LacksSpace:
+		risk = fmt.Sprintf("with another %s, notices in two zones would leave %s of disks with one copy, and the other hosts would lack the space for a second; "+
+			"add hosts in each zone, choose a smaller disk", units.FormatBytes(disk.Bytes), units.FormatBytes(found.SecondCopy.Bytes))
+	case found.SecondCopy.IsAtRisk():
+		risk = fmt.Sprintf("with another %s, notices in two zones would leave %s of disks with one copy; second copies need %v, but the expected notice is %v; "+
+			"add hosts in each zone, choose a smaller disk",
+			units.FormatBytes(disk.Bytes), units.FormatBytes(found.SecondCopy.Bytes), found.SecondCopy.NeededTime.Round(time.Millisecond), found.SecondCopy.Notice)
 	}
-	if space := p.Placer.AssessDiskSpace(ctx, disk); space.IsShort {
-		return fmt.Sprintf("if the spot hosts of a disk of %s were revoked, the other hosts would lack the space to keep every disk at a copy count of %d; "+
-			"add hosts, choose a smaller disk", units.FormatBytes(disk.Bytes), space.RequiredCopyCount), nil
-	}
-	assessment, err = p.Placer.AdmitSecondCopy(ctx, disk, func() []diskrisk.Disk { return p.listUsedDisks(ctx) })
-	if err != nil || !assessment.IsAtRisk() {
-		return "", err
-	}
-	return fmt.Sprintf("with another %s, notices in two zones would leave %s of disks with one copy; second copies need %v, but the expected notice is %v; "+
-		"add hosts in each zone, choose a smaller disk",
-		units.FormatBytes(disk.Bytes), units.FormatBytes(assessment.Bytes), assessment.NeededTime.Round(time.Millisecond), assessment.Notice), nil
+	return risk, err
 }
 
-// listUsedDisks omits the shards that do not answer, so that their outage stops no other creation. evac status reports both.
-func (p *Provisioner) listUsedDisks(ctx context.Context) (disks []diskrisk.Disk) {
+// listRecordedDisks omits the shards that do not answer, so that their outage stops no other creation. evac status reports both.
+func (p *Provisioner) listRecordedDisks(ctx context.Context) (disks placement.RecordedDisks) {
 	ctx, cancel := context.WithTimeout(ctx, diskListTimeout)
 	defer cancel()
 	entries, _ := p.Catalog.ListEntries(ctx)
-	for _, entry := range entries {
-		if entry.IsDiskUsed() {
-			disks = append(disks, diskrisk.Disk{ID: entry.Record.ID, Hosts: entry.ListCompleteHosts(), Bytes: entry.Record.Spec.DiskBytes})
-		}
+	for index := range entries {
+		disks.AddVM(&entries[index].Summary)
 	}
 	return disks
 }

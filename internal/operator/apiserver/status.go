@@ -38,7 +38,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 			status.DegradedCatalogShardCount++
 		}
 	}
-	fleet, disks := clusterstate.BuildFleet(snapshot.Hosts), snapshot.ListExposedDisks()
+	fleet, disks := snapshot.BuildFleet(), snapshot.ListExposedDisks()
 	atRisk := fleet.FindDisksAtRisk(disks)
 	status.SingleCopyRiskDiskCount = int32(len(fleet.FindDisksShortOfSecondCopy(disks)))
 	for vm := range snapshot.ListVMs() {

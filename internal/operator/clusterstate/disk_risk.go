@@ -1,6 +1,8 @@
 package clusterstate
 
 import (
+	"slices"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
@@ -20,9 +22,21 @@ func BuildFleet(hosts []Host) diskrisk.Fleet {
 	return diskrisk.NewFleet(described)
 }
 
+// BuildFleet returns the agents that answer, with the space that all disks take.
+func (s *Snapshot) BuildFleet() diskrisk.Fleet {
+	return BuildFleet(s.Hosts).AddReplicas(s.listRecordedDisks().Replicas)
+}
+
+func (s *Snapshot) listRecordedDisks() (disks placement.RecordedDisks) {
+	for vm := range s.ListVMs() {
+		disks.AddVM(vm)
+	}
+	return disks
+}
+
 // ListExposedDisks returns, at their full sizes, the disks whose blocks must all cross a link during a notice. Those are the disks
 // that have been used, except where an object store has a recent checkpoint.
-func (s *Snapshot) ListExposedDisks() (disks []diskrisk.Disk) {
+func (s *Snapshot) ListExposedDisks() []diskrisk.Disk {
 	lacksCheckpoint := map[ids.VMID]bool{}
 	for _, host := range s.Hosts {
 		for _, listed := range [][]ids.VMID{host.Status.Checkpoints.FailingDisks, host.Status.Checkpoints.LaggingDisks} {
@@ -31,11 +45,5 @@ func (s *Snapshot) ListExposedDisks() (disks []diskrisk.Disk) {
 			}
 		}
 	}
-	for vm := range s.ListVMs() {
-		record := &vm.Record
-		if vm.IsDiskUsed() && (!s.HasObjectStore || lacksCheckpoint[record.ID]) {
-			disks = append(disks, diskrisk.Disk{ID: record.ID, Hosts: vm.ListCompleteHosts(), Bytes: record.Spec.DiskBytes})
-		}
-	}
-	return disks
+	return slices.DeleteFunc(s.listRecordedDisks().Used, func(disk diskrisk.Disk) bool { return s.HasObjectStore && !lacksCheckpoint[disk.ID] })
 }

@@ -15,7 +15,7 @@ func (f *finder) checkDiskRisk() {
 	if f.IsDiskRiskAccepted {
 		return
 	}
-	fleet, disks := clusterstate.BuildFleet(f.Hosts), f.ListExposedDisks()
+	fleet, disks := f.BuildFleet(), f.ListExposedDisks()
 	if f.HasObjectStore { // Checkpoints that only fail are a problem of their own, once that has lasted.
 		isLagging := map[ids.VMID]bool{}
 		for _, host := range f.Hosts {
@@ -25,7 +25,7 @@ func (f *finder) checkDiskRisk() {
 		}
 		disks = slices.DeleteFunc(disks, func(disk diskrisk.Disk) bool { return !isLagging[disk.ID] })
 	}
-	atRisk, shortOfSecondCopy, shortOfSpace := fleet.FindDisksAtRisk(disks), fleet.FindDisksShortOfSecondCopy(disks), f.FindDisksShortOfSpace(fleet, disks)
+	atRisk, shortOfSecondCopy, shortOfSpace := fleet.FindDisksAtRisk(disks), fleet.FindDisksShortOfSecondCopy(disks), fleet.FindDisksShortOfSpace(disks)
 	for vm := range f.ListVMs() {
 		if assessment, isAtRisk := atRisk[vm.Record.ID]; isAtRisk {
 			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "hosts %s alone hold %s, which need %v to leave, but expect a notice of %v",
@@ -33,7 +33,10 @@ func (f *finder) checkDiskRisk() {
 		} else if space, isShort := shortOfSpace[vm.Record.ID]; isShort {
 			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "if hosts %s were revoked, the other hosts would lack the space to keep every disk at a copy count of %d",
 				clusterstate.FormatHostNames(f.Members, vm.ListCompleteHosts()), space.RequiredCopyCount)
-		} else if assessment, isAtRisk := shortOfSecondCopy[vm.Record.ID]; isAtRisk {
+		} else if assessment, isAtRisk := shortOfSecondCopy[vm.Record.ID]; assessment.LacksSpace {
+			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "notices in two zones would leave %s of disks with one copy, and the other hosts would lack the space for its second",
+				units.FormatBytes(assessment.Bytes))
+		} else if isAtRisk {
 			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "notices in two zones would leave %s of disks with one copy; its second needs %v, but the expected notice is %v",
 				units.FormatBytes(assessment.Bytes), assessment.NeededTime.Round(time.Millisecond), assessment.Notice)
 		}

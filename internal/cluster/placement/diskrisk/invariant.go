@@ -19,10 +19,12 @@ type Assessment struct {
 	DiskCount  int
 	Bytes      int64
 	NeededTime time.Duration
+	// LacksSpace is true if the copy has no host with space. Only the second invariant sets it.
+	LacksSpace bool
 }
 
 // IsAtRisk reports whether the hosts violate the invariant.
-func (a Assessment) IsAtRisk() bool { return a.NeededTime > a.Notice }
+func (a Assessment) IsAtRisk() bool { return a.NeededTime > a.Notice || a.LacksSpace }
 
 // HasSlack reports whether the disks could be copied twice within the notice, or a single one once. Placement and rebalancing aim at that.
 func (a Assessment) HasSlack() bool {

@@ -33,6 +33,8 @@ type Host struct {
 	IsOnDemand bool
 	// IsLeaving is true if the host ends with every wave, and receives no copy.
 	IsLeaving bool
+	// HasFailedVolume is true if the host can store no new copy, whatever its capacity.
+	HasFailedVolume bool
 }
 
 // Disk is the data that one new copy needs.
@@ -49,6 +51,8 @@ type Fleet struct {
 	staying receiverSet
 	// byCapacity and byFillTime have the staying hosts with a known capacity, in ascending order.
 	byCapacity, byFillTime []ids.HostID
+	// usage is set by AddReplicas.
+	usage *spaceUsage
 }
 
 // receiverSet sums the links of hosts that are not leaving.
@@ -112,8 +116,8 @@ type Projection struct {
 //   - Its own stream. A copy has one receiver, so it gets one link however many hosts send it. The receiver is not known yet, and is
 //     assumed to be as slow as the slowest sender.
 //   - The uplinks. The hosts of a disk send parts in proportion to their links, and each host sends the parts of all its disks.
-//   - The links of the hosts that stay, have no copy of the disk, and are large enough for it. Each carries at most the capacity of its
-//     host. If there is none, the replacements of the revoked hosts are assumed to have enough.
+//   - The links of the hosts that stay, have no copy of the disk, and are large enough for it. Each carries at most what its host
+//     can still store. If there is none, the replacements of the revoked hosts are assumed to have enough.
 //
 // The order of the copies is not known, so each is assumed to be the last.
 func (f Fleet) ProjectWave(wave Wave, disks []Disk) Projection {

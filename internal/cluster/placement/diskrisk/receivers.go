@@ -48,7 +48,7 @@ func (f Fleet) selectReceivers(staying receiverSet, wave Wave, disk Disk) receiv
 }
 
 // computeReceiveTime applies receiverSet.computeEndTime to the receivers of disk. A host that is full before its link has carried its
-// share of totalBytes leaves the rest to the others. If all are, space is the limit, which AssessSpace covers.
+// share of totalBytes leaves the rest to the others. If all are, space is the limit, which Fleet.AssessSpace and lacksSpaceForWave cover.
 func (f Fleet) computeReceiveTime(staying receiverSet, wave Wave, disk Disk, copyCount int, totalBytes int64) time.Duration {
 	receivers := f.selectReceivers(staying, wave, disk)
 	endTime, meanBytes := receivers.computeEndTime(disk.Bytes, copyCount, totalBytes), max(totalBytes/int64(max(copyCount, 1)), 1)

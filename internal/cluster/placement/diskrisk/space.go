@@ -24,9 +24,9 @@ func (a SpaceAssessment) IsFinal() bool {
 	return !a.IsShort && a.RequiredCopyCount == copyrank.CrashSafeCount
 }
 
-// AssessSpace takes the size of a disk, and the size of all replicas on its hosts. Each of three copies counts as a third one, but only one
+// assessSpace takes the size of a disk, and the size of all replicas on its hosts. Each of three copies counts as a third one, but only one
 // of them may yield, so such a copy counts as a fraction of its size.
-func AssessSpace(diskBytes, revokedBytes int64, staying []Space) (assessment SpaceAssessment) {
+func assessSpace(diskBytes, revokedBytes int64, staying []Space) (assessment SpaceAssessment) {
 	const copyCount = int64(copyrank.FullStrengthCount)
 	var freeBytes, thirdCopyBytes int64
 	for _, host := range staying {

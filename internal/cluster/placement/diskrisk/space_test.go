@@ -24,7 +24,7 @@ func TestStayingHostsNeedSpaceForTwoCopies(t *testing.T) {
 		"small disks on seven full hosts": {5, 255, slices.Repeat([]Space{full}, 4), SpaceAssessment{2, false}},
 		"only second copies":              {20, 60, slices.Repeat([]Space{unyielding}, 9), SpaceAssessment{2, true}},
 	} {
-		if actual := AssessSpace(test.diskBytes, test.revokedBytes, test.staying); actual != test.expected {
+		if actual := assessSpace(test.diskBytes, test.revokedBytes, test.staying); actual != test.expected {
 			t.Errorf("%s: the assessment is %+v, expected %+v", name, actual, test.expected)
 		}
 	}

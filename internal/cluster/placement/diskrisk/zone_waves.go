@@ -40,7 +40,7 @@ func (f Fleet) FindDisksShortOfSecondCopy(disks []Disk) map[ids.VMID]Assessment 
 	for _, pair := range slices.SortedFunc(maps.Keys(pairs), func(a, b zonePair) int { return slices.Compare(a[:], b[:]) }) {
 		affected := slices.DeleteFunc(slices.Clone(disksByZone[pair[0]]), func(disk Disk) bool { return slices.Contains(f.listZones(disk.Hosts), pair[1]) })
 		for disk, assessment := range f.assessSecondCopies(slices.Concat(spotHosts[pair[0]], spotHosts[pair[1]]), append(affected, disksByZone[pair[1]]...)) {
-			if assessment.IsAtRisk() && assessment.NeededTime > short[disk].NeededTime {
+			if assessment.IsAtRisk() && assessment.NeededTime >= short[disk].NeededTime {
 				short[disk] = assessment
 			}
 		}
@@ -59,30 +59,31 @@ func (f Fleet) assessSecondCopies(hosts []ids.HostID, disks []Disk) map[ids.VMID
 	}
 	// A disk that has a single copy before the wave loses none to it, or is a case of the first invariant.
 	disks = slices.DeleteFunc(disks, func(disk Disk) bool { return len(f.selectRunningHosts(disk.Hosts)) < wave.CopyCount })
-	completionTimes, assessments := f.ProjectWave(wave, disks).CompletionTimes, map[ids.VMID]Assessment{}
+	f = f.limitToWave(wave)
+	completionTimes, lacksSpace, assessments := f.ProjectWave(wave, disks).CompletionTimes, f.findDisksWithoutSpace(wave, disks), map[ids.VMID]Assessment{}
 	for _, disk := range disks {
 		if _, isCopied := completionTimes[disk.ID]; isCopied {
 			total.DiskCount, total.Bytes = total.DiskCount+1, total.Bytes+disk.Bytes
 		}
 	}
 	for disk, completionTime := range completionTimes {
-		total.NeededTime = completionTime
+		total.NeededTime, total.LacksSpace = completionTime, lacksSpace[disk]
 		assessments[disk] = total
 	}
 	return assessments
 }
 
 // AssessSecondCopy returns the violation of the second invariant that disk adds to others, or the zero value. others may include
-// an earlier state of disk.
-func (f Fleet) AssessSecondCopy(disk Disk, others []Disk) (worst Assessment) {
+// an earlier state of disk. previousFleet lacks the replicas of disk.
+func (f Fleet) AssessSecondCopy(disk Disk, others []Disk, previousFleet Fleet) (worst Assessment) {
 	others = slices.DeleteFunc(slices.Clone(others), func(other Disk) bool { return other.ID == disk.ID })
 	short := f.FindDisksShortOfSecondCopy(append(others, disk))
 	if len(short) == 0 {
 		return Assessment{}
 	}
-	previous := f.FindDisksShortOfSecondCopy(others)
+	previous := previousFleet.FindDisksShortOfSecondCopy(others)
 	for id, assessment := range short {
-		if !previous[id].IsAtRisk() && assessment.NeededTime > worst.NeededTime {
+		if !previous[id].IsAtRisk() && assessment.NeededTime >= worst.NeededTime {
 			worst = assessment
 		}
 	}

@@ -82,29 +82,6 @@ func (l *diskLayout) placeMissingCopies(newHostBytes int64) (addedHostCount, unp
 	return addedHostCount, unplacedCount
 }
 
-// hasDiskShortOfSpace applies the rule by which disks are admitted.
-func (l *diskLayout) hasDiskShortOfSpace() bool {
-	var others []diskrisk.Space
-	for index, disk := range l.disks {
-		var revokedBytes int64
-		for _, holder := range l.holders[index] {
-			revokedBytes += l.hosts[holder].ThirdCopyBytes
-		}
-		var assessment diskrisk.SpaceAssessment
-		others = others[:0]
-		for hostIndex := 0; hostIndex < len(l.hosts) && !assessment.IsFinal(); hostIndex++ {
-			if !slices.Contains(l.holders[index], hostIndex) {
-				others = append(others, l.hosts[hostIndex])
-				assessment = diskrisk.AssessSpace(disk.SizeBytes, revokedBytes, others)
-			}
-		}
-		if assessment.IsShort {
-			return true
-		}
-	}
-	return false
-}
-
 // indexDisks prepares buildLayout.
 func (b *balance) indexDisks() {
 	b.Disks = slices.SortedFunc(slices.Values(b.Disks), func(x, y Disk) int { return cmp.Or(cmp.Compare(y.SizeBytes, x.SizeBytes), cmp.Compare(x.ID, y.ID)) })
@@ -147,13 +124,16 @@ func (b *balance) buildLayout(excluded []hostpool.Instance) *diskLayout {
 }
 
 // countHostsForCopies returns how many hosts the pool must add to its launches, so that the disks are at full strength
-// without the hosts in excluded.
+// and meet the invariants of admission without the hosts in excluded.
 func (p *pool) countHostsForCopies(excluded []hostpool.Instance) int {
 	layout := p.buildLayout(excluded)
 	for _, capacityBytes := range p.pendingDiskBytes {
 		layout.addHost(capacityBytes, capacityBytes)
 	}
 	hostCount, _ := layout.placeMissingCopies(p.unitDiskBytes)
+	if hostCount == 0 {
+		return p.countHostsForDiskRisk(layout)
+	}
 	return hostCount
 }
 

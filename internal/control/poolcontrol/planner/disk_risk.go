@@ -1,57 +1,147 @@
 package planner
 
 import (
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog/hostpool"
 	"evac/internal/cluster/placement/diskrisk"
 )
 
-// computeExcessTimes applies both invariants for links to a layout of joined hosts. For each disk that violates one, it returns the
-// time by which the copies exceed the notice.
-func (l *diskLayout) computeExcessTimes(riskHosts map[ids.HostID]diskrisk.Host) map[ids.VMID]time.Duration {
-	hosts := make(map[ids.HostID]diskrisk.Host, len(l.hostIDs))
-	for _, id := range l.hostIDs {
-		if host, isKnown := riskHosts[id]; isKnown {
-			hosts[id] = host
-		}
+// lackOfSpace is the excess time of a disk whose copy has no host.
+const lackOfSpace = time.Duration(math.MaxInt64)
+
+// buildFleet converts the layout, in which hosts[index] has the ID index + 1. describeHost supplies all but the capacity.
+func (l *diskLayout) buildFleet(describeHost func(index int) diskrisk.Host) (_ diskrisk.Fleet, used []diskrisk.Disk) {
+	hosts := make(map[ids.HostID]diskrisk.Host, len(l.hosts))
+	for index, space := range l.hosts {
+		host := describeHost(index)
+		host.CapacityBytes = max(space.FreeBytes+space.ThirdCopyBytes, 1)
+		hosts[ids.HostID(index+1)] = host
 	}
-	var disks []diskrisk.Disk
+	replicas := make([]diskrisk.Disk, len(l.disks))
 	for index, disk := range l.disks {
-		if disk.IsUnused {
-			continue
-		}
-		exposed := diskrisk.Disk{ID: disk.ID, Bytes: disk.SizeBytes}
+		replicas[index] = diskrisk.Disk{ID: disk.ID, Bytes: disk.SizeBytes}
 		for _, holder := range l.holders[index] {
-			exposed.Hosts = append(exposed.Hosts, l.hostIDs[holder])
+			replicas[index].Hosts = append(replicas[index].Hosts, ids.HostID(holder+1))
 		}
-		disks = append(disks, exposed)
+		if !disk.IsUnused {
+			used = append(used, replicas[index])
+		}
 	}
-	fleet, excessTimes := diskrisk.NewFleet(hosts), map[ids.VMID]time.Duration{}
+	return diskrisk.NewFleet(hosts).AddReplicas(replicas), used
+}
+
+// hasDiskShortOfSpace applies the rule by which disks are admitted, also to those that are exempt from it.
+func (l *diskLayout) hasDiskShortOfSpace() bool {
+	fleet, _ := l.buildFleet(func(int) diskrisk.Host { return diskrisk.Host{} })
+	return slices.ContainsFunc(l.disks, func(disk Disk) bool { return fleet.AssessSpace(disk.ID).IsShort })
+}
+
+// computeExcessTimes applies all invariants to the layout, whose hosts after the joined ones are like newHosts. For each disk that violates
+// one, it returns the time by which the copies exceed the notice, or lackOfSpace.
+func (l *diskLayout) computeExcessTimes(riskHosts map[ids.HostID]diskrisk.Host, newHosts []diskrisk.Host) map[ids.VMID]time.Duration {
+	fleet, disks := l.buildFleet(func(index int) diskrisk.Host {
+		if index < len(l.hostIDs) {
+			return riskHosts[l.hostIDs[index]]
+		}
+		return newHosts[index-len(l.hostIDs)]
+	})
+	excessTimes := map[ids.VMID]time.Duration{}
 	for _, violations := range []map[ids.VMID]diskrisk.Assessment{fleet.FindDisksAtRisk(disks), fleet.FindDisksShortOfSecondCopy(disks)} {
 		for disk, assessment := range violations {
-			excessTimes[disk] = max(excessTimes[disk], assessment.NeededTime-assessment.Notice)
+			if excessTimes[disk] = max(excessTimes[disk], assessment.NeededTime-assessment.Notice); assessment.LacksSpace {
+				excessTimes[disk] = lackOfSpace
+			}
 		}
+	}
+	for disk := range fleet.FindDisksShortOfSpace(disks) {
+		excessTimes[disk] = lackOfSpace
 	}
 	return excessTimes
 }
 
-// increasesDiskRisk reports whether the copies of a disk exceed the notice in layout, and by more than on the present hosts.
+// increasesDiskRisk reports whether a disk violates an invariant in a layout of joined hosts, and by more than on the present hosts.
 func (b *balance) increasesDiskRisk(layout *diskLayout) bool {
 	if len(b.RiskHosts) == 0 {
 		return false
 	}
-	excessTimes := layout.computeExcessTimes(b.RiskHosts)
+	excessTimes := layout.computeExcessTimes(b.RiskHosts, nil)
 	if len(excessTimes) == 0 {
 		return false
 	}
 	current := b.buildLayout(nil)
 	current.placeMissingCopies(0)
-	currentTimes := current.computeExcessTimes(b.RiskHosts)
+	currentTimes := current.computeExcessTimes(b.RiskHosts, nil)
 	for disk, excessTime := range excessTimes {
 		if excessTime > currentTimes[disk] {
 			return true
 		}
 	}
 	return false
+}
+
+// countHostsForDiskRisk returns the fewest empty hosts that, added to layout, leave as few disks at risk as twice its hosts would. It assumes
+// that each is like a host of the pool, and goes to the pool's zone with the fewest, as launches do. It adds them to layout.
+func (p *pool) countHostsForDiskRisk(layout *diskLayout) (hostCount int) {
+	template, zoneCounts := diskrisk.Host{}, map[string]int{}
+	for _, instance := range p.staying {
+		id := p.hostsByInstance[instance.ID].ID
+		if host, isKnown := p.RiskHosts[id]; isKnown {
+			if template = host; slices.Contains(layout.hostIDs, id) {
+				zoneCounts[host.Zone]++
+			} else {
+				zoneCounts[host.Zone] += 0 // The zone of an excluded host can take a new one.
+			}
+		}
+	}
+	if len(zoneCounts) == 0 {
+		return 0
+	}
+	template.HasFailedVolume = false
+	zones, initialCount := slices.Sorted(maps.Keys(zoneCounts)), len(layout.hosts)
+	var newHosts []diskrisk.Host
+	for range 2*initialCount - len(layout.hostIDs) {
+		template.Zone = slices.MinFunc(zones, func(a, b string) int { return zoneCounts[a] - zoneCounts[b] })
+		zoneCounts[template.Zone]++
+		newHosts = append(newHosts, template)
+	}
+	for range initialCount {
+		layout.addHost(p.unitDiskBytes, p.unitDiskBytes)
+	}
+	countDisksAtRisk := func(addedCount int) int {
+		extended := *layout
+		extended.hosts = layout.hosts[:initialCount+addedCount]
+		return len(extended.computeExcessTimes(p.RiskHosts, newHosts))
+	}
+	if countDisksAtRisk(0) == 0 {
+		return 0
+	}
+	// The count need not fall with each host, because one that is alone in its zone makes that zone's copies due.
+	for lowestCount := countDisksAtRisk(initialCount); countDisksAtRisk(hostCount) > lowestCount; {
+		hostCount = min(hostCount+1+hostCount/8, initialCount)
+	}
+	return hostCount
+}
+
+// limitSurplus takes a result of countMissingHosts, and returns it without the surplus hosts whose links or space the disks require.
+// Like drains, it takes each from the zone with the most.
+func (p *pool) limitSurplus(missingCount int) int {
+	if len(p.RiskHosts) == 0 {
+		return missingCount
+	}
+	remaining, zoneCounts := slices.Clone(p.staying), maps.Clone(p.zoneCounts)
+	var excluded []hostpool.Instance
+	for len(excluded) < -missingCount && len(remaining) > 0 {
+		next := slices.MaxFunc(remaining, func(a, b hostpool.Instance) int { return zoneCounts[a.Offering.Zone] - zoneCounts[b.Offering.Zone] })
+		if p.countHostsForCopies(append(excluded, next)) > 0 {
+			return -len(excluded)
+		}
+		zoneCounts[next.Offering.Zone]--
+		excluded, remaining = append(excluded, next), slices.DeleteFunc(remaining, func(other hostpool.Instance) bool { return other.ID == next.ID })
+	}
+	return missingCount
 }

@@ -311,7 +311,7 @@ func (p *pool) finishStatus() hostpool.Status {
 	status := p.status
 	status.Pool, status.ReadyHostCount = p.spec.Name, len(p.staying)
 	if !p.spec.IsDeleting {
-		status.PlannedHostCount = max(0, len(p.staying)+p.pendingCount+p.countMissingHosts(nil))
+		status.PlannedHostCount = max(0, len(p.staying)+p.pendingCount+p.limitSurplus(p.countMissingHosts(nil)))
 	}
 	describe := func(resource string, get func(Resources) int64) string {
 		format := func(amount Resources) string { return units.FormatBytes(get(amount)) }
