@@ -267,7 +267,8 @@ func (s *applier) applyChanges(ctx context.Context, changes []manifest.Change, r
 	if err != nil {
 		return fmt.Errorf("no VM was changed: %w", err)
 	}
-	if err = s.applyStage(ctx, changes[:keptCount], reports, len(changes)); err == nil {
+	err = s.applyStage(ctx, changes[:keptCount], reports, len(changes))
+	if err = cmp.Or(err, s.recordReplacements(ctx, changes, updateID)); err == nil {
 		err = s.rollGroups(ctx, changes, reports, updateID)
 	}
 	if ctx.Err() == nil { // The next command continues with the surge VMs of an interrupted one.

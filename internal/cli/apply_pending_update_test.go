@@ -66,3 +66,11 @@ func TestUndoRevertsNoEarlierUpdateAfterOneWithoutARollout(t *testing.T) {
 	}
 	service.requireSteps(t, "db select, db update")
 }
+
+func TestReplacingVMGetsTheUpdateOfItsPredecessor(t *testing.T) {
+	service := startPendingUpdateService(t, evacv1.RolloutPhase_ROLLOUT_PHASE_DONE)
+	runCommand(t, 0, "apply", "--allow-replace", "-f", writeManifest(t, "driver: process, image: v1, zone: b"))
+	if count := len(service.steps); count < 2 || strings.Join(service.steps[count-2:], ", ") != "db replace, db select" {
+		t.Errorf("the steps are %q, expected the selection of the new VM last", service.steps)
+	}
+}

@@ -55,6 +55,10 @@ func (f *statefulService) runStep(step, name string, revision uint64, edit func(
 	return proto.CloneOf(vm), nil
 }
 
+func (*statefulService) SetPendingUpdate(context.Context, *evacv1.SetPendingUpdateRequest) (*evacv1.SetPendingUpdateResponse, error) {
+	return &evacv1.SetPendingUpdateResponse{}, nil
+}
+
 func (f *statefulService) GetVM(_ context.Context, request *evacv1.GetVMRequest) (*evacv1.GetVMResponse, error) {
 	vm, err := f.runStep("", request.Name, 0, nil)
 	return &evacv1.GetVMResponse{Vm: vm}, err

@@ -48,9 +48,25 @@ func (s *applier) recordUpdate(ctx context.Context, changes []manifest.Change) (
 			}
 		}
 	}
-	return id, cmp.Or(mapConcurrently(requests, maxConcurrentCalls, func(request *evacv1.SetPendingUpdateRequest) error {
-		// The change of a deleted VM reports that. An agent's release may lack the call.
-		if _, err := s.SetPendingUpdate(ctx, request); err != nil && !slices.Contains([]connect.Code{connect.CodeNotFound, connect.CodeUnimplemented}, connect.CodeOf(err)) {
+	return id, s.setPendingUpdates(ctx, requests)
+}
+
+// recordReplacements gives the update id to the VMs that have replaced others, whose records ended with them.
+func (s *applier) recordReplacements(ctx context.Context, changes []manifest.Change, id string) error {
+	var requests []*evacv1.SetPendingUpdateRequest
+	hasRollouts := rollout.FindLatest(s.existing) != nil
+	for _, change := range changes {
+		if hasRollouts && change.Action == manifest.ActionReplace && !change.IsInPlace {
+			requests = append(requests, &evacv1.SetPendingUpdateRequest{Name: change.Spec.Name, RolloutId: id, WithoutRollout: true})
+		}
+	}
+	return s.setPendingUpdates(ctx, requests)
+}
+
+func (s *applier) setPendingUpdates(ctx context.Context, requests []*evacv1.SetPendingUpdateRequest) error {
+	return cmp.Or(mapConcurrently(requests, maxConcurrentCalls, func(request *evacv1.SetPendingUpdateRequest) error {
+		// The change of a deleted VM reports that.
+		if _, err := s.SetPendingUpdate(ctx, request); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 			return fmt.Errorf("record the update of VM %s: %w", request.Name, err)
 		}
 		return nil

@@ -14,7 +14,7 @@ func TestAmbiguousValueIsRefused(t *testing.T) {
 		"vm create db --image=", "vm create db --from-image=", "vm migrate db --to=",
 		"vm create db --snapshot-interval=1h --snapshot-keep=0", "vm update db --snapshot-keep=0",
 		"vm create db --disk=20480", "vm update db --memory=4194304",
-		"vm list -l app!=x", "apply -f a.yaml -f b.yaml", "vm list --state running --state stopped", "events --vm a --vm b", "host list --zone a --zone b",
+		"vm list -l app!=x", "vm list -l app==x", "apply -f a.yaml -f b.yaml", "vm list --state running --state stopped", "events --vm a --vm b", "host list --zone a --zone b",
 		"host list --lifecycle spot --lifecycle on-demand", "vm update db --remove-label app=lobby", "vm update db --remove-option a,b=c",
 	} {
 		var stderr strings.Builder

@@ -69,7 +69,7 @@ func (f pairsFlag) Set(text string) error {
 	}
 	for _, field := range fields {
 		key, value, ok := strings.Cut(field, "=")
-		if key = strings.TrimSpace(key); !ok || strings.HasSuffix(key, "!") {
+		if key = strings.TrimSpace(key); !ok || strings.HasSuffix(key, "!") || f.isSelector && strings.HasPrefix(value, "=") {
 			return fmt.Errorf("%s must be formatted as key=value", field)
 		}
 		if previous, exists := (*f.pairs)[key]; exists && previous != value && f.isSelector {

@@ -11,6 +11,7 @@ Independent tests of the operator's tools and of the clients (models) found six 
 | After a recovery from a voter that had missed an update, the undo served the disk of two updates ago under the newest image's name. | The recovery took the spec from the bucket, and kept the outdated record's rollout. | It records an unknown later update, so the undo refuses. Dropping the rollout would have let the undo select an earlier update of other VMs. |
 | A delayed request of a failed apply blocked the undo of the next one. | `SetPendingUpdate` had no precondition. | It names the rollout that its caller has seen. A revision would have failed an apply for any unrelated change. |
 
+A replacement ended the record that held its pending update, so `evac apply` now gives the update to the new VM too (`TestReplacingVMGetsTheUpdateOfItsPredecessor`).
 An apply that only creates, deletes, starts or stops VMs is no update, so that scaling does not block an undo.
 The rule for whether an undo has an effect existed in the client and in the cluster. The API now reports it as `can_undo`.
 

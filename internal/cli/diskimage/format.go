@@ -55,7 +55,13 @@ var formats = []format{
 	{name: "lzop", signature: "\x89LZO\x00"},
 	{name: "LZMA", signature: "\x5d\x00\x00"},
 	{name: "compress", signature: "\x1f\x9d\x90"},
+	{name: "HTML", signature: "<!DOCTYPE", advice: downloadAdvice},
+	{name: "HTML", signature: "<!doctype", advice: downloadAdvice},
+	{name: "HTML", signature: "<html", advice: downloadAdvice},
+	{name: "XML", signature: "<?xml ", advice: downloadAdvice},
 }
+
+const downloadAdvice = "download it again if it is a server's error page"
 
 // detectFormat returns nil for a raw image.
 func detectFormat(file io.ReaderAt, sizeBytes int64) (*format, error) {

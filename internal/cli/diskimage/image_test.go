@@ -99,6 +99,14 @@ func TestFileWithoutTheSignatureThatItsNamePromisesIsRefused(t *testing.T) {
 	}
 }
 
+func TestErrorPageIsRefusedUnderAnyName(t *testing.T) {
+	for _, page := range []string{"<!DOCTYPE html>", "<html><body>404", `<?xml version="1.0"?><Error>`} {
+		if _, err := readImage(t, createImage(t, "echo '"+page+"' >image"), sampleBytes); err == nil || !strings.Contains(err.Error(), "error page") {
+			t.Errorf("%s: the error is %v, expected a refusal", page, err)
+		}
+	}
+}
+
 func TestEveryTruncationOfCompressedImageIsRefused(t *testing.T) {
 	const maxSignatureLength = 6
 	for _, program := range []string{"gzip", "zstd", "xz --block-size=100", "bzip2"} {
