@@ -188,7 +188,7 @@ func (r *Record) adoptCheckpoint(checkpoint Checkpoint, sizeBytes int64) {
 
 func (o Operation) isAboutCheckpoints() bool {
 	return o >= operationCommitCheckpoint && o <= operationSuspendCheckpoints ||
-		slices.Contains([]Operation{operationHoldCheckpoint, operationReservePin, operationMovePin, operationBlockCheckpoints, operationUnblockCheckpoints}, o)
+		slices.Contains([]Operation{operationHoldCheckpoint, operationReservePin, operationMovePin, operationBlockCheckpoints, operationUnblockCheckpoints, operationPinHeldCheckpoint}, o)
 }
 
 func (r *Record) applyCheckpointCommand(command Command) error {
@@ -203,6 +203,8 @@ func (r *Record) applyCheckpointCommand(command Command) error {
 		return c.removePin(command.PinID, checkpoint.Version, command.Epoch)
 	case operationHoldCheckpoint:
 		return c.holdCheckpoint(command.PinID, checkpoint.Version, checkpoint.Time)
+	case operationPinHeldCheckpoint:
+		return c.pinHeldCheckpoint(command.PinID, checkpoint.Version, command.PinTime)
 	case operationReservePin:
 		return c.reservePin(command.PinID, checkpoint.Version, command.Epoch)
 	case operationMovePin:
@@ -253,20 +255,29 @@ func (r *Record) commitCheckpoint(command Command) error {
 }
 
 func (c *Checkpoints) addPin(id string, minVersion uint64, maxPinCount int, createTime time.Time) error {
-	switch _, exists := c.GetPin(id); {
+	var sourceErr error
+	if c.Latest.Version < max(minVersion, 1) || c.NeedsRewrite {
+		sourceErr = fmt.Errorf("version %d precedes %d or needs a rewrite: %w", c.Latest.Version, minVersion, ErrNoCheckpoint)
+	}
+	return c.appendPin(Pin{ID: id, Checkpoint: c.Latest, CreateTime: createTime}, sourceErr, maxPinCount)
+}
+
+// appendPin does nothing if the ID of pin exists. sourceErr is the reason why its checkpoint is unusable, or nil.
+func (c *Checkpoints) appendPin(pin Pin, sourceErr error, maxPinCount int) error {
+	switch _, exists := c.GetPin(pin.ID); {
 	case exists:
 		return nil
-	case id == "" || len(id) > MaxPinIDLength:
-		return fmt.Errorf("pin ID has %d bytes, expected 1 to %d: %w", len(id), MaxPinIDLength, ErrInvalidCommand)
-	case c.Latest.Version < max(minVersion, 1) || c.NeedsRewrite:
-		return fmt.Errorf("version %d precedes %d or needs a rewrite: %w", c.Latest.Version, minVersion, ErrNoCheckpoint)
-	case c.Latest.HasCorruptBlocks:
+	case pin.ID == "" || len(pin.ID) > MaxPinIDLength:
+		return fmt.Errorf("pin ID has %d bytes, expected 1 to %d: %w", len(pin.ID), MaxPinIDLength, ErrInvalidCommand)
+	case sourceErr != nil:
+		return sourceErr
+	case pin.Checkpoint.HasCorruptBlocks:
 		return ErrCorruptCheckpoint
-	case c.Latest.IsImporting:
+	case pin.Checkpoint.IsImporting:
 		return ErrPartialCheckpoint
 	case len(c.Pins)-c.countHolds() >= maxPinCount:
 		return fmt.Errorf("the limit is %d: %w", maxPinCount, ErrTooManyPins)
 	}
-	c.Pins = append(slices.Clip(c.Pins), Pin{ID: id, Checkpoint: c.Latest, CreateTime: createTime})
+	c.Pins = append(slices.Clip(c.Pins), pin)
 	return nil
 }

@@ -59,6 +59,7 @@ const (
 	operationMovePin
 	operationBlockCheckpoints
 	operationUnblockCheckpoints
+	operationPinHeldCheckpoint
 )
 
 // The values are part of the disk and wire formats.
@@ -78,6 +79,7 @@ var operationVersions = map[Operation]version.Number{
 
 	operationBlockCheckpoints:   version.V4,
 	operationUnblockCheckpoints: version.V4,
+	operationPinHeldCheckpoint:  version.V5,
 
 	operationApplyRecovery: version.V4,
 	operationSetForked:     version.V4,

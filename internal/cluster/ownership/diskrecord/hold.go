@@ -24,6 +24,21 @@ func HoldCheckpoint(id string, version uint64, expiryTime time.Time) Command {
 	return Command{Operation: operationHoldCheckpoint, PinID: id, Checkpoint: Checkpoint{Version: version, Time: expiryTime}}
 }
 
+// PinHeldCheckpoint is AddPin at createTime for the given version. It is rejected with ErrNoCheckpoint unless a hold keeps that.
+func PinHeldCheckpoint(id string, version uint64, createTime time.Time) Command {
+	return Command{Operation: operationPinHeldCheckpoint, PinID: id, Checkpoint: Checkpoint{Version: version}, PinTime: createTime}
+}
+
+func (c *Checkpoints) pinHeldCheckpoint(id string, version uint64, createTime time.Time) error {
+	pin, sourceErr := Pin{ID: id, CreateTime: createTime}, error(nil)
+	if index := slices.IndexFunc(c.Pins, func(hold Pin) bool { return hold.IsHold() && hold.Checkpoint.Version == version }); index >= 0 {
+		pin.Checkpoint = c.Pins[index].Checkpoint
+	} else {
+		sourceErr = fmt.Errorf("version %d has no hold: %w", version, ErrNoCheckpoint)
+	}
+	return c.appendPin(pin, sourceErr, MaxPinCount)
+}
+
 // ReservePin precedes an import of the pin id that ends vmEpoch, the last epoch of the VM. From then on the pin is
 // removed only by a proposer that has seen a later epoch, and therefore that import if it has begun. The command is
 // rejected with ErrNoCheckpoint unless the pin has the given version.
