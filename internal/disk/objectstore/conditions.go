@@ -6,8 +6,8 @@ import (
 	"fmt"
 )
 
-// VerifyConditions returns ErrNoConditions unless the store rejects each kind of put whose condition is false. Any other
-// error is no verdict. It needs the object of ClaimDirectory, and leaves its content as it is, so calls may overlap.
+// VerifyConditions returns ErrNoConditions unless the store rejects each kind of put whose condition is false, and accepts
+// a true one. Any other error is no verdict. It needs the object of ClaimDirectory, and leaves its content as it is, so calls may overlap.
 func (s *Store) VerifyConditions(ctx context.Context) error {
 	return s.verifyConditionsOn(ctx, ownerName)
 }
@@ -27,7 +27,20 @@ func (s *Store) verifyConditionsOn(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	return nil
+	return s.putOnTrueCondition(ctx, name, data, current)
+}
+
+// putOnTrueCondition returns ErrNoConditions if the store keeps rejecting condition, which still holds afterwards. A
+// conflict is otherwise due to an overlapping call or an earlier attempt, which has stored the same data.
+func (s *Store) putOnTrueCondition(ctx context.Context, name string, data []byte, condition Condition) error {
+	for range attemptCount {
+		if err := s.putIf(ctx, name, data, condition, controlPriority); !errors.Is(err, ErrConflict) {
+			return err
+		} else if _, current, err := s.GetForUpdate(ctx, name, controlPriority); current != condition {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it has rejected a put of object %s with the true condition %+v", ErrNoConditions, name, condition)
 }
 
 // deriveOtherEntityTag keeps the syntax of entityTag, which is a hexadecimal digest, or a decimal generation on GCS.

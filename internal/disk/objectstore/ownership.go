@@ -37,12 +37,17 @@ func (s *Store) VerifyAccess(ctx context.Context, clusterID string) error {
 		return err
 	}
 	name := "probes/" + rand.Text()
-	if err := s.Put(ctx, name, []byte(name), controlPriority); err != nil {
+	creationErr := s.putOnTrueCondition(ctx, name, []byte(name), Condition{IsAbsent: true})
+	err := creationErr
+	if errors.Is(creationErr, ErrNoConditions) {
+		err = s.Put(ctx, name, []byte(name), controlPriority)
+	}
+	if err != nil {
 		return err
 	}
 	_, getErr := s.GetSize(ctx, name)
 	_, listErr := s.List(ctx, name)
-	conditionErr := s.verifyConditionsOn(ctx, name)
+	conditionErr := cmp.Or(creationErr, s.verifyConditionsOn(ctx, name))
 	if errors.Is(conditionErr, ErrNoConditions) {
 		conditionErr = fmt.Errorf("%w: %w", ErrInvalidChange, conditionErr)
 	}
