@@ -272,7 +272,7 @@ func (r *restoration) confirmSourceEnded(ctx context.Context) error {
 }
 
 func (r *restoration) finishRestore(ctx context.Context, staysStopped bool) error {
-	record, name, mustRun := r.Entry.Record, r.Entry.Record.Spec.Name, r.stored.document.IsRunning && !staysStopped
+	record, name, mustRun := r.Entry.Record, r.Entry.Record.Spec.Name, r.stored.document.ShouldRun() && !staysStopped
 	defect := "it is not in the bucket"
 	if r.stored.defect != nil {
 		defect = r.stored.defect.Error()
@@ -298,6 +298,8 @@ func (r *restoration) finishRestore(ctx context.Context, staysStopped bool) erro
 			description += ", which a bucket of version 2 cannot prove to be without a part of an import"
 		}
 		return fmt.Errorf("%w: %s; the VM is stopped and has %s; evac vm start %s accepts that", ErrOutdated, defect, description, name)
+	case mustRun && r.stored.document.MayMixRolloutVersions():
+		return fmt.Errorf("VM %s stays stopped, because a rollout was replacing its disk, which may not belong to its spec; evac vm start %[1]s accepts that: %w", name, vmrecord.ErrConflict)
 	case !staysStopped: // A stopped VM's last writes can reach the bucket a minute after its stop.
 		return r.confirmAndStart(ctx, mustRun)
 	}

@@ -125,7 +125,7 @@ func collectCheckpoints(ctx context.Context, store *objectstore.Store, e *Eviden
 func convertDocument(record vmrecord.Record, document vmhead.Document) vmrecord.Settings {
 	settings := record.GetSettings()
 	settings.Revision, settings.Spec, settings.Intent = document.ChangeCount, document.Spec, vmrecord.IntentStopped
-	if document.IsRunning {
+	if document.ShouldRun() && !document.MayMixRolloutVersions() {
 		settings.Intent = vmrecord.IntentRunning
 	}
 	if document.ImportID != settings.ImportID {

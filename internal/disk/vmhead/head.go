@@ -104,15 +104,31 @@ type Document struct {
 	Generation  multiraft.Generation `cbor:"13,keyasint,omitempty"`
 	// ImportTime is the store's time at which a cluster of versions 1 to 3 reported the unfinished import, or zero.
 	ImportTime time.Time `cbor:"14,keyasint,omitzero"`
+	// RolloutPhase is that of an active rollout that has stopped the running VM, or zero.
+	RolloutPhase vmrecord.RolloutPhase `cbor:"15,keyasint,omitempty"`
 }
 
 // NewDocument returns the part of a Document that follows from record alone.
 func NewDocument(record vmrecord.Record) Document {
-	return Document{
+	document := Document{
 		ID: record.ID, Spec: record.GetDesiredSpec(), Address: record.Address, CreateTime: record.CreateTime, ImageID: record.ImageID,
 		IsRunning: record.Intent == vmrecord.IntentRunning || record.IsRestarting, IsImporting: record.HasUnfinishedImport(), ImportID: record.ImportID,
 		SourceVM: vmrecord.ParseSourceVM(record.ID, record.ImportSource), ChangeCount: record.ChangeCount, Generation: record.Generation,
 	}
+	if record.Rollout.IsActive() && record.Rollout.WasRunning && !document.IsRunning {
+		document.RolloutPhase = record.Rollout.Phase
+	}
+	return document
+}
+
+// ShouldRun reports whether the VM was running, or only its rollout had stopped it.
+func (d Document) ShouldRun() bool {
+	return d.IsRunning || d.RolloutPhase != 0
+}
+
+// MayMixRolloutVersions reports that a rollout may have given the disk the content that belongs to another spec.
+func (d Document) MayMixRolloutVersions() bool {
+	return d.RolloutPhase != 0 && d.RolloutPhase != vmrecord.RolloutDraining
 }
 
 // Divergence states that a committed record of the disk does not descend from the stored checkpoint of Version, which

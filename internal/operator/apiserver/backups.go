@@ -43,7 +43,7 @@ func convertDocuments(documents []vmhead.Document) (vms []*evacv1.VM) {
 		if document.Address.IsValid() {
 			vm.Address = document.Address.String()
 		}
-		if document.IsRunning {
+		if document.ShouldRun() {
 			vm.State = evacv1.VMState_VM_STATE_RUNNING
 		}
 		vms = append(vms, vm)
