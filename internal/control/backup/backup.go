@@ -14,10 +14,10 @@
 //
 // # Snapshots
 //
-//   - A snapshot that overlaps an import is refused. A scheduled snapshot also counts as verified by reads in the preceding
-//     24 hours. The objects of all snapshots and images are listed every hour, and each is read once a day.
+//   - A snapshot that overlaps an import is refused. A scheduled snapshot also counts as verified by earlier reads, within
+//     one second for each of its MiB and at most 24 hours. The objects of all snapshots and images are listed every hour, and each is read once a day.
 //   - After damage is found, a full replica uploads the disk again. That repairs the snapshot if the disk has not been
-//     written since. CreateSnapshot does that before it returns, and otherwise takes its snapshot again.
+//     written since. CreateSnapshot does that before a checkpoint gets its name.
 //   - A restore first reads every object of the snapshot and uploads the current disk. If the store loses an object during
 //     the copy, the restore puts the former content back, unless that had an unreadable block or an unfinished import. The
 //     snapshot cannot be deleted while its restore is unfinished. A snapshot that is smaller than the disk leaves the
@@ -149,6 +149,7 @@ type leaderState struct {
 	scrub          scrubState
 	verification   verificationState
 	scheduleResult taskResult
+	pruneResult    taskResult
 	snapshotTime   time.Time
 	schedule       vmrecord.SnapshotSchedule
 }

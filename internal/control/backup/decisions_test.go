@@ -210,9 +210,14 @@ func TestClassifyVerification(t *testing.T) {
 }
 
 func TestOnlyAScheduledSnapshotReliesOnEarlierReads(t *testing.T) {
-	for name, expected := range map[string]time.Time{"before-upgrade": testTime, ScheduledPrefix + "1": testTime.Add(-24 * time.Hour)} {
-		if actual := getOldestValidRead(name, testTime); !actual.Equal(expected) {
-			t.Errorf("reads for snapshot %s count from %v, expected %v", name, actual, expected)
+	for _, test := range []struct {
+		name        string
+		storedBytes int64
+		expectedAge time.Duration
+	}{{"before-upgrade", 1 << 40, 0}, {ScheduledPrefix + "1", 60 << 20, time.Minute}, {ScheduledPrefix + "1", 1 << 40, 24 * time.Hour}} {
+		snapshot := Snapshot{Name: test.name, Checkpoint: diskrecord.Checkpoint{StoredBytes: test.storedBytes}}
+		if actual := testTime.Sub(getOldestValidRead(snapshot, testTime)); actual != test.expectedAge {
+			t.Errorf("reads for snapshot %s of %d bytes count for %v, expected %v", test.name, test.storedBytes, actual, test.expectedAge)
 		}
 	}
 }

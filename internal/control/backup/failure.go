@@ -62,7 +62,7 @@ func (s *Service) GetFailure() (oldest Failure) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, state := range s.leaderStates {
-		results = append(results, &state.head.result, &state.verification.result, &state.scheduleResult, &state.scrub.result)
+		results = append(results, &state.head.result, &state.verification.result, &state.scheduleResult, &state.pruneResult, &state.scrub.result)
 	}
 	for _, result := range results {
 		if failure := result.getFailure(statistics); failure != nil && (oldest.Err == nil || failure.Since.Before(oldest.Since)) {

@@ -128,7 +128,7 @@ func (s *Service) readObjects(ctx context.Context, state *scrubState, manifestNa
 	return "", err
 }
 
-// maintainSnapshots removes expired holds, verifies new snapshots, and scrubs.
+// maintainSnapshots removes expired holds, verifies new snapshots, deletes expired ones, and scrubs.
 func (s *Service) maintainSnapshots(ctx context.Context, record vmrecord.Record, state *leaderState) error {
 	disk, _, _ := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
 	err := errors.Join(s.releaseExpiredHolds(ctx, record.ID, disk), s.refreshInheritedSnapshots(ctx, &state.inherited, record.Predecessors))
@@ -137,7 +137,9 @@ func (s *Service) maintainSnapshots(ctx context.Context, record vmrecord.Record,
 	for _, snapshot := range snapshots {
 		subjects = append(subjects, scrubSubject{"snapshot " + snapshot.Name + " of VM " + record.Spec.Name, snapshot.Manifest})
 	}
-	return errors.Join(err, s.verifySnapshots(ctx, record, state, snapshots), s.scrubSubjects(ctx, &state.scrub, uint64(record.ID), subjects))
+	err = errors.Join(err, s.verifySnapshots(ctx, record, state, snapshots))
+	s.pruneSnapshots(ctx, record, state, snapshots)
+	return errors.Join(err, s.scrubSubjects(ctx, &state.scrub, uint64(record.ID), subjects))
 }
 
 // scrubImages does nothing unless this host leads the settings.

@@ -54,8 +54,11 @@ func selectSnapshots(disk ids.VMID, checkpoints diskrecord.Checkpoints) (snapsho
 	return snapshots
 }
 
-// takeSnapshot does nothing if the VM has a snapshot with snapshotName. It reads no shared object. record is committed.
-func (s *Service) takeSnapshot(ctx context.Context, record vmrecord.Record, snapshotName string) error {
+// pinFunc has the contract of checkpointer.Client.PinCheckpoint.
+type pinFunc func(ctx context.Context, vm ids.VMID, pinID string) (diskrecord.Checkpoint, error)
+
+// takeSnapshot does nothing if the VM has a snapshot with snapshotName. record is committed.
+func (s *Service) takeSnapshot(ctx context.Context, record vmrecord.Record, snapshotName string, pinCheckpoint pinFunc) error {
 	store, err := s.Objects.RequireStore(ctx)
 	if err == nil {
 		err = cmp.Or(record.ValidateImportFinished(), record.ValidateNotBlocked())
@@ -76,7 +79,7 @@ func (s *Service) takeSnapshot(ctx context.Context, record vmrecord.Record, snap
 		return err
 	}
 	snapshot := Snapshot{Name: snapshotName, Disk: record.ID}
-	if snapshot.Checkpoint, err = s.Provisioner.Disks.PinCheckpoint(ctx, record.ID, snapshot.getPinID()); errors.Is(err, diskrecord.ErrPartialCheckpoint) {
+	if snapshot.Checkpoint, err = pinCheckpoint(ctx, record.ID, snapshot.getPinID()); errors.Is(err, diskrecord.ErrPartialCheckpoint) {
 		err = fmt.Errorf("%w: %w", err, vmrecord.ErrConflict)
 	} else if err == nil {
 		err = s.confirmSnapshot(ctx, record, snapshot)
@@ -133,54 +136,4 @@ func (s *Service) FindSnapshot(ctx context.Context, record vmrecord.Record, name
 		return Snapshot{}, fmt.Errorf("version %d of snapshot %s: %w; the name now belongs to version %d", version, name, ErrNotFound, snapshots[index].Version)
 	}
 	return snapshots[index], nil
-}
-
-// applySchedule skips a VM that does not run, whose equal snapshots would displace all earlier ones.
-func (s *Service) applySchedule(ctx context.Context, record vmrecord.Record, state *leaderState) error {
-	schedule := record.Spec.SnapshotSchedule
-	dueTime := time.Now().UTC().Truncate(schedule.Interval)
-	if schedule.Interval == 0 || !record.Booted || state.snapshotTime.Equal(dueTime) && state.schedule == schedule {
-		return state.scheduleResult.recordResult(nil)
-	}
-	// A former leader must not delete snapshots under an outdated schedule.
-	current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
-	if err != nil || current.Spec.SnapshotSchedule != schedule || !current.Booted {
-		return err
-	}
-	if err := s.rotateSnapshots(ctx, current, ScheduledPrefix+dueTime.Format(TimeLayout)); err != nil {
-		s.Logger.Warn("a scheduled snapshot failed and will be repeated", "vm", record.Spec.Name, "error", err)
-		return state.scheduleResult.recordResult(fmt.Errorf("take a scheduled snapshot of VM %s: %w", record.Spec.Name, err))
-	}
-	state.snapshotTime, state.schedule = dueTime, schedule
-	return state.scheduleResult.recordResult(nil)
-}
-
-// rotateSnapshots deletes after it has created, unless only the limit of the disk's pins prevents the creation.
-func (s *Service) rotateSnapshots(ctx context.Context, record vmrecord.Record, name string) error {
-	keepCount := record.Spec.SnapshotSchedule.KeepCount
-	err := s.takeSnapshot(ctx, record, name)
-	if errors.Is(err, diskrecord.ErrTooManyPins) {
-		if err = s.pruneSnapshots(ctx, record, keepCount-1); err == nil {
-			err = s.takeSnapshot(ctx, record, name)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return s.pruneSnapshots(ctx, record, keepCount)
-}
-
-// pruneSnapshots deletes the oldest scheduled snapshots beyond keepCount, unless the VM has meanwhile stopped, perhaps
-// to restore one, or has another schedule.
-func (s *Service) pruneSnapshots(ctx context.Context, record vmrecord.Record, keepCount int) error {
-	current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
-	if err != nil || current.Intent != vmrecord.IntentRunning || current.Spec.SnapshotSchedule != record.Spec.SnapshotSchedule {
-		return err
-	}
-	snapshots, err := s.ListSnapshots(ctx, record)
-	snapshots = slices.DeleteFunc(snapshots, func(snapshot Snapshot) bool { return !strings.HasPrefix(snapshot.Name, ScheduledPrefix) })
-	for ; err == nil && len(snapshots) > keepCount; snapshots = snapshots[1:] {
-		err = s.DeleteSnapshot(ctx, record.ID, snapshots[0])
-	}
-	return err
 }

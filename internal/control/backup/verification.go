@@ -24,6 +24,8 @@ import (
 const (
 	// scrubPassTime is the time in which the scrub reads every object.
 	scrubPassTime = scrubStepCount * scrubStepPeriod
+	// scheduledReadBytesPerSecond bounds the mean rate at which the snapshots of one schedule read an object again.
+	scheduledReadBytesPerSecond = 1 << 20
 	// verificationLoadTimeout bounds the delay of a list of snapshots by the store.
 	verificationLoadTimeout = 2 * time.Second
 )
@@ -50,11 +52,11 @@ func (s Snapshot) getKey() string {
 	return fmt.Sprintf("%s/%d/%d", s.Name, s.Version, s.CreateTime.UnixMicro())
 }
 
-// getOldestValidRead returns the time from which a read of an object verifies it for the snapshot. A schedule would
-// otherwise download the whole disk with each snapshot, so it relies on the scrub for the objects that this has read.
-func getOldestValidRead(snapshotName string, discoveryTime time.Time) time.Time {
-	if strings.HasPrefix(snapshotName, ScheduledPrefix) {
-		return discoveryTime.Add(-scrubPassTime)
+// getOldestValidRead returns the time from which a read of an object verifies it for snapshot. A frequent schedule would
+// otherwise download a large disk without a pause.
+func getOldestValidRead(snapshot Snapshot, discoveryTime time.Time) time.Time {
+	if strings.HasPrefix(snapshot.Name, ScheduledPrefix) {
+		return discoveryTime.Add(-min(time.Duration(snapshot.StoredBytes/scheduledReadBytesPerSecond)*time.Second, scrubPassTime))
 	}
 	return discoveryTime
 }
@@ -111,14 +113,15 @@ func (s *Service) trackSnapshots(ctx context.Context, v *verificationState, snap
 	return nil
 }
 
-// verifySnapshots reads those that are not verified or have failed a scrub, latest first.
+// verifySnapshots reads those that are not verified or have failed a scrub. It begins with the oldest, so that a
+// schedule that outruns it does not keep all of them unverified.
 func (s *Service) verifySnapshots(ctx context.Context, record vmrecord.Record, state *leaderState, snapshots []Snapshot) error {
 	v := &state.verification
 	if err := s.trackSnapshots(ctx, v, snapshots); err != nil {
 		return err
 	}
 	var failure error
-	for _, snapshot := range slices.Backward(snapshots) {
+	for _, snapshot := range snapshots {
 		tracked := v.snapshots[snapshot.getKey()]
 		isSuspect := tracked.stored != vmhead.Verified || tracked.err != nil || state.scrub.failedNames[snapshot.Manifest]
 		if isSuspect && !time.Now().Before(tracked.retryTime) {
@@ -138,7 +141,7 @@ func (s *Service) verifySnapshots(ctx context.Context, record vmrecord.Record, s
 
 // verifySnapshot returns nil once snapshot is stored as verified, or has been replaced by a repaired one.
 func (s *Service) verifySnapshot(ctx context.Context, scrub *scrubState, snapshot Snapshot, tracked *snapshotVerification, snapshots []Snapshot) error {
-	oldestValidRead := getOldestValidRead(snapshot.Name, tracked.discoveryTime)
+	oldestValidRead := getOldestValidRead(snapshot, tracked.discoveryTime)
 	isDue := func(name string) bool { return scrub.readTimes[name].Before(oldestValidRead) }
 	damagedName, err := s.readObjects(ctx, scrub, snapshot.Manifest, isDue)
 	if objectstore.IsObjectLost(err) && tracked.stored != vmhead.Damaged { // One wrong reply is no reason to upload a disk.
@@ -176,31 +179,41 @@ func (s *Service) storeVerification(ctx context.Context, snapshot Snapshot, resu
 	return err
 }
 
-// repairSnapshot has the disk uploaded again if its latest checkpoint needs the object damagedName, and moves the pin
-// of snapshot to the result if that has the same content.
+// repairSnapshot moves the pin of snapshot to a checkpoint without the object damagedName, if that has the same content.
 func (s *Service) repairSnapshot(ctx context.Context, snapshot Snapshot, damagedName string) error {
-	disks := s.Provisioner.Disks
-	disk, err := diskrecord.Type.Read(ctx, s.Provisioner.Groups, snapshot.Disk)
-	if err != nil {
-		return err
-	} else if len(disk.ListFullHosts()) == 0 {
-		return errors.New("the disk has no full replica")
-	}
-	latest := disk.Checkpoints.Latest
-	manifest, err := checkpoint.LoadManifest(ctx, s.Objects.GetStore(), latest.Manifest, copyPriority)
-	if damagedName == latest.Manifest || err == nil && slices.Contains(manifest.ListObjectNames(), damagedName) {
-		// A later history deletes objects that an old data directory still lists.
-		if err = disks.ValidateHistory(ctx, snapshot.Disk); err == nil {
-			_, err = diskrecord.Type.Propose(ctx, s.Provisioner.Groups, snapshot.Disk, diskrecord.RequestRewrite(latest.Version))
-		}
-		if err == nil {
-			latest, err = disks.UploadCheckpoint(ctx, snapshot.Disk)
-		}
-	}
+	latest, err := s.replaceDamagedObject(ctx, snapshot.Disk, damagedName)
 	if err != nil {
 		return err
 	} else if latest.Stamp != snapshot.Stamp {
 		return errors.New("the disk has been written since the snapshot")
 	}
 	return s.changePins(ctx, snapshot, diskrecord.MovePinToLatest(snapshot.getPinID(), snapshot.Version))
+}
+
+// replaceDamagedObject has the disk of vm uploaded again if its latest checkpoint needs the object damagedName. It returns
+// the checkpoint that is then the latest.
+func (s *Service) replaceDamagedObject(ctx context.Context, vm ids.VMID, damagedName string) (diskrecord.Checkpoint, error) {
+	disks := s.Provisioner.Disks
+	disk, err := diskrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
+	latest := disk.Checkpoints.Latest
+	if err != nil {
+		return latest, err
+	} else if len(disk.ListFullHosts()) == 0 {
+		return latest, errors.New("the disk has no full replica")
+	}
+	manifest, err := checkpoint.LoadManifest(ctx, s.Objects.GetStore(), latest.Manifest, copyPriority)
+	if damagedName != latest.Manifest && (err != nil || !slices.Contains(manifest.ListObjectNames(), damagedName)) {
+		return latest, err
+	}
+	// A later history deletes objects that an old data directory still lists.
+	if err := disks.ValidateHistory(ctx, vm); err != nil {
+		return latest, err
+	}
+	_, err = diskrecord.Type.Propose(ctx, s.Provisioner.Groups, vm, diskrecord.RequestRewrite(latest.Version))
+	if errors.Is(err, diskrecord.ErrStaleCheckpoint) { // A checkpoint was committed since the read.
+		return s.replaceDamagedObject(ctx, vm, damagedName)
+	} else if err != nil {
+		return latest, err
+	}
+	return disks.UploadCheckpoint(ctx, vm)
 }

@@ -12,6 +12,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/control/backup"
+	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/operator/apiserver"
@@ -199,7 +200,8 @@ func TestSnapshotThatSharesADamagedObjectIsNeverRestored(t *testing.T) {
 		// The disk is written before the verification, so no replica has the snapshot's content any more.
 		b.failRequests(objectstore.OperationPut, ".head", objectstore.ErrUnavailable)
 		request := &evacv1.CreateSnapshotRequest{Name: subjectVM, Snapshot: "damaged"}
-		requireErrorCode(b.Cluster, connect.CodeUnavailable, getError(b.api.CreateSnapshot(b.t.Context(), request)))
+		disks, disk := getAPIHost(b.Cluster).GetNode().Disks, parseVMID(readSubjectVM(b.Cluster, b.api))
+		b.RequireNoError(getError(disks.PinCheckpoint(b.t.Context(), disk, checkpoint.SnapshotPinPrefix+request.Snapshot))) // As a schedule does.
 		b.failRequests(objectstore.OperationGet, ".copy.manifest", objectstore.ErrUnavailable)
 		waitUntilSnapshotStates(b.Cluster, verified, unverified)
 		b.RequireNoError(b.sendImage(2, filledDiskBytes)())

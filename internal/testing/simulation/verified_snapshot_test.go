@@ -39,8 +39,8 @@ func TestSnapshotOverADamagedObjectIsTakenAgainAfterAWrite(t *testing.T) {
 		time.Sleep(time.Second)
 		snapshotCount, err := len(listSnapshots(b.Cluster, subjectVM)), b.sendImage(2, filledDiskBytes)()
 		close(written)
-		if b.RequireNoError(errors.Join(err, <-result)); snapshotCount != 2 {
-			b.t.Fatalf("the VM had %d snapshots before the write, expected 2", snapshotCount)
+		if b.RequireNoError(errors.Join(err, <-result)); snapshotCount != 1 {
+			b.t.Fatalf("the VM had %d snapshots before the write, expected only the earlier one", snapshotCount)
 		}
 		b.fillDisk(3)
 		b.RequireNoError(b.restoreSnapshot("second"))
