@@ -28,4 +28,4 @@ That restores any one chunk, any range of 32 KiB, and the whole table of a disk 
 Up to 16 KiB per replica in the manifest and in memory. A table commit encodes the chunks of each changed stripe once more. Neither was measured.
 
 **Tests.** The scenario `LastWriteIsReadableBesideALostTableAndARollback` was the marked test, and now reads every block. `TestParityRestoresOneChunkOfEachStripe` is new.
-`TestLostTableChunkIsRepairedOnlyFromACurrentSource` now damages two chunks of one stripe, to keep its trigger.
+`TestLostTableChunkIsRepairedOnlyFromACurrentSource` now damages two chunks of one stripe, and `TestOracleReportsRemovalBesideDamagedCopies` the data file too, to keep their triggers.

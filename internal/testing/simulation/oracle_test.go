@@ -78,7 +78,10 @@ func TestOracleReportsRemovalBesideDamagedCopies(t *testing.T) {
 		c.RequireNoError(c.checkReplicasIntact())
 		for _, host := range hosts[1:] {
 			files := host.files.Load()
-			c.RequireNoError(overwriteOpenFile(files, files.PathJoin(diskDirectory, listIndexFiles(files, disk)[0]), nil))
+			indexName := listIndexFiles(files, disk)[0]
+			for _, name := range []string{indexName, "replica-" + strings.Split(indexName, "-")[1]} { // The manifest could restore the index alone.
+				c.RequireNoError(overwriteOpenFile(files, files.PathJoin(diskDirectory, name), nil))
+			}
 		}
 		requireErrorText(t, c.checkReplicasIntact(), "1 hosts store")
 		evidence := removal.Redundancy{Disk: disk, SetVersion: 2, RecordedHosts: listHostIDs(hosts[1:]), VerifiedHosts: listHostIDs(hosts[1:])}
