@@ -339,6 +339,7 @@ func (n *Node) startComponents(config NodeConfig, member membership.Member, loca
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, IsForwarding: network.IsForwarding, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Controller.Close)
+	n.Groups.OnStoreFailure(n.Controller.EvacuateAfterStoreFailure)
 	n.Health.Start(n.Controller.ApplyConditions)
 	placement.Serve(t, local, ledger, n.Controller.GetLoad)
 

@@ -228,8 +228,7 @@ func (n *Node) runWriter() {
 		case <-n.lifetime.Done():
 			return
 		case <-n.store.health.Done():
-			err := fmt.Errorf("consensus store %s: %w", n.store.path, context.Cause(n.store.health))
-			n.postTask(func() { n.reportFailure(err) })
+			n.handleStoreFailure(fmt.Errorf("consensus store %s: %w", n.store.path, context.Cause(n.store.health)))
 			return
 		case w := <-n.writeQueue:
 			err := n.store.commitBatch(w)
@@ -237,7 +236,7 @@ func (n *Node) runWriter() {
 				err = n.store.rewriteFiles()
 			}
 			if err != nil {
-				n.postTask(func() { n.reportFailure(err) })
+				n.handleStoreFailure(err)
 				return
 			}
 			n.postTask(func() {

@@ -71,6 +71,8 @@ type Node struct {
 	workLimit  *retry.WorkLimit
 	// slowSyncTime is when a sync last took slowSyncDuration, or nil.
 	slowSyncTime atomic.Pointer[time.Time]
+	// storeFailureHook is the argument of OnStoreFailure, or nil.
+	storeFailureHook atomic.Pointer[func(context.Context)]
 
 	// lifetime ends when the node fails or is closed.
 	lifetime    context.Context
@@ -193,6 +195,20 @@ func (n *Node) Err() error {
 	default:
 		return nil
 	}
+}
+
+// OnStoreFailure lets the node outlast a failure of its store until hook returns. Meanwhile it is a client of all groups, and its
+// replicas behave as on a stalled volume: no write completes, so they neither vote nor acknowledge.
+func (n *Node) OnStoreFailure(hook func(context.Context)) { n.storeFailureHook.Store(&hook) }
+
+// handleStoreFailure runs on the writer, which ends afterwards.
+func (n *Node) handleStoreFailure(err error) {
+	n.keptWords.setProgress(keptProgress{})
+	if hook := n.storeFailureHook.Load(); hook != nil {
+		n.logger.Error("the consensus store has failed; the agent exits once its guests have left", "error", err)
+		(*hook)(n.lifetime)
+	}
+	n.postTask(func() { n.reportFailure(err) })
 }
 
 // reportFailure stops the node and the host's heartbeats, so that a slow exit delays no failover. Only
