@@ -20,6 +20,7 @@ creation, so the candidate seeds it.
 | Expire them with the identity of the other hosts, after 24 hours | A host may return with its directory after any downtime, and a power loss of all hosts depends on that. |
 | Seed a member only with the consent of the catalog | The catalog remembers 4,096 deletions per shard, and a recovery loses them. The repair of a creation would also need a second group. |
 | One watermark per host in place of its tombstones: "I have missed no creation before this one" | VM IDs are random, and groups are created without a common order. It needs a new identifier in every stored format. This is the most promising design. |
+| Let the boot for which a replica ID was allocated carry a date, and refuse to create replicas for old ones | Not built. A host without its tombstone then acts like a lost host, which revives nothing. But a member that returns later never learns of the deletion, and keeps its replica and its disk's files. |
 | Drop the members from the tombstone of a destroyed group | It shrinks the leak by a constant factor only. |
 | Expire a peer's watermark when gossip drops that peer | A long absence is exactly when a directory is restored from a backup, which only the watermark detects. |
 
