@@ -24,7 +24,10 @@ func TestProgressEntryDoesNotOutlastAgentThatMissedIt(t *testing.T) {
 	third, entries := Connect(config)
 	defer third.Close()
 	for _, entry := range entries {
-		defer third.RemoveEntry(entry.ID)
+		for _, file := range entry.Files {
+			file.Close()
+		}
+		defer third.RemoveEntry(entry.ID)()
 	}
 	if len(entries) != 1 || entries[0].ID != guestID {
 		t.Errorf("the entries are %+v, expected only the guest", entries)
