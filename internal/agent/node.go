@@ -173,6 +173,7 @@ func StartNode(config NodeConfig) (*Node, error) {
 	local := supervisor.SelectOwner(config.Keeper, fresh)
 	node := &Node{Liveness: liveness.NewStopped(config.Transport, fresh.Incarnation)}
 	node.cleanup.pushCloser(node.Liveness.Close)
+	hostcontrol.AnnounceSavedDeparture(hostcontrol.Config{FS: config.FS, DataDirectory: config.DataDirectory, ReadBoot: config.ReadBoot, Liveness: node.Liveness})
 	finishStart := coverSlowStart(node.Liveness, local != fresh)
 	err := node.startComponents(config, member, local)
 	if err == nil && config.Announce != nil {

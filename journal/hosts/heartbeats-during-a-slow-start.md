@@ -14,6 +14,9 @@ That covers the Raft store, the standby files and the member cache too.
 | Commit an idle journal | A busy host would still have a full one. |
 | Open the replicas in the background, and adopt the guests first | It would also shorten the pause, but every role of the disk service would need a state without a store. |
 
+**A regression.** An independent test of this fix (a model) found that the early heartbeats withdrew the host's notice, which the agent loaded only later. A VM with a long failover timeout then waited for the ended host.
+The saved drain or notice is now read before the first heartbeat (`TestHeartbeatsOfASlowStartKeepTheNotice`, `slow-start-withdraws-notice.sh`).
+
 **Cost.** The guests' packets wait for the whole start. Beside a stalled volume their VMs fail over after 34 s instead of 4.
 
 **Tests.** `TestGuestWaitsForAnAgentThatRecoversItsFilesSlowlyButNotForGood` (simulation) and `test/bugs/fixed/slow-journal-replay-restarts-guests.sh`.

@@ -143,9 +143,6 @@ type Controller struct {
 
 // Start restores the saved state and registers the controller's methods with the transport.
 func Start(config Config) *Controller {
-	if config.ReadBoot == nil {
-		config.ReadBoot = func() Boot { return Boot{} }
-	}
 	c := &Controller{Config: config, saveSignal: make(chan struct{}, 1), releaseSignal: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.saves, c.recordedDisks = newSaveQueue(c.writeState), startRecordedDisks(config)
@@ -193,7 +190,7 @@ func (c *Controller) getInputs() stateInputs {
 }
 
 func (c *Controller) restoreState() {
-	saved, err := loadState(c.FS, c.DataDirectory, time.Now(), c.ReadBoot())
+	saved, err := loadState(c.FS, c.DataDirectory, time.Now(), c.readBoot())
 	if err != nil {
 		c.Logger.Error("the saved host state is unreadable; repeat any cordon, drain or notice", "error", err)
 	}
@@ -209,7 +206,24 @@ func (c *Controller) restoreState() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.setInputsLocked(saved.stateInputs)
+	} else {
+		c.Liveness.SetLeaving(false, time.Time{}) // A deadline can have passed since AnnounceSavedDeparture.
 	}
+}
+
+// AnnounceSavedDeparture gives the heartbeats that precede Start the saved drain or notice, which they would otherwise withdraw.
+// It needs only FS, DataDirectory, ReadBoot and Liveness of config.
+func AnnounceSavedDeparture(config Config) {
+	saved, _ := loadState(config.FS, config.DataDirectory, time.Now(), config.readBoot()) // Start reports the error.
+	state := saved.getState()
+	config.Liveness.SetLeaving(state.IsLeaving(), state.Deadline)
+}
+
+func (c Config) readBoot() Boot {
+	if c.ReadBoot == nil {
+		return Boot{}
+	}
+	return c.ReadBoot()
 }
 
 func (c *Controller) saveState() {
@@ -226,7 +240,7 @@ func (c *Controller) writeState() error {
 	current := savedState{stateInputs: c.inputs.rebaseTimes(time.Now(), 0), pendingEvents: extractEvents(c.outbox.listPending())}
 	current.revision = c.revision
 	c.mu.Unlock()
-	current.boot = c.ReadBoot()
+	current.boot = c.readBoot()
 	if current.getState().IsLeaving() {
 		current.recordedDisks = c.recordedDisks.listDisks()
 	}

@@ -271,8 +271,8 @@ func (r *Record) reportWait(command Command) error {
 	if r.WaitReason == command.Message {
 		return errNoChange
 	}
-	// The figures in a reason change often; only a new kind of wait is an event, unless it has no type.
-	if command.EventType != "" && (r.WaitReason == "" || r.getLatestEvent().Type != command.EventType) {
+	// The figures in a reason change often; only a new kind of wait is an event.
+	if !command.OmitsEvent && (r.WaitReason == "" || r.getLatestEvent().Type != command.EventType) {
 		r.appendEvent(command.Time, Event{Type: command.EventType, Message: command.Message})
 	}
 	r.WaitReason = command.Message

@@ -155,6 +155,8 @@ type Command struct {
 	CanceledStopEnd time.Time    `cbor:"300,keyasint,omitzero"`
 	Successor       ids.VMID     `cbor:"301,keyasint,omitempty"`
 	Replacement     *Replacement `cbor:"320,keyasint,omitempty"`
+	// OmitsEvent belongs to a ReportWait.
+	OmitsEvent bool `cbor:"464,keyasint,omitempty"`
 	// AwaitsProbe belongs to a Boot, and sets Record.IsProbePending.
 	AwaitsProbe bool `cbor:"463,keyasint,omitempty"`
 	// KeepsFormerSpec belongs to a Release, and lets it set Record.FormerSpec.
@@ -227,9 +229,9 @@ func FinishPostcopy(epoch ids.Epoch) Command {
 	return Command{Operation: operationFinishPostcopy, Time: time.Now(), Epoch: epoch}
 }
 
-// ReportWait records why the VM cannot start or cannot leave its host.
+// ReportWait records why the VM cannot start or cannot leave its host. An empty eventType adds no event.
 func ReportWait(epoch ids.Epoch, eventType EventType, reason string) Command {
-	return Command{Operation: operationReportWait, Time: time.Now(), Epoch: epoch, EventType: eventType, Message: reason}
+	return Command{Operation: operationReportWait, Time: time.Now(), Epoch: epoch, EventType: eventType, Message: reason, OmitsEvent: eventType == ""}
 }
 
 // EndWait withdraws the reason of a ReportWait.
