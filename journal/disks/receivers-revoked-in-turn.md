@@ -16,7 +16,7 @@ stored a block, and none could pass one on.
 CI now runs seeds of all eight profiles. The only loss that the search excuses is one after every storage host has ended. Scenarios with a limited link write incompressible data; two that
 need small objects in the store say so. `TestRandomFaults` and its excuses are unchanged.
 
-Of the first 45 seeds of `chain`, 7 lost the disk before guests yielded, and one does now. That one, seed 45, fails in some runs only, and was not traced.
+Of the first 45 seeds of `chain`, 7 lost the disk before guests yielded, and one does now. That one, seed 45, failed in some runs only; see [its trace](answers-lost-to-notices.md).
 
 Of 120 seeds of `shortage`, four left no host, and one is an open bug. Its writer was cut from the staying replicas, which copied every entry up to the commit limit from the members. Two members
 then ended with their notices, and the third crashed with the writer. A takeover needs the answer of one member, which also fences the old writer's reads, so the limit alone does not suffice. No fix was tried.

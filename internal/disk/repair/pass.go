@@ -27,6 +27,10 @@ const (
 	// An offer has what the link carries in offerLinkTime, and at most maxOfferBytes.
 	offerLinkTime = 100 * time.Millisecond
 	maxOfferBytes = replicastore.MaxOfferBytes / 2
+	// A notice to the receiver discards the answers in flight. An urgent copy therefore asks for less than an extent, but at least
+	// minClaimBlockCount blocks, if that takes longer than maxAnswerLinkTime.
+	maxAnswerLinkTime  = 2 * time.Second
+	minClaimBlockCount = 16
 	// minHedgeDelay is added to the time that the requests in flight need before an idle source repeats one.
 	minHedgeDelay = 500 * time.Millisecond
 	// pollInterval is the period at which a job asks the replicas that have not answered again.
@@ -180,6 +184,10 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		}
 		r.remainingBytes.Add(-sumDataBytes(offer))
 	}}
+	for blockCount := int64(replicastore.ExtentBlockCount); planned.rank.IsUrgent() && t.requestLinkTime > maxAnswerLinkTime && blockCount > minClaimBlockCount; {
+		blockCount /= 2
+		t.maxClaimBlockCount, t.requestLinkTime = blockCount, t.requestLinkTime/2
+	}
 	r.transfer = t
 	t.isSparse, t.isUrgent = !planned.needed.GetBounds().After.IsZero(), planned.rank == copyrank.First
 	// The commit of a pending entry closes the holes of its blocks without a source, so they go last.

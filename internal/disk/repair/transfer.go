@@ -63,6 +63,8 @@ type transfer struct {
 	isUrgent bool
 	// requestLinkTime is how long the largest answer takes on the local link.
 	requestLinkTime time.Duration
+	// maxClaimBlockCount, unless it is zero, divides a window of one extent; see maxAnswerLinkTime.
+	maxClaimBlockCount int64
 	// onMerge receives each offer once it is durable, and must not retain its data.
 	onMerge func(replicastore.Offer)
 
@@ -275,6 +277,9 @@ func (t *transfer) tryClaimLocked(index int, candidates coverage.Set, windowExte
 	end := (first/replicastore.ExtentBlockCount + windowExtentCount) * replicastore.ExtentBlockCount
 	if end >= t.target.GetSizeBytes()/replicastore.BlockSize {
 		end = coverage.EndOfDisk
+	}
+	if t.maxClaimBlockCount > 0 && windowExtentCount == 1 && first+t.maxClaimBlockCount < t.target.GetSizeBytes()/replicastore.BlockSize {
+		end = min(end, first+t.maxClaimBlockCount)
 	}
 	for _, other := range exclusive {
 		if first < other.first {
