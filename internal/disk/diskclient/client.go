@@ -35,12 +35,13 @@ const stallTimeout = 6 * time.Second
 
 // Client holds the devices of one host. It is safe for concurrent use.
 type Client struct {
-	node        diskpeers.Node
-	failpoints  *failpoint.Set
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
-	unsubscribe func()
-	goroutines  sync.WaitGroup
+	node           diskpeers.Node
+	failpoints     *failpoint.Set
+	hasObjectStore func() bool
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	unsubscribe    func()
+	goroutines     sync.WaitGroup
 	// waits has the recent waits of all devices for the first and for the second acknowledgement of an entry.
 	waits     [diskrecord.MinCopyCount]replicalag.Timeouts
 	slowHosts replicalag.Detector
@@ -62,8 +63,8 @@ type Stall struct {
 }
 
 // New returns a client without devices. failpoints may be nil. The caller must call Close.
-func New(node diskpeers.Node, failpoints *failpoint.Set) *Client {
-	c := &Client{node: node, failpoints: failpoints, limitRaises: rate.NewLimiter(maxLimitRaiseRate, maxLimitRaiseRate/10), devices: make(map[*Device]struct{})}
+func New(node diskpeers.Node, failpoints *failpoint.Set, hasObjectStore func() bool) *Client {
+	c := &Client{node: node, failpoints: failpoints, hasObjectStore: hasObjectStore, limitRaises: rate.NewLimiter(maxLimitRaiseRate, maxLimitRaiseRate/10), devices: make(map[*Device]struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.unsubscribe = node.Hosts.Liveness.Subscribe(c.handleHostChange)
 	diskprotocol.WriterMethod.Handle(node.Transport, c.handleWriterQuery)

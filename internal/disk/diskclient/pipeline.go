@@ -35,6 +35,7 @@ type pipeline struct {
 	rounds  []*round
 	window  window
 	pause   writePause
+	gate    checkpointGate
 	writer  diskrecord.Writer
 	// issued is the stamp of the last entry, which is the commit point while none is in flight.
 	committed, issued diskrecord.Stamp
@@ -159,7 +160,7 @@ func (p *pipeline) getOldestRound() *round {
 func (p *pipeline) canCommit(r *round) bool {
 	isWithinLimit := !p.members.isLimited || !p.limit.accepted.IsBefore(r.stamp)
 	isRedundant := p.members.record.HasEnoughMembers() && isWithinLimit
-	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isRedundant && p.members.observeNotices().mayCommit())
+	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isRedundant && p.mayCommitUnderNotices())
 }
 
 // findLastStoredEntry returns the stamp up to which all members have the entries in flight, or zero. A higher commit

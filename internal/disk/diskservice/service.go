@@ -49,7 +49,8 @@ func Open(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{Client: diskclient.New(node, config.Failpoints), Server: server, checkpointClient: checkpointer.NewClient(node, config.GetObjectStore), node: node}
+	checkpoints := checkpointer.NewClient(node, config.GetObjectStore)
+	s := &Service{Client: diskclient.New(node, config.Failpoints, checkpoints.HasObjectStore), Server: server, checkpointClient: checkpoints, node: node}
 	s.Recoverer, s.resolver = diskrecovery.New(node, s.checkpointClient), diskrecovery.StartResolver(node)
 	s.unsubscribe = node.Groups.OnChange(ids.KindDisk, s.handleGroupChange)
 	node.Transport.HandleMessage(diskprotocol.RecordMessageName, s.handleRecordMessage)

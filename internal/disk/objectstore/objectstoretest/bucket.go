@@ -38,6 +38,8 @@ type Faults struct {
 	LateEffectDelay time.Duration
 	// IgnoresConditions makes every put unconditional.
 	IgnoresConditions bool
+	// PutBytesPerSecond, unless it is zero, limits the rate of all puts together.
+	PutBytesPerSecond int64
 }
 
 type object struct {
@@ -53,6 +55,8 @@ type Bucket struct {
 	objects map[string]object
 	faults  Faults
 	random  *rand.Rand
+	// putEndTime is when the last put has passed Faults.PutBytesPerSecond.
+	putEndTime time.Time
 }
 
 // NewBucket returns an empty bucket without faults.
@@ -184,8 +188,13 @@ func (b *Bucket) readObject(ctx context.Context, name string) (object, Faults, e
 // Put implements objectstore.Bucket.
 func (b *Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, _ []byte, condition objectstore.Condition) error {
 	data := make([]byte, sizeBytes)
-	if _, err := io.ReadFull(body, data); err != nil {
-		return objectstore.ErrUnavailable
+	for chunk := range slices.Chunk(data, putChunkBytes) {
+		if _, err := io.ReadFull(body, chunk); err != nil {
+			return objectstore.ErrUnavailable
+		}
+		if delay := b.schedulePut(len(chunk)); delay > 0 && !workqueue.SleepWhileActive(ctx, delay) {
+			return ctx.Err()
+		}
 	}
 	return b.writeObject(ctx, name, data, condition)
 }
@@ -238,4 +247,19 @@ func (b *Bucket) CloneObjects() *Bucket {
 	clone := NewBucket()
 	maps.Copy(clone.objects, b.objects)
 	return clone
+}
+
+// putChunkBytes is the unit in which a put reads its body, so that a slow one shows progress.
+const putChunkBytes = 64 << 10
+
+// schedulePut returns how long sizeBytes of a put wait for Faults.PutBytesPerSecond.
+func (b *Bucket) schedulePut(sizeBytes int) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.faults.PutBytesPerSecond == 0 {
+		return 0
+	}
+	delay := max(time.Until(b.putEndTime), 0) + time.Duration(sizeBytes)*time.Second/time.Duration(b.faults.PutBytesPerSecond)
+	b.putEndTime = time.Now().Add(delay)
+	return delay
 }
