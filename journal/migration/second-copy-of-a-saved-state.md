@@ -14,7 +14,9 @@
 **Fix.** The record names a list of copies. `decideCopyAction` tells each holder to keep, send or give up its own. A removal names the copy that remains, so two holders cannot both give up theirs. The leader removes a copy that is lost, or silent
 beside a confirmed one. A sender verifies each block, and a resumption falls back to the other copy.
 
-**Cost.** Twice the disk space, and one transfer per suspension, usually across zones. The state has one copy until that ends, or while no other host has space. A leaving holder gives its copy up as soon as one other stays.
+**Cost.** Twice the disk space, and one transfer per suspension, usually across zones. The state has one copy until that ends, or while no other host has space.
+
+The first version let a leaving holder give its copy up as soon as one other stayed. A notice and one reboot then lost the state. It now waits for the second, but only for 4 s and three times the time of a copy, because no host may have the space.
 
 ## The same mistake elsewhere
 
@@ -28,6 +30,9 @@ A reading of the code (a model) found four more places in which a saved state co
 | A holder kept the state of a deleted VM whose tombstone the catalog had lost | It asks all agents for the group's tombstone | `TestHolderReleasesTheStateOfADeletedVMThatTheCatalogHasForgotten` |
 
 Each sealed copy now ends through package `removal`. The simulation follows the copies through the keepers, requires another copy or a guest at each removal, and excuses a restart only if a fault has hit every holder. It used to accept the crash of any host.
+
+**A bug in the first version,** found by other schedules of a test. Of two revoked holders, the one with the later deadline was to send. A host that does not watch the other can know of its notice without the deadline, so each waited
+for the other. The older copy is now always sent.
 
 **Wrong guess.** The tests of a holder's move first kept a state to one copy by cordons. The groups then could not converge. They now give the holder its notice before the second copy exists.
 

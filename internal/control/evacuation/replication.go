@@ -25,6 +25,8 @@ type managedReplication struct {
 	cancel context.CancelFunc
 	lease  managedMigration
 	sample progressSample
+	// isAbandoned is set once its receiver has been given up.
+	isAbandoned bool
 	// upload is nil until a host has accepted the copy.
 	upload *standby.Replication
 }
@@ -120,7 +122,7 @@ func (e *Evacuator) scheduleReplications(meter *uplinkMeter) bool {
 
 func (e *Evacuator) startReplicationLocked(held *heldState) {
 	ctx, cancel := context.WithCancel(e.ctx)
-	running, record, pinned, isUrgent := &managedReplication{cancel: cancel}, held.record, held.pinned, held.action == rescueCopy
+	running, record, pinned, isUrgent := &managedReplication{cancel: cancel, lease: managedMigration{startTime: time.Now()}}, held.record, held.pinned, held.action == rescueCopy
 	held.replication = running
 	e.group.Go(func() {
 		defer e.Supervisor.Standby.GetPinSignal().Notify()

@@ -22,10 +22,12 @@ type progressSample struct {
 type replicationReading struct {
 	time                       time.Time
 	remainingBytes, totalBytes int64
-	// rate is what the links of both hosts offer. isYielding is set while preceding transfers take one of them.
-	rate       float64
-	isYielding bool
-	timeToStop time.Duration
+	// localRate is that of the uplink, and rate at most what the receiver offers. isYielding is set while preceding transfers take
+	// either link.
+	localRate, rate float64
+	isYielding      bool
+	// age counts from the start of the replication.
+	age, timeToStop time.Duration
 	// failureCount counts the receivers that the state has given up.
 	failureCount int
 }
@@ -33,6 +35,14 @@ type replicationReading struct {
 // needsOtherReceiver reports whether the receiver, which may well answer heartbeats, has stalled, or is so slow that only a new
 // copy meets the deadline.
 func (s *progressSample) needsOtherReceiver(r replicationReading) bool {
+	// The bytes in the buffers of the streams count as sent, but cannot have arrived faster than the offered rate.
+	undeliveredBytes := min(max(r.remainingBytes, r.totalBytes-int64(r.rate*r.age.Seconds())), r.remainingBytes+standby.MaxUnreportedBytes)
+	isTooSlow := func(rate float64) bool {
+		return safetyFactor*rate < r.localRate && computeLinkTime(undeliveredBytes, rate) > r.timeToStop && EstimateDuration(r.totalBytes, r.localRate) <= r.timeToStop
+	}
+	if r.failureCount < maxRetargetCount && isTooSlow(r.rate) {
+		return true
+	}
 	if s.startTime.IsZero() || r.isYielding {
 		*s = progressSample{r.time, r.remainingBytes}
 	}
@@ -42,24 +52,26 @@ func (s *progressSample) needsOtherReceiver(r replicationReading) bool {
 		return false
 	}
 	*s = progressSample{r.time, r.remainingBytes}
-	measuredRate := float64(sentBytes) / elapsed.Seconds()
-	isLate := safetyFactor*measuredRate < r.rate && computeLinkTime(r.remainingBytes, measuredRate) > r.timeToStop
-	return sentBytes <= 0 || isLate && EstimateDuration(r.totalBytes, r.rate) <= r.timeToStop
+	return sentBytes <= 0 || isTooSlow(float64(sentBytes)/elapsed.Seconds())
 }
 
 // judgeReceiverLocked cancels the replication of held if it needs another receiver. isLinkTaken is set while preceding transfers
 // fill the local link, whose rate is localRate.
 func (e *Evacuator) judgeReceiverLocked(held *heldState, localRate float64, isLinkTaken bool, timeToStop time.Duration) {
 	running := held.replication
+	if running.isAbandoned {
+		return
+	}
 	reply := running.lease.reply
 	if running.sample.needsOtherReceiver(replicationReading{
 		time: time.Now(), remainingBytes: held.estimateWireBytes(), totalBytes: held.pinned.WireBytes, timeToStop: timeToStop, failureCount: held.slowReceiverCount,
-		rate: min(cmp.Or(float64(reply.Offer.Rate), localRate), localRate), isYielding: isLinkTaken || reply.IsPaused || reply.Offer.Delay > minSetupTime,
+		localRate: localRate, rate: min(cmp.Or(float64(reply.Offer.UnsharedRate), localRate), localRate),
+		age: time.Since(running.lease.startTime), isYielding: isLinkTaken || reply.IsPaused || reply.Offer.Delay > minSetupTime,
 	}) {
 		receiver := running.upload.GetHolder()
 		e.Logger.Warn("the receiver of a saved state is too slow", "vm", held.pinned.Name, "receiver", receiver.Name)
 		e.suspensions.failedHolders.addFailure(receiver.Host, time.Now())
-		held.slowReceiverCount++
+		held.slowReceiverCount, running.isAbandoned = held.slowReceiverCount+1, true
 		running.cancel()
 	}
 }

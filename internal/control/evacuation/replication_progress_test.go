@@ -24,7 +24,7 @@ func TestReplicationChangesAStalledOrLateReceiver(t *testing.T) {
 		now := time.Now()
 		sample := progressSample{now.Add(-minReplicationSampleTime), totalBytes}
 		if needsOther := sample.needsOtherReceiver(replicationReading{
-			time: now, remainingBytes: totalBytes - test.sentBytes, totalBytes: totalBytes, rate: rate, isYielding: test.isYielding, timeToStop: test.timeToStop, failureCount: test.failureCount,
+			time: now, age: minReplicationSampleTime, remainingBytes: totalBytes - test.sentBytes, totalBytes: totalBytes, localRate: rate, rate: rate, isYielding: test.isYielding, timeToStop: test.timeToStop, failureCount: test.failureCount,
 		}); needsOther != test.expected {
 			t.Errorf("%s: needsOtherReceiver is %t, expected %t", name, needsOther, test.expected)
 		}

@@ -67,7 +67,7 @@ func (h *heldState) needsRescue(timeToDeadline time.Duration, revokedHosts []ids
 			copies[index].lifetime = min(listed.lifetime, timeToDeadline)
 		}
 	}
-	return decideCopyAction(copies, false, false) == rescueCopy
+	return decideCopyAction(copies, copyConditions{}) == rescueCopy
 }
 
 // HolderCapacity is what a host that stays offers to saved states.

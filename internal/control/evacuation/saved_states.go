@@ -1,6 +1,7 @@
 package evacuation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement/copyrank"
 	"evac/internal/memory/standby"
+	"evac/internal/network/linksched"
 )
 
 // The holders of a saved state keep savedCopyCount copies of it on hosts that stay (replication.go), and give theirs up when they
@@ -27,6 +29,8 @@ const (
 	// pinCheckInterval is how often a holder reads the record of each VM whose saved state it may have.
 	pinCheckInterval = 2 * time.Second
 	recordTimeout    = 5 * time.Second
+	// minHandoverTime covers the reactions of the other hosts to a holder's notice, and is left of that notice for its release.
+	minHandoverTime = 2 * pinCheckInterval
 )
 
 // heldState is a sealed copy on this host that the record of its VM names. Evacuator.mu guards it.
@@ -36,6 +40,8 @@ type heldState struct {
 	// copies and action are from the latest reconcileSavedState.
 	copies []observedCopy
 	action copyAction
+	// handoverTime is since when this host has been leaving while another holder stays, or zero.
+	handoverTime time.Time
 	// replication is nil unless one runs. The next one begins no earlier than retryTime.
 	replication *managedReplication
 	retryTime   time.Time
@@ -67,28 +73,37 @@ const (
 	rescueCopy
 )
 
-// decideCopyAction returns what to do with the local one of copies. Of the confirmed copies only one is sent: the oldest
-// that no other outlasts. A VM that is resuming needs no more redundancy. It is a pure function.
-func decideCopyAction(copies []observedCopy, isShortOfSpace, isResuming bool) copyAction {
-	var sender observedCopy
-	stayingCount := 0
-	for _, listed := range copies {
+// copyConditions is the input of decideCopyAction besides the copies.
+type copyConditions struct {
+	isShortOfSpace, isResuming bool
+	// mayAwaitHandover lets a leaving holder keep its copy while the one that stays makes a second.
+	mayAwaitHandover bool
+}
+
+// decideCopyAction returns what to do with the local one of copies. A holder leaves the sending to one that stays, or to an older
+// copy that lasts as long. It never leaves it to a newer one on a leaving host, because each may know of the other's notice but
+// not of its deadline. A VM that is resuming needs no more redundancy. It is a pure function.
+func decideCopyAction(copies []observedCopy, conditions copyConditions) copyAction {
+	localIndex := slices.IndexFunc(copies, func(listed observedCopy) bool { return listed.isLocal })
+	local, stayingCount, successorCount, hasOtherSender := copies[localIndex], 0, 0, false
+	for index, listed := range copies {
 		if listed.isStaying() {
 			stayingCount++
 		}
-		if listed.isConfirmed && (!sender.isConfirmed || copyrank.Outlasts(listed.lifetime, sender.lifetime)) {
-			sender = listed
+		if listed.isSuccessor() {
+			successorCount++
 		}
+		hasOtherSender = hasOtherSender || listed.isSuccessor() || index < localIndex && listed.isConfirmed && !copyrank.Outlasts(local.lifetime, listed.lifetime)
 	}
-	isLeaving := slices.ContainsFunc(copies, func(listed observedCopy) bool { return listed.isLocal && !listed.isStaying() })
+	isHandedOver := !local.isStaying() && (successorCount >= savedCopyCount || !conditions.mayAwaitHandover)
 	switch {
-	case (isLeaving || isShortOfSpace) && slices.ContainsFunc(copies, observedCopy.isSuccessor):
+	case successorCount > 0 && (conditions.isShortOfSpace || isHandedOver):
 		return removeCopy
-	case !sender.isLocal:
+	case hasOtherSender:
 		return keepCopy
-	case isLeaving:
+	case !local.isStaying():
 		return rescueCopy
-	case stayingCount < savedCopyCount && !isResuming:
+	case stayingCount < savedCopyCount && !conditions.isResuming:
 		return replicateCopy
 	}
 	return keepCopy
@@ -197,7 +212,8 @@ func (e *Evacuator) maintainSavedCopy(ctx context.Context, record vmrecord.Recor
 		isLocal := saved == pinned.Copy
 		copies = append(copies, observedCopy{saved, isLocal, isLocal || err == nil, e.getHostState(saved.Holder).GetRemainingLifetime(time.Now())})
 	}
-	action, successorIndex := decideCopyAction(copies, manager.IsShortOfSpace(), record.HasOwner()), slices.IndexFunc(copies, observedCopy.isSuccessor)
+	conditions, successorIndex := copyConditions{isShortOfSpace: manager.IsShortOfSpace(), isResuming: record.HasOwner()}, slices.IndexFunc(copies, observedCopy.isSuccessor)
+	copyTime := EstimateDuration(pinned.WireBytes, computeBestRate(e.Link.GetBudget(linksched.Egress)))
 	manager.SetSavedCopyValue(pinned, standby.SavedCopyValue{Priority: record.Spec.Priority, HasOtherCopy: successorIndex >= 0})
 	e.mu.Lock()
 	held := e.heldStates[pinned.Copy]
@@ -205,6 +221,12 @@ func (e *Evacuator) maintainSavedCopy(ctx context.Context, record vmrecord.Recor
 		held = &heldState{}
 		e.heldStates[pinned.Copy] = held
 	}
+	if held.handoverTime = cmp.Or(held.handoverTime, time.Now()); successorIndex < 0 || !e.leaving {
+		held.handoverTime = time.Time{}
+	}
+	hasTime := e.deadline.IsZero() || time.Until(e.deadline) > minHandoverTime
+	conditions.mayAwaitHandover = hasTime && (held.handoverTime.IsZero() || time.Since(held.handoverTime) < minHandoverTime+safetyFactor*copyTime)
+	action := decideCopyAction(copies, conditions)
 	if action != held.action {
 		held.retryTime, held.lacksHolder = time.Time{}, false
 	}

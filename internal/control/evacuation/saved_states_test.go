@@ -16,25 +16,28 @@ func TestDecideCopyAction(t *testing.T) {
 	newOther := func(lifetime time.Duration) observedCopy { return observedCopy{isConfirmed: true, lifetime: lifetime} }
 	silent := observedCopy{lifetime: staying}
 	for name, test := range map[string]struct {
-		copies                     []observedCopy
-		isShortOfSpace, isResuming bool
-		expected                   copyAction
+		copies                               []observedCopy
+		isShortOfSpace, isResuming, mayAwait bool
+		expected                             copyAction
 	}{
-		"one copy":                          {copies: []observedCopy{newLocal(staying)}, expected: replicateCopy},
-		"one copy of a resuming VM":         {copies: []observedCopy{newLocal(staying)}, isResuming: true, expected: keepCopy},
-		"one copy on a full disk":           {copies: []observedCopy{newLocal(staying)}, isShortOfSpace: true, expected: replicateCopy},
-		"one copy under a notice":           {copies: []observedCopy{newLocal(time.Minute)}, isResuming: true, expected: rescueCopy},
-		"two copies":                        {copies: []observedCopy{newLocal(staying), newOther(staying)}, expected: keepCopy},
-		"two copies and a full disk":        {copies: []observedCopy{newLocal(staying), newOther(staying)}, isShortOfSpace: true, expected: removeCopy},
-		"full disk beside a silent holder":  {copies: []observedCopy{newLocal(staying), silent}, isShortOfSpace: true, expected: keepCopy},
-		"the other holder leaves":           {copies: []observedCopy{newOther(draining), newLocal(staying)}, expected: replicateCopy},
-		"the other holder stays":            {copies: []observedCopy{newLocal(draining), newOther(staying)}, expected: removeCopy},
-		"the holder that stays is silent":   {copies: []observedCopy{silent, newLocal(time.Minute)}, expected: rescueCopy},
-		"both leave, and this one is older": {copies: []observedCopy{newLocal(time.Minute), newOther(time.Minute + time.Second)}, expected: rescueCopy},
-		"both leave, and this one is newer": {copies: []observedCopy{newOther(time.Minute), newLocal(time.Minute + time.Second)}, expected: keepCopy},
-		"both leave, and this one later":    {copies: []observedCopy{newOther(time.Minute), newLocal(time.Hour)}, expected: rescueCopy},
+		"one copy":                           {copies: []observedCopy{newLocal(staying)}, expected: replicateCopy},
+		"one copy of a resuming VM":          {copies: []observedCopy{newLocal(staying)}, isResuming: true, expected: keepCopy},
+		"one copy on a full disk":            {copies: []observedCopy{newLocal(staying)}, isShortOfSpace: true, expected: replicateCopy},
+		"one copy under a notice":            {copies: []observedCopy{newLocal(time.Minute)}, isResuming: true, expected: rescueCopy},
+		"two copies":                         {copies: []observedCopy{newLocal(staying), newOther(staying)}, expected: keepCopy},
+		"two copies and a full disk":         {copies: []observedCopy{newLocal(staying), newOther(staying)}, isShortOfSpace: true, expected: removeCopy},
+		"full disk beside a silent holder":   {copies: []observedCopy{newLocal(staying), silent}, isShortOfSpace: true, expected: keepCopy},
+		"the other holder leaves":            {copies: []observedCopy{newOther(draining), newLocal(staying)}, expected: replicateCopy},
+		"the other holder stays":             {copies: []observedCopy{newLocal(draining), newOther(staying)}, expected: removeCopy},
+		"it has yet to make its second copy": {copies: []observedCopy{newLocal(time.Minute), newOther(staying)}, mayAwait: true, expected: keepCopy},
+		"it has made its second copy":        {copies: []observedCopy{newLocal(time.Minute), newOther(staying), newOther(staying)}, mayAwait: true, expected: removeCopy},
+		"the holder that stays is silent":    {copies: []observedCopy{silent, newLocal(time.Minute)}, expected: rescueCopy},
+		"both leave, and this one is older":  {copies: []observedCopy{newLocal(time.Minute), newOther(time.Minute + time.Second)}, expected: rescueCopy},
+		"the other deadline is unknown":      {copies: []observedCopy{newLocal(time.Minute), newOther(draining)}, expected: rescueCopy},
+		"both leave, and this one is newer":  {copies: []observedCopy{newOther(time.Minute), newLocal(time.Minute + time.Second)}, expected: keepCopy},
+		"both leave, and this one later":     {copies: []observedCopy{newOther(time.Minute), newLocal(time.Hour)}, expected: rescueCopy},
 	} {
-		if action := decideCopyAction(test.copies, test.isShortOfSpace, test.isResuming); action != test.expected {
+		if action := decideCopyAction(test.copies, copyConditions{test.isShortOfSpace, test.isResuming, test.mayAwait}); action != test.expected {
 			t.Errorf("%s: the action is %d, expected %d", name, action, test.expected)
 		}
 	}

@@ -71,15 +71,19 @@ func TestHolderReleasesTheStateOfADeletedVMThatTheCatalogHasForgotten(t *testing
 		groups := voters[0].GetNode().Groups
 		groups.AddHints(group, listHostIDs(voters))
 		c.RequireNoError(groups.PurgeGroup(t.Context(), group, listHostIDs(voters)))
-		encodedID := binary.BigEndian.AppendUint64(nil, uint64(getSubjectID(c)))
+		encodeField := func(vm ids.VMID) []byte { return binary.BigEndian.AppendUint64([]byte{7, 0x1b}, uint64(vm)) } // Key 7 in CBOR.
+		subjectField := encodeField(getSubjectID(c))
 		holder.KillAgent()
-		if !bytes.Contains(*holder.keptData[0], encodedID) {
-			t.Fatal("the keeper's data lacks the VM's ID")
-		}
-		*holder.keptData[0] = bytes.Replace(*holder.keptData[0], encodedID, binary.BigEndian.AppendUint64(nil, uint64(deleted)), 1)
+		index := bytes.LastIndex(*holder.keptData[0], subjectField)
+		copy((*holder.keptData[0])[index:], encodeField(deleted))
 		holder.Start()
-		time.Sleep(time.Minute)
-		if slices.ContainsFunc(holder.GetNode().Standby.ListPinnedCopies(), func(pinned standby.PinnedCopy) bool { return pinned.VM == deleted }) {
+		hasState := func() bool {
+			return slices.ContainsFunc(holder.GetNode().Standby.ListPinnedCopies(), func(pinned standby.PinnedCopy) bool { return pinned.VM == deleted })
+		}
+		if !hasState() {
+			t.Fatal("the agent has not restored the saved state")
+		}
+		if time.Sleep(time.Minute); hasState() {
 			t.Error("the holder keeps the saved state of the deleted VM")
 		}
 	})

@@ -236,6 +236,16 @@ func TestSuspendedVMResumesOrRestarts(t *testing.T) {
 			holder.Terminate()
 			c.AddHost()
 		}},
+		"one holder is revoked and the other reboots": {change: func(c *Cluster, holder *Host) {
+			other := waitForHolders(c, subjectVM)[1]
+			c.RequireNoError(holder.Revoke(time.Minute))
+			time.Sleep(50 * time.Millisecond)
+			other.Crash()
+			other.Start()
+			waitUntilReleased(c, time.Minute, holder)
+			holder.Terminate()
+			c.AddHost()
+		}},
 		"holder is cut off while no host has room": {change: func(c *Cluster, holder *Host) {
 			holder.Isolate()
 			time.Sleep(outageDuration)

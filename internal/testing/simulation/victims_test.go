@@ -12,7 +12,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/memory/standby"
 	"evac/internal/operator/apiserver"
 )
 
@@ -136,21 +135,37 @@ func TestMemoryThatWasFreedForAVMIsReleasedWhenItGoesElsewhere(t *testing.T) {
 	})
 }
 
-func TestSavedStateMovesPastARecipientWithAStalledVolume(t *testing.T) {
+// The recipient answers heartbeats and requests, but its link would need 100 s for the state.
+func TestSavedStateMovesPastASlowRecipient(t *testing.T) {
 	options := fullFleetOptions
-	options.HostCount = 7
-	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
-		holder := revokeSoleHolder(c, 30*time.Second)
-		recipient := waitForSavedCopy(c, holder, func(standby.PinnedCopy) bool { return true })
-		if recipient.SetDiskStalled(true); recipient.GetNode().Standby.ListPinnedCopies()[0].IsSealed {
-			t.Fatal("the copy is sealed, expected a running upload")
+	options.HostCount = 6
+	options.ConfigureMember = func(member *membership.Member) {
+		if member.Name == fmt.Sprint("host-", options.HostCount) {
+			member.LinkBytesPerSecond = 10e3
 		}
-		time.Sleep(29 * time.Second)
-		holder.Terminate()
-		time.Sleep(outageDuration)
-		recipient.SetDiskStalled(false)
-		c.AddHost()
-		requireOutcome(c, "")
+	}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		suspendSubject(c)
+		holders := waitForHolders(c, subjectVM)
+		others := listOtherHosts(c, holders...)
+		setCordoned(c, true, others...)
+		c.options.MemoryBytes = 4096
+		slowHost := c.AddHost()
+		time.Sleep(5 * time.Second)
+		for _, holder := range holders {
+			c.RequireNoError(holder.Revoke(30 * time.Second))
+		}
+		c.WaitUntil(5*time.Second, func() error {
+			if len(slowHost.GetNode().Standby.ListPinnedCopies()) == 0 {
+				return errors.New("the slow host receives no saved state")
+			}
+			return nil
+		})
+		setCordoned(c, false, others...)
+		time.Sleep(20 * time.Second)
+		if !slices.ContainsFunc(others, func(host *Host) bool { return slices.Contains(listHolders(c, subjectVM), host) }) {
+			t.Error("no host with a fast link has the saved state")
+		}
 	})
 }
 
