@@ -46,8 +46,8 @@
 // one has taken. A different image under a restored image's name fails the command. A running cluster rewrites its
 // heartbeat every 4 s; one of version 3 or earlier has none, so its VMs stay stopped.
 //
-// A snapshot can pass for the latest checkpoint only if the store loses both manifests of the one after it, that one is
-// no snapshot, and the cluster was lost in the seconds before the VM's head recorded it. Of two histories after two recoveries, the restore
+// The head names the successor of a snapshot before its commit, so the snapshot cannot pass for the latest checkpoint after
+// the loss of both manifests. An urgent copy omits that, and the head follows within seconds. Of two histories after two recoveries, the restore
 // takes the later checkpoint without a report if the other history has not reached the store since.
 //
 // # The bucket

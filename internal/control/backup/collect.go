@@ -172,12 +172,19 @@ func (s *Service) collectUnlistedVM(ctx context.Context, vm ids.VMID, mayDelete 
 	}
 	if err == nil && (head.IsDeletionCommitted() || location.IsRemoved) {
 		head, err = vmhead.RecordDeletion(ctx, store, vm, func(head *vmhead.Head) { expireRetention(head, time.Now()) })
+	} else if err == nil && head.IsDeleted() {
+		head, err = vmhead.Update(ctx, store, vm, func(head *vmhead.Head) error {
+			if head.IsDeleted() {
+				expireRetention(head, time.Now())
+			}
+			return head.Damage
+		})
 	}
 	if err != nil {
 		return unlistedVM{recordErr: fmt.Errorf("store the deletion of VM %v: %w", vm, err)}
 	}
 	// A VM whose hosts have returned since its objects were discarded may need those that are left, or upload new ones.
-	mayBeNeeded := !head.IsDeleted() || head.IsDiscarded && len(location.Voters) > 0
+	mayBeNeeded := !head.IsDeleted() || !head.IsDeletionCommitted() && len(location.Voters) > 0
 	if state.head = head; mayBeNeeded || !mayDelete {
 		return state
 	} else if state.collectErr = collectDeletedVM(ctx, store, vm, head); state.collectErr == nil {
@@ -204,7 +211,7 @@ func collectDeletedVM(ctx context.Context, store *objectstore.Store, vm ids.VMID
 	}
 	_, err = vmhead.Update(ctx, store, vm, func(head *vmhead.Head) error {
 		if head.IsDeleted() && head.Retention.IsZero() {
-			*head = vmhead.Head{Sequence: head.Sequence, DeletionTime: head.DeletionTime, IsDiscarded: head.IsDiscarded}
+			*head = vmhead.Head{Sequence: head.Sequence, DeletionTime: head.DeletionTime, IsVMDeleted: head.IsVMDeleted}
 		}
 		return nil
 	})

@@ -68,7 +68,7 @@ func replaceDocument(head *vmhead.Head, document vmhead.Document) {
 		document.ImportTime = head.Document.ImportTime
 	}
 	head.Document, head.Checkpoint = document, diskrecord.Checkpoint{}
-	head.DeletionTime, head.IsDiscarded, head.IsCopied, head.CopiedVersion = time.Time{}, false, false, 0
+	head.DeletionTime, head.IsVMDeleted, head.IsCopied, head.CopiedVersion = time.Time{}, false, false, 0
 }
 
 func (s *Service) publishChangedHead(ctx context.Context, record vmrecord.Record, state *leaderState) error {

@@ -104,7 +104,7 @@ func loadRestorableHead(ctx context.Context, store *objectstore.Store, vm ids.VM
 // computeLatestVersion returns that of the last checkpoint that is known to have existed. names has the objects of the
 // disk in ascending order.
 func computeLatestVersion(head vmhead.Head, names []string) uint64 {
-	latestVersion, previousVersion := max(head.Document.MinVersion, head.Checkpoint.Version), uint64(0)
+	latestVersion, previousVersion := max(head.Document.MinVersion, head.Checkpoint.Version, head.StoredVersion), uint64(0)
 	for _, pin := range head.SnapshotPins {
 		latestVersion = max(latestVersion, pin.Checkpoint.Version)
 	}

@@ -42,7 +42,7 @@ func (r *run) collectBucket(ctx context.Context, e *Evidence) BucketEvidence {
 	if err != nil {
 		return BucketEvidence{Failure: err.Error()}
 	}
-	bucket := BucketEvidence{IsDeleted: head.IsDeletionCommitted(), IsHeadDamaged: head.Damage != nil, SnapshotPins: head.SnapshotPins}
+	bucket := BucketEvidence{IsDeleted: head.IsDeletionCommitted(), IsDiscarded: head.IsDeleted(), IsHeadDamaged: head.Damage != nil, SnapshotPins: head.SnapshotPins}
 	if head.Damage != nil {
 		bucket.Damage = fmt.Sprintf("the VM's spec (%v)", head.Damage)
 	} else if head.HasDocument() {

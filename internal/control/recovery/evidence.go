@@ -77,8 +77,8 @@ type BucketEvidence struct {
 	IsHeadDamaged bool
 	// Acknowledged is the stamp that the head or the disk's record has of a checkpoint that is later than all of Checkpoints, or zero.
 	Acknowledged diskrecord.Stamp
-	// IsDeleted is true if the store has the VM's committed deletion.
-	IsDeleted bool
+	// IsDeleted is true if the store has the VM's committed deletion, and IsDiscarded if it gives up the VM's objects for any reason.
+	IsDeleted, IsDiscarded bool
 	// Settings has a zero Revision if the store has no spec, or none of a known revision.
 	Settings vmrecord.Settings
 	// Checkpoints has the latest ones that a guest or an import has written, latest first.

@@ -100,6 +100,9 @@ func ComputePlan(e *Evidence, request Request) Plan {
 			"or keep the VM with evac vm recover %[2]s --source COPY", ErrBlocked, e.Record.Spec.Name)}
 	case e.HasSupersededMajority && !request.IsForOneVM:
 		return Plan{Action: ActionRefuse, Err: errMissedRecovery}
+	case e.Bucket.IsDiscarded && e.lacksMajority(ids.KindVM) && e.Record.Intent != vmrecord.IntentDeleted && !request.IsForOneVM:
+		return Plan{Action: ActionRefuse, Err: fmt.Errorf("the object store has given up its objects, so it may have been deleted; "+
+			"evac vm recover %s lists it again, to be used or deleted: %w", e.Record.ID, ErrBlocked)}
 	case isRebuilt && e.IsUnlisted && !request.IsForOneVM:
 		return Plan{Action: ActionRefuse, Err: fmt.Errorf("a host has its replicas, but the catalog does not list it, so it may have been deleted; "+
 			"evac vm recover %s lists it again, to be used or deleted: %w", e.Record.ID, ErrBlocked)}

@@ -43,12 +43,13 @@ func (d *Disk) sweepObjects(ctx context.Context, record diskrecord.Record) error
 	if lacksObject || isMissing(latest.Manifest) || isMissing(checkpoint.GetCopyName(latest.Manifest)) {
 		d.ReportObjectFailure(ctx, latest.Version, objectstore.ErrNotFound)
 	}
+	_ = d.checkRecoveryBlock(ctx, record, sweepBlockCheckTimeout) // The collection has its result.
 	return d.collectGarbage(ctx, record, names)
 }
 
 // collectGarbage requires the uploader's lock. It leaves a deleted disk to package backup, because its VM may retain objects.
 func (d *Disk) collectGarbage(ctx context.Context, record diskrecord.Record, candidates []string) error {
-	if record.Deleted || record.AreCheckpointsBlocked() {
+	if record.Deleted || record.AreCheckpointsBlocked() || !d.uploader.mayCollect {
 		return nil
 	}
 	record.Checkpoints.Pins = slices.Concat(record.Checkpoints.Pins, d.uploader.foreignPins)

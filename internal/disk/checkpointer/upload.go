@@ -43,6 +43,8 @@ type uploader struct {
 	// isHistoryConfirmed reports that the record explains every manifest in the bucket, except foreignPins, whose objects are kept.
 	isHistoryConfirmed bool
 	foreignPins        []diskrecord.Pin
+	// mayCollect is the result of the last checkRecoveryBlock.
+	mayCollect bool
 
 	// The task and the scheduler use these fields in turn.
 	hasExcessGarbage bool
@@ -170,8 +172,12 @@ func (a *upload) storeObjects(ctx context.Context, compaction checkpoint.Compact
 	// A restore uses a manifest whether or not its commit follows.
 	if err := a.source.ConfirmState(ctx, a.manifest.Stamp); err != nil {
 		return "", err
+	} else if err := a.disk.checkRecoveryBlock(ctx, a.record, uploadBlockCheckTimeout); err != nil {
+		return "", err
+	} else if name, err = a.writer.PutManifest(a.manifest); err != nil {
+		return "", err
 	}
-	return a.writer.PutManifest(a.manifest)
+	return name, a.announceSuccessor(ctx)
 }
 
 // commitManifest also deletes the objects that the outcome has made garbage, of which written may be some.

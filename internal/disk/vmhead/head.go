@@ -53,8 +53,11 @@ type Head struct {
 	Retention     Retention               `cbor:"8,keyasint,omitzero"`
 	// DeletionTime is zero unless the objects of the VM are to be deleted.
 	DeletionTime time.Time `cbor:"9,keyasint,omitzero"`
-	// IsDiscarded limits DeletionTime to those objects: an operator has given them up, and no deletion of the VM is known.
-	IsDiscarded bool `cbor:"520,keyasint,omitempty"`
+	// IsVMDeleted extends DeletionTime to the VM itself. Without it, an operator may only have given up the objects. A head
+	// of cluster version 4 lacks it in both cases.
+	IsVMDeleted bool `cbor:"522,keyasint,omitempty"`
+	// StoredVersion is that of a manifest which the store has had, and whose commit may not have followed.
+	StoredVersion uint64 `cbor:"523,keyasint,omitempty"`
 	// SnapshotPins has the snapshots of a committed record of the disk, from which a recovery restores them.
 	SnapshotPins []diskrecord.Pin `cbor:"521,keyasint,omitempty"`
 
@@ -178,4 +181,4 @@ func (h Head) HasDocument() bool { return h.Document.ID != 0 }
 func (h Head) IsDeleted() bool { return !h.DeletionTime.IsZero() }
 
 // IsDeletionCommitted reports whether the VM itself was deleted. Only that justifies the removal of a replica.
-func (h Head) IsDeletionCommitted() bool { return h.IsDeleted() && !h.IsDiscarded }
+func (h Head) IsDeletionCommitted() bool { return h.IsDeleted() && h.IsVMDeleted }

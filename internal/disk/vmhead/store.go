@@ -230,7 +230,7 @@ func RecordDeletion(ctx context.Context, store *objectstore.Store, vm ids.VMID, 
 		if amend(head); !head.IsDeleted() {
 			head.DeletionTime = time.Now()
 		}
-		head.IsDiscarded = false
+		head.IsVMDeleted = true
 		return nil
 	})
 }
@@ -239,7 +239,7 @@ func RecordDeletion(ctx context.Context, store *objectstore.Store, vm ids.VMID, 
 func DiscardObjects(ctx context.Context, store *objectstore.Store, vm ids.VMID, amend func(*Head)) (Head, error) {
 	return Update(ctx, store, vm, func(head *Head) error {
 		if amend(head); !head.IsDeleted() {
-			head.DeletionTime, head.IsDiscarded = time.Now(), true
+			head.DeletionTime = time.Now()
 		}
 		return nil
 	})

@@ -78,7 +78,7 @@ type version3Objects struct {
 // convertToHead takes a marker that cannot be read for the one that lets the fewest restores succeed.
 func (o version3Objects) convertToHead() (head Head) {
 	if o.deletion.exists() {
-		head.DeletionTime = o.readTime
+		head.DeletionTime, head.IsVMDeleted = o.readTime, true
 	}
 	d, err := wire.Decode[version3Document](o.document.data)
 	if o.document.err != nil {

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # The operator deletes the bucket's objects of a missing VM. One of its hosts then returns with a current replica, and evac recover runs.
-# Expected: the replica stays, and evac vm recover ID brings the VM back. CONTROL=1 keeps the objects.
+# Expected: the replica stays, evac vm recover ID refuses that unproven replica, and brings the VM back with --source.
+# CONTROL=1 keeps the objects.
 source "$(dirname "$0")/../harness/harness.sh"
 
 run_python <<'PYTHON'
@@ -30,7 +31,10 @@ result = cluster.run_evac("recover", "--accept-data-loss", is_logged=True)
 if wait_until(60, lambda: not has_replica()):
     cluster.run_evac("vm", "recover", vm_id, "--accept-data-loss", is_logged=True)
     report_bug(f"evac recover exited with {result.returncode}, and destroyed the only replica of a VM that nobody has deleted")
-cluster.run_evac("vm", "recover", vm_id, "--accept-data-loss", "--source=host-1", is_logged=True)  # A lone restarted replica must be named.
+result = cluster.run_evac("vm", "recover", vm_id, "--accept-data-loss", is_logged=True)
+if result.returncode == 0 or "--source" not in result.output or not has_replica():
+    report_bug("expected that a lone restarted replica stays, and must be named")
+cluster.run_evac("vm", "recover", vm_id, "--accept-data-loss", "--source=host-1", is_logged=True)
 value = cluster.connect_guest("db").read_block(1)
 finish_test(0 if value == "expected" else 1, f"the VM is back, and block 1 has {value!r}")
 PYTHON

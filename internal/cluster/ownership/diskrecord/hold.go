@@ -66,6 +66,11 @@ func (c *Checkpoints) movePinToLatest(id string, version uint64) error {
 	return nil
 }
 
+// IsLatestPinned reports whether the objects of Latest outlast the next checkpoint.
+func (c Checkpoints) IsLatestPinned() bool {
+	return slices.ContainsFunc(c.Pins, func(pin Pin) bool { return pin.Checkpoint.Version == c.Latest.Version })
+}
+
 // CountFreePins returns how many more pins AddPin accepts.
 func (c *Checkpoints) CountFreePins() int { return MaxPinCount - len(c.Pins) + c.countHolds() }
 

@@ -22,6 +22,12 @@ func (r Record) AreCheckpointsBlocked() bool {
 	return r.Checkpoints.BlockEpoch > r.Checkpoints.UnblockEpoch && r.Checkpoints.BlockEpoch >= r.Epoch
 }
 
+// IsBlockedByReport is AreCheckpointsBlocked after the report of a block at vmEpoch.
+func (r Record) IsBlockedByReport(vmEpoch ids.Epoch) bool {
+	r.Checkpoints.BlockEpoch = max(r.Checkpoints.BlockEpoch, vmEpoch)
+	return r.AreCheckpointsBlocked()
+}
+
 // NeedsRecoveryBlockReport reports whether the record disagrees with isBlocked, and has not had that ReportRecoveryBlock yet. A
 // report may leave the disagreement, as between the commits of a recovery to the disk's group and to the VM's.
 func (r Record) NeedsRecoveryBlockReport(vmEpoch ids.Epoch, isBlocked bool) bool {
