@@ -139,7 +139,7 @@ func (s *session) undoStop(ctx context.Context, stopped *evacv1.VM, restoreErr e
 	defer cancel()
 	name := stopped.Spec.GetName()
 	if _, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: stopped.Id, Revision: stopped.Revision}); err != nil {
-		return fmt.Errorf("VM %s is stopped: %w", name, restoreErr)
+		return fmt.Errorf("VM %s is stopped, and needs evac vm start %[1]s after a repetition: %w", name, restoreErr)
 	}
 	return fmt.Errorf("VM %s was started again with its unchanged disk: %w", name, restoreErr)
 }

@@ -46,7 +46,7 @@ func (r *Reconciler) removeDestroyedVMs(ctx context.Context) {
 	r.group.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
-		_ = r.Catalog.DropRestoredVMs(ctx) // The next pass repeats it.
+		_, _ = r.Catalog.DropRestoredVMs(ctx), r.Catalog.DropReturnedHosts(ctx) // The next pass repeats them.
 	})
 	for shard := range catalog.Shard(catalog.ShardCount) {
 		r.group.Go(func() {

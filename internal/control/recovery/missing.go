@@ -66,6 +66,11 @@ func (r *run) findMissingVMs(ctx context.Context, discovery catalog.Discovery, s
 	default:
 		r.result.Warnings = append(r.result.Warnings, noStoreWarning)
 	}
+	if isCompared := hasStore && err == nil; !isCompared && len(shards.rebuilt) > 0 && !r.request.IsDryRun {
+		if err := r.Catalog.OpenRecoveryGap(ctx); err != nil {
+			r.addFailure("store which hosts are down, so evac host remove will not ask for consent: %w", err)
+		}
+	}
 	// The catalog knows the VMs that were created or deleted since the discovery.
 	found := slices.DeleteFunc(listMissingVMs(discovery, heads, shards.rebuilt), func(vm catalog.MissingVM) bool {
 		if vm.IsReplacement {

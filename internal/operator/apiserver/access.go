@@ -159,7 +159,7 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 		}
 	}
 	if !request.AcceptDataLoss && !host.Status.Released {
-		if err := s.validateNoLastCopy(ctx, id, request.Host); err != nil {
+		if err := s.validateNoLastCopy(ctx, id, request.Host, index >= 0); err != nil {
 			return nil, err
 		}
 	}

@@ -181,13 +181,15 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 }
 
 // validateNoLastCopy returns an error unless every disk of which host has a copy is known to work without it.
-func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostName string) error {
+// isKnown is false if the cluster does not list host.
+func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostName string, isKnown bool) error {
 	const advice = "start the host, or add --accept-data-loss (accept_data_loss in the API)"
 	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	entries, shardErrors := s.Catalog.ListEntries(readCtx)
 	missing, err := s.Catalog.ReadMissingVMs(readCtx)
-	if err = cmp.Or(shardErrors.ToError(), err); err != nil {
+	gap, gapErr := s.Catalog.ReadRecoveryGap(readCtx)
+	if err = cmp.Or(shardErrors.ToError(), err, gapErr); err != nil {
 		return newError(connect.CodeUnavailable, "host %s is not removed, because the catalog cannot list the disks of which it has copies; %s: %v", hostName, advice, err)
 	}
 	if vm, isMissing := findMissingVM(missing, entries); isMissing {
@@ -208,6 +210,9 @@ func (s *Server) validateNoLastCopy(ctx context.Context, host ids.HostID, hostNa
 		case diskLost:
 			return newError(connect.CodeFailedPrecondition, "host %s is not removed, because it has a copy of the lost disk of VM %s, and could never return with it; %s", hostName, name, advice)
 		}
+	}
+	if gap.MayHideVM(host, isKnown) {
+		return newError(connect.CodeFailedPrecondition, "host %s is not removed, because it was down during a recovery of the catalog, and may have the disk of a VM that this has missed; %s", hostName, advice)
 	}
 	return nil
 }
