@@ -87,8 +87,9 @@ func relayConnection(ctx context.Context, client net.Conn, source netip.Addr, me
 	var opening bytes.Buffer
 	timeout := firstAnswerTimeout
 	agents = agents[:min(len(agents), maxDialCount)]
-	for index, member := range agents {
-		if index == len(agents)-1 {
+	// The second pass returns to a slow agent if the later ones refuse the connection.
+	for index, member := range slices.Concat(agents, agents) {
+		if index >= len(agents)-1 {
 			timeout = lastAnswerTimeout
 		}
 		agent, err := agentDialer.DialContext(ctx, "tcp", GetAddress(member.Address).String())
