@@ -40,6 +40,10 @@ and joins only through the disk's group. An eviction because another incarnation
 `TestOriginalDoesNotVoteThroughUnawareWitness` and `TestOriginalDoesNotVoteThroughNewVoter` read an overwritten value before the fix. `TestLeaderStepsDownForBallot`, `TestDisplacedProcessCompletesNoMajority`, and
 `TestCopyBesideItsOriginal` with a counterexample for each removed rule. Its longest search, a replacement with two campaigns, has 18.7 million states.
 
+`TestDelayedVerificationOfEarlierBootDoesNotStopHost` used to deliver a last round with a term above the group's. No ended boot can have sent that: it sends M+1 only after enough voters have synced M, and
+its successor reads the term of one of them, so the successor's ballot has at least M+1. The test now delivers the highest possible one, a tie with the highest origin. A higher ballot proves a later verification, and stops the agent.
+Only a restored store, whose count of boots is lower, can lose a tie against an ended boot. Its agent then exits once, and verifies again.
+
 ## Cost
 
 About 15 bytes per rebooted member in each message and replica record of a group, so up to 75 bytes beside the 45 of a heartbeat. Idle groups still send nothing. A ballot deposes the leader, as the verification's term did already.
