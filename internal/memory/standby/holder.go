@@ -44,11 +44,8 @@ type copyRequest struct {
 // copyPurpose decides what a copy may displace. The values are part of the wire format.
 type copyPurpose uint8
 
-const (
-	purposeCache copyPurpose = iota
-	// purposeSavedState is the only copy of a guest's memory that will outlast the current notices.
-	purposeSavedState
-)
+// purposeSavedState is the only copy of a guest's memory that will outlast the current notices. Any other copy has zero.
+const purposeSavedState copyPurpose = 1
 
 // renewRequest extends the lease of a copy and updates its copyRequest.Share.
 type renewRequest struct {
