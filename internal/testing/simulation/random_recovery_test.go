@@ -68,7 +68,7 @@ func (e *episode) recoverCluster(ignored ...string) {
 	}
 	caller := drawElement(e, e.ListRunningHosts())
 	e.Logf("recover the cluster through %s", caller.Name)
-	response, err := CallAPI(caller, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true, Ignored: ignored})
+	response, err := e.sendCheckedRecovery(caller, &evacv1.RecoverGroupsRequest{All: true, Ignored: ignored})
 	e.Logf("the recovery returned %v and error %v", response, err)
 	e.RequireNoError(err)
 	// A lost manifest never returns, so the operator gives it up as the failure advises.

@@ -14,7 +14,6 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/control/recovery"
 	"evac/internal/disk/replicastore"
-	"evac/internal/operator/apiserver"
 )
 
 // This file crashes a holder of a disk just after a change of its replica set, and keeps it down until the disk is usable.
@@ -234,7 +233,7 @@ func (e *episode) recoverLeaderlessGroups() {
 			return leader == nil
 		})
 	})
-	response, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
+	response, err := e.sendCheckedRecovery(getAPIHost(e.Cluster), &evacv1.RecoverGroupsRequest{All: true})
 	e.t.Logf("an operator recovers the groups without a leader: %v, error %v", response, err)
 	for _, plan := range response.GetPlans() {
 		if plan.Action == string(recovery.ActionRefuse) && hasFailure(response, "evac vm recover "+plan.Vm+" --source") {
@@ -251,10 +250,10 @@ func (e *episode) recoverDisk(id ids.VMID) error {
 	e.t.Logf("an operator recovers the disk of %s", name)
 	e.AllowRestart(name)
 	request := &evacv1.RecoverGroupsRequest{Vm: name, VmId: id.String()}
-	response, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, request)
+	response, err := e.sendCheckedRecovery(getAPIHost(e.Cluster), request)
 	if errors.Is(err, recovery.ErrNoSource) && len(response.Plans[0].Copies) > 0 {
 		request.Sources = []string{response.Plans[0].Copies[0].Name}
-		_, err = CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, request)
+		_, err = e.sendCheckedRecovery(getAPIHost(e.Cluster), request)
 	}
 	return err
 }
