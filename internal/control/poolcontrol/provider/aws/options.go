@@ -20,8 +20,8 @@ import (
 const (
 	// usableMemoryPercent of an instance's memory is given to the agent.
 	usableMemoryPercent = 90
-	// usableDiskPercent of the free space of its data volume is. Replicas have 0.8% of metadata, and count at their full size.
-	usableDiskPercent = 97
+	// usableDiskPercent of the free space of its data volume is. The rest is the headroom of package replicastore.
+	usableDiskPercent = 95
 )
 
 // options is the parsed form of provider.Pool.Options.
