@@ -10,3 +10,4 @@
 A guest whose clock source is the ACPI timer misses the jump, because that timer wraps.
 
 **Tests.** `TestClockMakesUpForAWholeSuspensionButNotAWholePause`, and the script `guest-clock-lags-after-suspension`.
+The script also passed with a suspension of 7 minutes. A longer one was not run, and Linux converts at most about twice that time of its time stamp counter in one step.

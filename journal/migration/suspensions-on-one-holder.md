@@ -18,4 +18,6 @@ A suspension whose holder gets too early a deadline starts over. `evac host plan
 
 **Cost.** Suspensions to a busy holder begin earlier, and so give up a live move earlier: in the case above at about 45 s of the notice.
 
+**Result.** The drill `late-capacity` passed one seed on a saturated machine, and 60 new seeds of the three random episodes with suspensions passed.
+
 **Tests.** `TestSuspensionsThatShareAHolderAllMeetTheDeadline`, `TestHolderThatLacksTimeForAllSuspensionsSavesTheHighestPriorities`, and the script `suspensions-to-one-holder-miss-deadline`.
