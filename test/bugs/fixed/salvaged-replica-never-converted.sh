@@ -31,7 +31,7 @@ def read_block():
         return None
 
 
-result = cluster.run_evac("vm", "recover", "db", "--accept-data-loss", "--timeout=60s", *(("--source=host-1",) if IS_CONTROL else ()), is_logged=True)
+result = cluster.run_evac("vm", "recover", "db", "--accept-data-loss", "--timeout=60s", "--source=host-1", is_logged=True)
 log_step(cluster.get_vm_field("db", "State"), cluster.get_vm_field("db", "Disk replica"))
 if result.returncode == 0 and read_block() == "expected":
     report_success("the salvaged replica has the data")
