@@ -58,7 +58,7 @@ type CopySurvey struct {
 	LastMember     ids.Incarnation      `cbor:"7,keyasint,omitempty"`
 	IsRolledBack   bool                 `cbor:"8,keyasint,omitempty"`
 	Incarnation    ids.Incarnation      `cbor:"520,keyasint,omitempty"`
-	// Mark is Status.Mark.
+	// Mark is like Status.Mark, but may belong to another branch than the copy.
 	Mark EntryMark `cbor:"530,keyasint,omitzero"`
 	// FenceEpoch is the result of replicastore.Copy.GetLatestEpoch.
 	FenceEpoch ids.Epoch `cbor:"5,keyasint,omitempty"`

@@ -65,10 +65,12 @@ func (t *tracker) enterBranch(ctx context.Context, local *replicastore.Copy, rec
 	if err := local.ValidateBranch(record.GetBranchID()); err == nil || record.Log.History.IsUndecided || t.getRecord().GetBranchID() != record.GetBranchID() {
 		return err
 	}
-	if err := local.EnterBranch(ctx, record, merge); err != nil {
+	// Only a copy in the branch becomes a member of its log, or gets a mark of it.
+	isReentry := record.Log.HasMember(t.host) || t.marks.hasMarkInBranch(t.disk, record.GetBranchID())
+	if err := local.EnterBranch(ctx, record, merge, isReentry); err != nil {
 		return err
 	}
-	t.marks.resetMark(t.disk)
+	t.marks.resetOtherBranches(t.disk, record.GetBranchID())
 	t.recordWake.Notify()
 	return local.ApplyRecord(ctx, record)
 }

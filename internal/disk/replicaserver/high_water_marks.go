@@ -56,7 +56,9 @@ type highWaterMarks struct {
 	mu      sync.Mutex
 	table   markTable
 	entries map[ids.VMID]diskprotocol.EntryMark
-	// raisedDisk is the disk of the latest call of raiseMark, or zero if resetMark has outdated its status. Those calls do not overlap.
+	// tableBranches is storedMarks.AppliedBranches.
+	tableBranches map[ids.VMID]uint64
+	// raisedDisk is the disk of the latest call of raiseMark, or zero if resetBranches has outdated its status. Those calls do not overlap.
 	raisedDisk ids.VMID
 	// nextSave has not begun. isDirty means that the files may lack a change.
 	nextSave *markSave
@@ -70,6 +72,7 @@ func loadHighWaterMarks(config Config, engine *replicastore.Engine) *highWaterMa
 	m := &highWaterMarks{
 		config: config, engine: engine, files: markFiles{fs: config.FS, path: config.HighWaterMarkPath}, saveWake: workqueue.NewSignal(),
 		table: markTable{}, entries: map[ids.VMID]diskprotocol.EntryMark{}, nextSave: newMarkSave(), entrySaves: map[ids.VMID]*markSave{},
+		tableBranches: map[ids.VMID]uint64{},
 	}
 	if !m.isEnabled() {
 		return m
@@ -79,6 +82,7 @@ func loadHighWaterMarks(config Config, engine *replicastore.Engine) *highWaterMa
 		config.Node.Logger.Warn("a file with the recorded progress of the disk replicas is unreadable", "error", err)
 	}
 	maps.Copy(m.table, stored.Applied)
+	maps.Copy(m.tableBranches, stored.AppliedBranches)
 	maps.Copy(m.entries, stored.Entries)
 	for _, local := range engine.ListCopies() {
 		m.exposeRollback(local)
@@ -115,12 +119,24 @@ func (m *highWaterMarks) markEntry(ctx context.Context, part diskprotocol.Append
 
 // getEntryMark returns zero unless the mark belongs to the branch of local.
 func (m *highWaterMarks) getEntryMark(local *replicastore.Copy) diskprotocol.EntryMark {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if mark := m.entries[local.GetDisk()]; mark.BranchID == local.GetBranchID() {
+	if mark := m.getLatestEntryMark(local.GetDisk()); mark.BranchID == local.GetBranchID() {
 		return mark
 	}
 	return diskprotocol.EntryMark{}
+}
+
+func (m *highWaterMarks) getLatestEntryMark(disk ids.VMID) diskprotocol.EntryMark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.entries[disk]
+}
+
+// hasMarkInBranch reports whether one of the two marks of disk belongs to the branch branchID.
+func (m *highWaterMarks) hasMarkInBranch(disk ids.VMID, branchID uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	entry := m.entries[disk]
+	return !entry.IsZero() && entry.BranchID == branchID || !m.table[disk].Acknowledged.IsZero() && m.tableBranches[disk] == branchID
 }
 
 // exposeRollback takes a copy that has just been loaded or created.
@@ -140,13 +156,27 @@ func (m *highWaterMarks) getMark(disk ids.VMID) diskrecord.Stamp {
 	return m.table[disk].Acknowledged
 }
 
-// resetMark follows the deletion of the copy of disk, or its change of branch.
+// resetMark follows the deletion of the copy of disk.
 func (m *highWaterMarks) resetMark(disk ids.VMID) {
+	m.resetBranches(disk, func(uint64) bool { return true })
+}
+
+// resetOtherBranches follows the change of the copy of disk to the branch branchID.
+func (m *highWaterMarks) resetOtherBranches(disk ids.VMID, branchID uint64) {
+	m.resetBranches(disk, func(markBranchID uint64) bool { return markBranchID != branchID })
+}
+
+func (m *highWaterMarks) resetBranches(disk ids.VMID, isOutdated func(branchID uint64) bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.table, disk)
-	delete(m.entries, disk)
-	delete(m.entrySaves, disk)
+	if isOutdated(m.tableBranches[disk]) {
+		delete(m.table, disk)
+		delete(m.tableBranches, disk)
+	}
+	if isOutdated(m.entries[disk].BranchID) {
+		delete(m.entries, disk)
+		delete(m.entrySaves, disk)
+	}
 	if m.isDirty = true; m.raisedDisk == disk {
 		m.raisedDisk = 0
 	}
@@ -170,6 +200,9 @@ func (m *highWaterMarks) raiseMark(disk ids.VMID, getStatus func() (replicastore
 	isValid, mark := err == nil && !status.IsReadOnly && m.raisedDisk == disk, m.table[disk]
 	if applied := status.Coverage.Applied; isValid && (mark.Acknowledged.IsBefore(applied) || !mark.Progress.IsZero()) {
 		m.table[disk], m.isDirty = replicastore.Witness{Acknowledged: applied}, true
+		if delete(m.tableBranches, disk); status.Lineage.BranchID != 0 {
+			m.tableBranches[disk] = status.Lineage.BranchID
+		}
 	}
 }
 
@@ -204,7 +237,7 @@ func (m *highWaterMarks) saveChanges() error {
 		m.mu.Unlock()
 		return nil
 	}
-	save, marks := m.nextSave, storedMarks{Applied: maps.Clone(m.table), Entries: maps.Clone(m.entries)}
+	save, marks := m.nextSave, storedMarks{Applied: maps.Clone(m.table), Entries: maps.Clone(m.entries), AppliedBranches: maps.Clone(m.tableBranches)}
 	m.nextSave, m.isDirty = newMarkSave(), false
 	m.mu.Unlock()
 	defer close(save.done)

@@ -37,6 +37,8 @@ type storedMarks struct {
 	Sequence uint64                              `cbor:"1,keyasint,omitempty"`
 	Applied  markTable                           `cbor:"2,keyasint,omitempty"`
 	Entries  map[ids.VMID]diskprotocol.EntryMark `cbor:"3,keyasint,omitempty"`
+	// AppliedBranches has the branch of each element of Applied, unless it is zero.
+	AppliedBranches map[ids.VMID]uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func encodeMarks(marks storedMarks) []byte {

@@ -53,7 +53,7 @@ func (r *replicaSet) surveyCopy(ctx context.Context, request diskprotocol.Survey
 		return nil, err
 	}
 	t.releaseSeal(request.ReleasedSealID)
-	mark := r.marks.getEntryMark(local)
+	mark := r.marks.getLatestEntryMark(request.Disk) // The copy may have been restored to an earlier branch.
 	status, err := local.GetStatus()
 	return &diskprotocol.CopySurvey{
 		Lineage: status.Lineage, Coverage: status.Coverage, Pending: status.Pending, LastValue: status.LastValue, Incarnation: status.Incarnation,

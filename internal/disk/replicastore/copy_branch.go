@@ -28,6 +28,8 @@ type branchChange struct {
 	Common diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
 	// Abandoned is removed from the holes.
 	Abandoned coverage.Interval `cbor:"3,keyasint,omitzero"`
+	// IsReentry means that the host's copy has been in this branch before, so its files were replaced by older or empty ones.
+	IsReentry bool `cbor:"4,keyasint,omitempty"`
 }
 
 // recordMark is what a copy keeps of one version of the disk's record, for a recovery that finds no record.
@@ -119,8 +121,9 @@ func (c *Copy) commitInBranch(ctx context.Context, next *change, branchID uint64
 }
 
 // EnterBranch makes the copy a part of the history of record, which lists it, or returns ErrForked. If merge is not nil, the
-// copy keeps all its values and gives up the writes that it lacks after merge.LostAfter. Calls must not overlap.
-func (c *Copy) EnterBranch(ctx context.Context, record diskrecord.Record, merge *diskrecord.PartialMerge) (err error) {
+// copy keeps all its values and gives up the writes that it lacks after merge.LostAfter. isReentry, which means that the host's
+// copy has been in that branch before, has the effect of ExposeRollback. Calls must not overlap.
+func (c *Copy) EnterBranch(ctx context.Context, record diskrecord.Record, merge *diskrecord.PartialMerge, isReentry bool) (err error) {
 	if err := c.replica.changeState(ctx, func(*Status) (bool, error) {
 		c.isLeavingBranch, c.fence = true, record.GetWriter() // An independent recovery may have had later writers.
 		return false, nil
@@ -129,7 +132,7 @@ func (c *Copy) EnterBranch(ctx context.Context, record diskrecord.Record, merge 
 	}
 	status, err := c.GetStatus()
 	common, isForked := status.CompareHistory(record, true)
-	entered := branchChange{Lineage: NewLineage(record.Log.History), Common: common}
+	entered := branchChange{Lineage: NewLineage(record.Log.History), Common: common, IsReentry: isReentry}
 	if merge != nil && status.Lineage.BranchID == merge.BranchID {
 		entered.Common, entered.Abandoned = record.Recovery.End, coverage.Interval{After: merge.LostAfter, Through: record.Recovery.End}
 		isForked = entered.Common.IsBefore(status.LastValue)
@@ -167,7 +170,18 @@ func (c *Copy) applyBranchLocked(entered branchChange) {
 	c.coverage = coverage.Coverage{Applied: applied, Holes: c.coverage.GetMissing(applied).Subtract(coverage.NewDiskSet(entered.Abandoned))}
 	c.replica.state.Lineage, c.replica.tail, c.markedVersion = entered.Lineage, tailMeter{}, diskrecord.Version{}
 	c.unrecordedCommits = nil
-	c.mayLackEntries, c.isRolledBack = false, false // The copy has not been a member in the new branch.
+	if entered.IsReentry {
+		c.markRollbackLocked()
+	} else {
+		c.mayLackEntries, c.isRolledBack = false, false // The copy has not been a member in the new branch.
+	}
+}
+
+// markRollbackLocked returns true if the copy has already reported that it may lack entries. It requires the replica's mu.
+func (c *Copy) markRollbackLocked() (isExplained bool) {
+	isExplained = c.mayLackEntries
+	c.mayLackEntries, c.isRolledBack = true, c.isRolledBack || !isExplained
+	return isExplained
 }
 
 // SealWriter rejects the latest writer that has contacted the copy. That writer can attach again if its group has a majority.
@@ -223,8 +237,7 @@ func (c *Copy) MarkImporting(ctx context.Context, version diskrecord.Version, is
 func (c *Copy) ExposeRollback() {
 	r := c.replica
 	r.mu.Lock()
-	isExplained := c.mayLackEntries
-	c.mayLackEntries, c.isRolledBack = true, c.isRolledBack || !isExplained
+	isExplained := c.markRollbackLocked()
 	r.mu.Unlock()
 	if isExplained {
 		return
