@@ -57,21 +57,18 @@ func ComputeMerge(source Report, others []Report) Merge {
 }
 
 func mergeThrough(source Report, others []Report, end diskrecord.Stamp) Merge {
-	// The replicas that reach furthest come first, because a record cannot list any number. The checkpoints keep their order:
-	// one from before the acceptance of an outdated record can have a later stamp than its successors.
-	replicas := slices.DeleteFunc(slices.Clone(others), Report.IsCheckpoint)
-	slices.SortStableFunc(replicas, func(a, b Report) int { return b.LastValue.Compare(a.LastValue) })
-	others = append(slices.DeleteFunc(slices.Clone(others), func(other Report) bool { return !other.IsCheckpoint() }), replicas...)
-	merge, head := Merge{End: end, Copies: []Report{source}}, source
+	head := source
 	head.Last = end
-	for _, other := range others {
+	usable := slices.DeleteFunc(slices.Clone(others), func(other Report) bool {
 		common, isProven := other.FindCommonStamp(head)
 		isInHistory := !common.IsBefore(other.LastValue) && (isProven || other.Defect == "")
-		isRedundant := other.Host == source.Host || other.IsCheckpoint() && merge.GetCheckpoint().Manifest != ""
-		if isInHistory && !isRedundant && !other.IsUnreadable && len(merge.Copies) < diskrecord.MaxReplicaCount-diskrecord.TargetReplicaCount {
-			merge.Copies = append(merge.Copies, other)
-		}
-	}
+		return !isInHistory || other.IsUnreadable || other.Host == source.Host
+	})
+	// The replicas that reach furthest come first, because a record cannot list any number.
+	replicas := slices.DeleteFunc(slices.Clone(usable), Report.IsCheckpoint)
+	slices.SortStableFunc(replicas, func(a, b Report) int { return b.LastValue.Compare(a.LastValue) })
+	copies := slices.Concat([]Report{source}, selectCheckpoint(usable), replicas)
+	merge := Merge{End: end, Copies: copies[:min(len(copies), diskrecord.MaxReplicaCount-diskrecord.TargetReplicaCount)]}
 	merge.Lost = coverage.NewDiskSet(coverage.Interval{Through: end})
 	for index, report := range merge.Copies {
 		common, _ := report.FindCommonStamp(head)
@@ -83,6 +80,22 @@ func mergeThrough(source Report, others []Report, end diskrecord.Stamp) Merge {
 		}
 	}
 	return merge
+}
+
+// selectCheckpoint returns the checkpoint among reports that reaches furthest, or nil. Only the first of each branch counts: one from
+// before the acceptance of an outdated record can have a later stamp than its successors. Versions do not order different branches.
+func selectCheckpoint(reports []Report) (selected []Report) {
+	seenBranches := map[uint64]bool{}
+	for _, report := range reports {
+		if !report.IsCheckpoint() || seenBranches[report.Lineage.BranchID] {
+			continue
+		}
+		seenBranches[report.Lineage.BranchID] = true
+		if selected == nil || selected[0].LastValue.IsBefore(report.LastValue) {
+			selected = []Report{report}
+		}
+	}
+	return selected
 }
 
 // getCovered returns the writes up to common that r has in the history which ends with head.
