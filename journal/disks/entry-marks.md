@@ -49,4 +49,4 @@ The machine was too busy for more than this: the latency is 1.3 to 2 times as hi
 A member whose restored volume lacks an entry that only it had received no longer confirms another restarted member. That needs the loss of the third member too.
 
 **Tests.** The scenarios `EntryMarksExposeVolumesThatLackOnlyTheLastWrite` and `MemberWithDamagedVolumeConfirmsRestartedOneByItsMark` failed before, in 8 of 8 and 2 of 3 variants.
-`LoneRestartedMemberWaitsForAnOperator` and `SalvageIsPossibleBesideRecreatedMember` had expected a refusal where the mark now gives the proof. The first keeps it for a lone member and for one without marks.
+`LoneRestartedMemberWaitsForAnOperator` and `SalvageIsPossibleBesideRecreatedMember` had expected a refusal where the mark now gives the proof. The first keeps it for a lone member and for one without marks. `AdvisedSalvageIsPossibleBesideRecreatedMember` keeps it for the second.

@@ -26,4 +26,4 @@ That now holds for good in a cluster of two hosts. An idle disk costs nothing.
 A lone restarted member of a log of *three* still needs an operator. That takes the loss of two hosts at once, and [the proof](answers-that-outlast-a-member.md#why-a-lone-restarted-member-stays-a-limit) holds.
 
 **Tests.** The scenario `LastOfTwoMembersRebootsBesideTheCrashOfTheOther` failed in 4 of 4 variants before. `UnconfirmedLastHolderIsCopiedDuringItsNotice` and
-`TestMemberIsTrustedAloneAfterAReplayOfItsJournal` need a log without a limit, and now use three members.
+`TestMemberIsTrustedAloneAfterAReplayOfItsJournal` need a log without a limit, and now use three members. Their cases with two are `LastHolderOfTwoIsCopiedDuringItsNotice` and a subtest.

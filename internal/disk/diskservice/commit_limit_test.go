@@ -75,18 +75,28 @@ func TestCommitLimitEndsWhenAThirdMemberJoins(t *testing.T) {
 }
 
 func TestMemberIsTrustedAloneAfterAReplayOfItsJournal(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
-		device := c.attachDisk(c.hosts[0], 1)
-		c.writeBlock(device, 0, 7)
-		c.partitionHost(c.hosts[0], c.controlHosts...) // The writer can record neither another incarnation nor a commit limit.
-		c.hosts[1].isFull.Store(true)
-		ctx, cancel := context.WithTimeout(c.Context(), time.Second)
-		defer cancel()
-		c.requireErrorClass(device.WriteAt(ctx, makeBlock(8), blockSize), context.DeadlineExceeded)
-		c.crashHost(c.hosts[0])
-		c.crashHost(c.hosts[2])
-		c.hosts[1].repairStorage()
-		c.network.Heal()
-		c.requireBlock(c.attachDisk(c.hosts[1], 2), 0, 7)
-	})
+	for name, attachDisk := range map[string]func(*testCluster) *diskclient.Device{
+		"two members": (*testCluster).attachWithTwoMembers,
+		"three members": func(c *testCluster) *diskclient.Device {
+			device := c.attachDisk(c.hosts[0], 1)
+			c.writeBlock(device, 0, 7)
+			return device
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+				device := attachDisk(c)
+				c.partitionHost(c.hosts[0], c.controlHosts...) // The writer can record neither another incarnation nor a commit limit.
+				c.hosts[1].isFull.Store(true)
+				ctx, cancel := context.WithTimeout(c.Context(), time.Second)
+				defer cancel()
+				c.requireErrorClass(device.WriteAt(ctx, makeBlock(8), blockSize), context.DeadlineExceeded)
+				c.crashHost(c.hosts[0])
+				c.crashHost(c.hosts[2])
+				c.hosts[1].repairStorage()
+				c.network.Heal()
+				c.requireBlock(c.attachDisk(c.hosts[1], 2), 0, 7)
+			})
+		})
+	}
 }
