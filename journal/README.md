@@ -52,6 +52,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A put that took effect late](backups/late-put-of-spec.md)
 - [Lazy loading from a holder](backups/lazy-loading.md)
 - [Lost specs that were never stored again](backups/lost-bucket-metadata.md)
+- [A snapshot passed for a latest checkpoint that was lost](backups/lost-successor-of-a-snapshot.md)
 - [A failed clone that every restore reported as lost](backups/manifest-of-a-failed-clone.md)
 - [Two manifests of one version](backups/manifests-of-one-version.md)
 - [A running VM that every restore omitted](backups/marker-after-old-directories.md)
@@ -71,6 +72,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An image that a restore took for its own copy](backups/restore-beside-another-image.md)
 - [A restored disk with half an import](backups/restore-during-import.md)
 - [Advice that deleted the only backup](backups/restore-from-the-own-bucket.md)
+- [A restore left a VM stopped whose rollout had shut it down](backups/restore-in-a-rollout.md)
 - [A restore beside a running cluster succeeded for a stopped VM](backups/restore-of-a-stopped-vm.md)
 - [A deleted VM that a restore started](backups/restore-of-deleted-vm.md)
 - [Requested addresses that a restore gave to other VMs](backups/restore-of-requested-addresses.md)
@@ -79,6 +81,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A restore took a missing heartbeat for a cluster that had ended](backups/restore-without-a-heartbeat.md)
 - [A VM that was restored with an empty disk](backups/restore-without-checkpoint.md)
 - [A restore that discarded a disk which it had not saved](backups/restore-without-former-disk.md)
+- [A schedule deleted a verified snapshot for an unverified one](backups/rotation-before-verification.md)
 - [A schedule that stopped at 512 snapshots](backups/schedule-at-the-snapshot-limit.md)
 - [A restored schedule that silently took no snapshot](backups/schedule-without-a-store.md)
 - [Fills while the object store is silent](backups/silent-store-fills.md)
@@ -90,12 +93,14 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A snapshot that passed for the latest checkpoint](backups/snapshot-for-a-lost-checkpoint.md)
 - [A restore took an earlier snapshot for a lost later one](backups/snapshot-for-a-lost-snapshot.md)
 - [A VM with 512 snapshots that could not be restored](backups/snapshot-limit.md)
+- [A confirmed snapshot was deleted and taken again](backups/snapshot-named-after-verification.md)
 - [Verifying a new snapshot](backups/snapshot-verification.md)
 - [A successful snapshot could be unusable from the start](backups/snapshot-verified-before-success.md)
 - [Snapshots, images and the restore of a cluster](backups/snapshots-and-images.md)
 - [A deleted VM that came back on its first disk](backups/source-of-a-deleted-copy.md)
 - [A failure of checkpoints that outlasted its cause](backups/stale-checkpoint-failure.md)
 - [A download that small ones starved under the fetch rate](backups/starved-downloads.md)
+- [A store that rejected every condition passed the test](backups/store-that-rejects-true-conditions.md)
 - [A store without conditional puts lost a VM's snapshots](backups/store-without-conditional-puts.md)
 - [Nearly empty snapshots that took minutes to read](backups/trimmed-snapshots.md)
 - [An undo that needed the lost object](backups/undo-with-a-shared-object.md)
@@ -105,10 +110,13 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 ## Consensus
 
+- [A host and its backup both voted, and a VM ran twice](consensus/ballots.md)
 - [No relay started while TCP failed and UDP passed](consensus/blocked-connections.md)
 - [Consensus: one event loop and one writer](consensus/consensus-event-loop.md)
 - [Reports about voters and releases that led to no change](consensus/consensus-limits.md)
+- [A crash beside a released host of three, and a reboot beside two lost voters](consensus/crash-beside-released-host.md)
 - [Dead hubs delay a revocation](consensus/dead-hubs.md)
+- [A write error of the Raft store ended the guests](consensus/failed-raft-store.md)
 - [The API answered "no such host" for running hosts](consensus/false-deaths-in-gossip.md)
 - [A revoked host is released late when four hosts stay](consensus/fifth-voter-release.md)
 - [A gateway that could not renew its routes dropped all traffic unreported](consensus/gateway-without-connections.md)
@@ -116,6 +124,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An owner without TCP to its disk and most voters was never evicted](consensus/heartbeats-without-connections.md)
 - [A revoked leader that cannot connect to the replacements lost every group](consensus/leader-without-connections.md)
 - [DNS goes back to an old catalog](consensus/listing-of-isolated-voter.md)
+- [An agent beside a frozen keeper left an outdated proof](consensus/outdated-keeper-proof.md)
 - [Overload control: why a zone loss did not end](consensus/overload-control.md)
 - [A VM that was cut from its disk was never evicted](consensus/owner-cut-from-its-disk.md)
 - [One cut link kept a VM down after its host had rebooted](consensus/owner-cut-from-leader.md)
@@ -126,6 +135,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A relayed commit made the pause 0.5 s](consensus/relayed-commit.md)
 - [One relay in the transport, in place of a rule for each partial partition](consensus/relays.md)
 - [A test expected a host to stay that no group needed](consensus/release-without-successor.md)
+- [A new VM got a released host as its third voter](consensus/released-voter-of-new-vm.md)
 - [A drained host of three was released with all its votes](consensus/released-with-votes.md)
 - [Two short cuts that counted as one long one](consensus/repeated-disk-cuts.md)
 - [VMs restarted on hosts that reached none of their replicas](consensus/restart-cut-from-the-disk.md)
@@ -139,13 +149,16 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Hosts that send heartbeats but cannot serve as voters](consensus/unfit-voters.md)
 - [When a leaving host gives up its votes](consensus/vote-handover.md)
 - [Verifying a restarted voter beside a dead one](consensus/voter-restart.md)
+- [Four short notices on starved hosts left groups without a leader](consensus/votes-on-starved-hosts.md)
 - [Two cut links restarted a VM with three voters](consensus/voting-owner-cut-from-both-voters.md)
 - [One zone's majority restarted a healthy VM](consensus/zone-majority.md)
 
 ## Disks
 
 - [Damage while the tail holder is away](disks/absent-tail-holder.md)
+- [Admission counted space that hosts did not have](disks/admission-by-free-space.md)
 - [Notices in two zones and one crash lost admitted disks](disks/admission-for-two-zones.md)
+- [Notices discarded every answer on a slow link](disks/answers-lost-to-notices.md)
 - [A takeover forgot that it had found the end of the log](disks/answers-of-a-failed-takeover.md)
 - [Answers that outlast a member](disks/answers-that-outlast-a-member.md)
 - [A disk protocol that applies after the commit and merges by stamp](disks/apply-after-commit.md)
@@ -155,6 +168,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A waiting write blocked every checkpoint](disks/checkpoint-beside-a-waiting-write.md)
 - [Guest writes delayed checkpoints without a bound](disks/checkpoints-behind-guest-writes.md)
 - [A leader may close the log of a writer that still runs](disks/closing-a-live-log.md)
+- [Notices left a partitioned writer as the only member](disks/closing-before-the-last-member.md)
 - [Converting the disks of the first protocol](disks/conversion.md)
 - [A disk was lost beside running, empty hosts](disks/copies-on-released-hosts.md)
 - [A copy freed the content that a discard had replaced](disks/copy-over-partial-discard.md)
@@ -172,8 +186,10 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Disk replication: one chain of batches per disk](disks/disk-replication.md)
 - [Review of the disk engine](disks/disk-review.md)
 - [Disks that share their replica hosts](disks/disks-that-share-hosts.md)
+- [A displaced replica was listed as rebuilding](disks/displaced-replica-shown-as-rebuilding.md)
 - [Giving up a copy, and moving a fill, under the log](disks/displacement-without-a-role.md)
 - [A leader removed the only replica that the writer reached](disks/disputed-replicas.md)
+- [Restored volumes that lack only the last writes](disks/entry-marks.md)
 - [Read-only replicas justified the deletion of a healthy one](disks/evidence-of-read-only-replicas.md)
 - [A substitute uploader reported its last failure for good](disks/failure-of-a-substitute-uploader.md)
 - [The seeds that the disk protocol must pass](disks/fault-seeds.md)
@@ -182,6 +198,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Repair from replicas that have left the set](disks/former-copies.md)
 - [A former copy after a growth](disks/former-copy-growth.md)
 - [Guests' shares of the link, and room for large VMs](disks/guest-shares.md)
+- [Clients and disk reads stopped a last copy](disks/guest-traffic-beside-urgent-copies.md)
 - [Holes are sets of blocks and stamps](disks/holes-over-blocks.md)
 - [A slow host that kept getting replicas](disks/hosts-that-keep-lagging.md)
 - [A takeover beside a hung device](disks/hung-device-takeover.md)
@@ -191,6 +208,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An import that wrote past its image](disks/import-padding.md)
 - [An independent check of the new disk protocol](disks/independent-check-of-the-gate.md)
 - [A last copy waited behind those of a drain](disks/last-copies-by-deadline.md)
+- [Busy CPUs halved the rate of a last copy](disks/last-copy-on-busy-cpus.md)
 - [Saving a last copy beside an evacuation](disks/last-copy-scheduling.md)
 - [A rising latency lost an admitted disk](disks/last-copy-under-rising-latency.md)
 - [A last copy that no host takes](disks/last-copy-without-a-host.md)
@@ -205,6 +223,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A leader that was cut from the writer added unreachable replicas](disks/leader-cut-from-writer.md)
 - [A leader that reaches no spare host](disks/leader-without-spares.md)
 - [Writes beside two leaving holders](disks/leaving-holders.md)
+- [A log of two members, long after it lost the third](disks/limit-for-every-log-of-two.md)
 - [A busy guest lost its disk to notices alone](disks/link-for-urgent-copies.md)
 - [Busy disks never got their third copy back](disks/link-share-of-every-repair.md)
 - [Admission counted the links of hosts without disk space](disks/links-of-hosts-without-space.md)
@@ -214,6 +233,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A working disk that one agent reported as lost](disks/lost-disk-from-a-cut-agent.md)
 - [A lost journal frame of an unknown replica](disks/lost-frame-without-owner.md)
 - [Disks while many hosts are slow at once](disks/many-slow-hosts.md)
+- [Volumes that are restored to before a recovery](disks/marks-across-branches.md)
 - [One stalled replica blocked the status of every disk of its host](disks/marks-locked-during-io.md)
 - [Members that prove nothing about the end of a log](disks/members-that-prove-nothing.md)
 - [A merge that waited until its source had ended](disks/merge-before-source-deadline.md)
@@ -221,6 +241,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [One checkpoint service for both disk protocols](disks/one-checkpoint-service.md)
 - [One loop fills every hole](disks/one-fill-loop.md)
 - [An import that needed the block that it was to repair](disks/padding-of-an-unreadable-block.md)
+- [One damaged sector hid 64 MiB of intact blocks](disks/parity-of-the-table.md)
 - [Pending entries on the existing engine](disks/pending-entries.md)
 - [A plan that omitted the copy of a disk](disks/plan-with-last-copy.md)
 - [A pool consolidated below the hosts that its disks needed](disks/pool-shrinks-below-admitted-disks.md)
@@ -252,11 +273,13 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [The only copy after a displacement was not trusted after a restart](disks/sole-survivor-of-a-log.md)
 - [A displacement and one crash lost a disk](disks/space-for-second-copies.md)
 - [An upload let a replica outgrow its disk](disks/space-of-pinned-slots.md)
+- [A receiver whose volume stalled was never replaced](disks/stalled-receiver.md)
 - [A stalled tail holder that blocks a resync](disks/stalled-tail-holder.md)
 - [A last copy with little slack on a busy machine](disks/start-of-a-last-copy.md)
 - [Copies of the tail got no share of the link](disks/starved-tail-copy.md)
 - [A frozen volume kept a notice from its host](disks/status-beside-a-frozen-volume.md)
 - [Successors of the first protocol's regression tests](disks/successors-of-the-old-tests.md)
+- [Lost writes that the guest had overwritten](disks/summaries-of-lost-writes.md)
 - [A former holder with a gap that could not copy a tail](disks/tail-copy-after-interrupted-resync.md)
 - [A discarded write that blocked the copy of a tail](disks/tail-copy-over-discarded-write.md)
 - [A tail that could not leave its holder](disks/tail-copy.md)
@@ -272,13 +295,17 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Acknowledged values under unacknowledged writes](disks/undo-log.md)
 - [An unreadable block of the last write kept the whole disk on its host](disks/unreadable-last-write.md)
 - [One unreadable sector stopped a host](disks/unreadable-metadata.md)
+- [One admitted disk filled its volumes](disks/volume-headroom.md)
 - [Snapshots of the disk volume on several holders](disks/volume-snapshots.md)
 - [A disk group kept a voter that had no replica](disks/voter-without-replica.md)
 - [One restarted holder beside a rebuild that had no batch](disks/waiting-rebuild-confirmation.md)
+- [Tests of copies that had been weakened](disks/weakened-tests-of-copies.md)
+- [Suspected losses that no rule of the log can remove](disks/what-the-survivors-cannot-prove.md)
 - [A full volume under large writes](disks/whole-extent-enospc.md)
 - [A bad sector in an entry page blocked a disk](disks/write-beside-bad-entry-page.md)
 - [Replicas that the writer cannot reach](disks/writer-reachability.md)
 - [The writes after the start of an open log](disks/writes-after-the-log-start.md)
+- [Writes outran the store that alone would keep them](disks/writes-that-outrun-the-store.md)
 - [A distant notice stopped a healthy disk](disks/writes-under-a-distant-notice.md)
 
 ## Guests
@@ -301,6 +328,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A start was refused for memory that a stop was still freeing](guests/memory-after-stop.md)
 - [A booting guest missed the power button before a deadline](guests/missed-power-button.md)
 - [One DNS server for a guest](guests/one-dns-server.md)
+- [A label was answered with some of its VMs](guests/partial-label-answers.md)
 - [Aborting a streamed post-copy under QEMU 10.2](guests/postcopy-device-state.md)
 - [A start during a shutdown let the probe kill the guest](guests/probe-after-canceled-stop.md)
 - [A probe that stayed off after a withdrawn warning](guests/probe-after-withdrawn-warning.md)
@@ -336,14 +364,17 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An agent exited with 0 although its drain restarted a guest](hosts/drain-status-after-a-shutdown.md)
 - [Failover time: the route lease runs out during failure detection](hosts/failover-time.md)
 - [Gossip: full exchanges while the cluster grows](hosts/gossip-convergence.md)
+- [The replay of the disk journal restarted all guests of a host](hosts/heartbeats-during-a-slow-start.md)
 - [Hosts that half fail](hosts/host-health.md)
 - [Host pools: a controller that can be wrong without harm](hosts/host-pools.md)
 - [A pool terminated a running host whose instance had copied tags](hosts/instance-with-copied-tags.md)
 - [A pool launched hosts with options that its provider had refused](hosts/launch-with-refused-options.md)
 - [Liveness: echoed timestamps on aligned ticks](hosts/liveness.md)
 - [A lost first request hid Azure's notices](hosts/lost-first-azure-request.md)
+- [A cloud host without a notice source](hosts/missing-notice-source.md)
 - [A removal that left a host of that name valid](hosts/name-of-two-dead-hosts.md)
 - [A stalled volume hides a notice](hosts/notice-on-stalled-volume.md)
+- [A notice with an unreadable time set no deadline](hosts/notice-with-an-unreadable-time.md)
 - [One host state in place of flags that every package combined](hosts/one-host-state.md)
 - [A writer removed a healthy replica just after a partition](hosts/outdated-suspicion.md)
 - [An overdue event that hid a preemption](hosts/overdue-cloud-event.md)
@@ -353,7 +384,9 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A rebalance recommendation withdrew a scheduled event](hosts/partly-read-notice.md)
 - [A plan that gave the same room to two VMs](hosts/plan-beside-leaving-hosts.md)
 - [A pool ignored where disk copies fit](hosts/pool-and-disk-copies.md)
+- [A pool misread EC2's throttling and late listings, and an operator's drain](hosts/pool-beside-a-late-cloud.md)
 - [A pool launched hosts for its controller's own pause](hosts/pool-blames-hosts-for-its-pause.md)
+- [A pool compared only sums](hosts/pool-launches-for-single-vms.md)
 - [Timeouts that follow the round trip](hosts/recovery-from-delay.md)
 - [A released host was reported as down](hosts/release-across-a-postponement.md)
 - [A release that reached the catalog before the host did](hosts/release-before-the-record.md)
@@ -366,6 +399,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [When an agent may exit after SIGTERM](hosts/shutdown-drain.md)
 - [SIGTERM under a notice left a valid identity](hosts/shutdown-under-a-notice.md)
 - [One SIGTERM to a starting agent killed its guests](hosts/sigterm-before-gossip.md)
+- [A returning host took the name of a paused replacement](hosts/silent-namesake.md)
 - [What delays the restart of an agent](hosts/slow-agent-start.md)
 - [Slow hosts: a local score, signs of life and hold times](hosts/slow-hosts.md)
 - [A slow response that postponed a deadline](hosts/slow-metadata-response.md)
@@ -373,6 +407,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Decisions that were made on an outdated view of a host](hosts/stale-liveness.md)
 - [The start of a revocation withdrew its deadline](hosts/started-revocation.md)
 - [Writes waited for the end of a cut from a gateway](hosts/three-hosts-cut-from-a-gateway.md)
+- [Fixed timeouts discarded work while every host was late](hosts/timeouts-that-discard-work.md)
 - [An uncordon ends the cloud's drain](hosts/uncordon-and-cloud.md)
 - [One limit per host on unfinished work](hosts/work-limit.md)
 
@@ -382,6 +417,8 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A test that expected no standby pack after an outage](migration/abandoned-standby-pack.md)
 - [A nearly complete move that was given up for a hopeless one](migration/abort-for-a-move-that-cannot-fit.md)
 - [A last resort that the scheduler refused](migration/advisory-drain-as-target.md)
+- [The clock of a resumed guest lagged by the whole suspension](migration/clock-after-a-suspension.md)
+- [Commands and timers ignored a suspension](migration/commands-for-a-suspended-vm.md)
 - [One predictor of completion](migration/completion-predictor.md)
 - [The commit leaves the pause](migration/confirmed-handoff.md)
 - [Refresh that follows the deadline](migration/deadline-refresh.md)
@@ -413,6 +450,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A restart applied resources that fit nowhere, and the VM stayed down](migration/pending-resources-without-room.md)
 - [Preferences that hold under concurrency](migration/placement-concessions.md)
 - [Placement and admission without a scheduler](migration/placement.md)
+- [evac host plan ignored saved states](migration/plan-without-saved-states.md)
 - [Two failover timeouts for one VM](migration/postcopy-failover-timeout.md)
 - [A busy guest left for a post-copy that could not end](migration/postcopy-past-the-deadline.md)
 - [A guest that powered off in a move and booted again](migration/power-off-in-a-move.md)
@@ -428,11 +466,13 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Resident standby copies](migration/resident-standby.md)
 - [A zone preference that prevented making room](migration/room-across-zones.md)
 - [A host kept the saved state of a deleted VM](migration/saved-state-of-a-deleted-vm.md)
+- [One reboot lost a saved state](migration/second-copy-of-a-saved-state.md)
 - [A second host without room stopped a fleet of one](migration/second-host-without-room.md)
 - [A stop that warned the other guests of a restart](migration/shortage-during-a-backoff.md)
 - [A running VM kept the reason "cannot leave host"](migration/shortage-of-a-former-agent.md)
 - [A standby load that hid a slow target](migration/slow-target-of-a-load.md)
 - [A small VM on the only host that fits a large one](migration/small-vm-on-the-only-large-host.md)
+- [A revoked holder waited for a stalled receiver](migration/stalled-receiver-of-a-saved-state.md)
 - [Standby copies on a disk that repairs fill](migration/standby-eviction.md)
 - [Standby files kept the room of a last copy](migration/standby-files-before-a-last-copy.md)
 - [Where standby copies live](migration/standby-holders.md)
@@ -444,8 +484,11 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A post-copy that could not end, in place of a warning](migration/streamed-postcopy-past-the-deadline.md)
 - [A broken connection that restarted a streamed guest](migration/streamed-postcopy-reconnection.md)
 - [Suspension instead of a restart](migration/suspension.md)
+- [Suspensions that shared a holder all missed the deadline](migration/suspensions-on-one-holder.md)
 - [The order of transfers when targets are slower](migration/transfer-order.md)
 - [Two coordinators for one group's turns](migration/turn-coordinator.md)
+- [VMs were suspended for nothing](migration/victims-without-benefit.md)
+- [A suspended VM waited for a holder whose deadline had passed](migration/wait-for-an-ended-holder.md)
 - [A guest that obeyed a restart warning stayed stopped](migration/warning-across-agent-restart.md)
 - [A slow first target caused a false warning](migration/warning-before-a-change-of-target.md)
 - [No warning when the targets were too slow](migration/warning-beside-slow-targets.md)
@@ -479,6 +522,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Late events that a follower dropped](operations/late-events-with-since.md)
 - [An entry adopted an unrelated VM](operations/members-beyond-the-count.md)
 - [Dashboard, metrics and webhook](operations/observability.md)
+- [An undo took the wrong update for the latest](operations/order-of-updates.md)
 - [A restarted agent with a revoked access key](operations/outdated-settings.md)
 - [A refused `cluster set` had changed the group size](operations/partial-settings-change.md)
 - [An undo reverted an update other than the latest](operations/pending-updates.md)
@@ -486,6 +530,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A proxy's 404 that counted as a lost object](operations/proxy-not-found.md)
 - [`apply --prune` deleted a VM that evac had renamed](operations/prune-after-conflict.md)
 - [A prune deleted the only member of an entry](operations/prune-of-the-only-member.md)
+- [A gateway relayed the API to an agent that never accepted](operations/relay-to-a-silent-agent.md)
 - [Limits of requests, forecasts and events that remain](operations/remaining-command-limits.md)
 - [An isolated agent removed a healthy host](operations/removal-through-isolated-agent.md)
 - [A repeated apply that pruned the old VM](operations/repeated-apply.md)
@@ -500,7 +545,9 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Sizes without a unit, and images without a driver](operations/sizes-without-a-unit.md)
 - [A replacement deleted a disk that its snapshot did not have](operations/snapshot-before-a-replacement.md)
 - [A VM without room that displaced one that fitted](operations/unplaced-vm-in-the-plan.md)
+- [The DNS sent clients to guests that had never been ready](operations/unready-vms-in-dns.md)
 - [Commands waited for a VM that had been deleted](operations/wait-for-deleted-vm.md)
+- [A rollout gave up what it needed to return](operations/what-a-rollback-needs.md)
 
 ## Packets
 
@@ -520,7 +567,9 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A gateway's outdated claim kept a pool from failing over](packets/only-the-latest-claim-counts.md)
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
 - [Packing by host pair](packets/packing.md)
+- [Permits expired in transit, and a late tick voided every lease](packets/permits-and-late-ticks.md)
 - [Failover of an address pool](packets/pool-failover.md)
+- [Pools follow the service of a gateway](packets/pools-follow-service.md)
 - [Pools of an overloaded gateway](packets/pools-under-overload.md)
 - [Published ports and outbound NAT](packets/public-endpoints.md)
 - [A refused adoption left the old instance's permits valid](packets/refused-adoption-permits.md)
@@ -564,11 +613,13 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [The last resort adopted a copy that was known to be outdated](recovery/adoption-of-outdated-copy.md)
 - [Forced recovery of a disk with a log](recovery/branches-of-a-log.md)
 - [Rebuilding the catalog from the VM groups](recovery/catalog-rebuild.md)
+- [A merge took the checkpoint of another recovery](recovery/checkpoint-of-a-sibling-branch.md)
 - [A backed replica fetched outdated blocks from another recovery's checkpoint](recovery/checkpoint-of-another-recovery.md)
 - [Recovery as collect, plan, apply](recovery/collect-plan-apply.md)
 - [A recovery brings back a deleted snapshot, which stops the collection of objects](recovery/deleted-snapshot-after-a-recovery.md)
 - [A replacement destroyed forked copies without consent](recovery/deletion-beside-a-fork.md)
 - [A second recovery revived a write that a takeover had discarded](recovery/discarded-entry-after-a-refusal.md)
+- [A head of version 4 passed for a deletion](recovery/discarded-objects-of-version-4.md)
 - [A recovery took discarded objects for a deleted VM](recovery/discarded-objects.md)
 - [DNS denies a VM after a recovery of the catalog](recovery/dns-after-catalog-recovery.md)
 - [A recovery advised an empty replica as the best copy](recovery/empty-best-copy.md)
@@ -583,6 +634,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A recovery served an outdated replica and deleted the current one](recovery/outdated-survivor.md)
 - [A recovery took the lack of a contradiction for proof](recovery/proof-of-a-current-copy.md)
 - [What a recovery or a restore must prove first](recovery/proofs-before-destruction.md)
+- [A recovery refused three running replicas](recovery/record-that-missed-the-opening.md)
 - [A second recovery served the replica that the first had refused](recovery/record-that-only-a-replica-knew.md)
 - [A repeated recovery that succeeded beside a lost disk](recovery/recovery-beside-a-lost-disk.md)
 - [A recovery that failed because its merge had ended](recovery/recovery-beside-finished-merge.md)
@@ -591,6 +643,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [`evac recover` succeeded although it had recovered no VM](recovery/recovery-without-survivor.md)
 - [A recovery that served a former copy unasked](recovery/rejoined-former-copy.md)
 - [The hosts of a missing VM were removed without consent](recovery/removal-beside-a-missing-vm.md)
+- [A host with a VM that a recovery had missed was removed without consent](recovery/removal-without-a-store.md)
 - [Salvage of quarantined replica files](recovery/replica-salvage.md)
 - [`evac recover` revived a deleted VM](recovery/revived-vm.md)
 - [A recovery dropped all snapshots](recovery/snapshots-in-the-head.md)
@@ -600,15 +653,18 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A recovery that hid a later checkpoint](recovery/survivor-behind-the-bucket.md)
 - [No last resort after an unfinished copy of a tail](recovery/unfinished-tail-copy.md)
 - [A lost disk that was never written](recovery/unused-disk-recovery.md)
+- [Returning hosts uploaded and collected during a blocked recovery](recovery/upload-before-the-block.md)
 - [A recovery that did not name a missing VM](recovery/vm-that-no-survivor-knew.md)
 
 ## Security
 
 - [A gateway missed a firewall that was closed at its start](security/closed-firewall.md)
 - [Encrypting a spot host's data directory](security/encrypted-data-directory.md)
+- [A released host kept the user data of VMs](security/erasure-before-release.md)
 - [UDP exchanges lost in a move without rules](security/flows-without-rules.md)
 - [A key reset on an agent that missed a rotation](security/forked-keys.md)
 - [The guests' user, clock and input queue](security/guest-isolation.md)
+- [Guests ran as the agent's user by default](security/guests-as-the-agents-user.md)
 - [A new host ID with the certificate of the former one](security/identity-of-former-host-id.md)
 - [A node never received the secret of a new key](security/key-entry-without-secret.md)
 - [No keys on discarded hosts](security/keys-on-spot-hosts.md)
@@ -616,9 +672,11 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Large records after the TLS handshake](security/record-layer.md)
 - [Retired credentials worked for another second](security/retirement-before-its-spread.md)
 - [Review of adoption, keys and three small changes](security/review-of-adoption-and-keys.md)
+- [Reconnected hosts accepted revoked credentials for 9 s](security/revocation-after-partition.md)
 - [Security limits, compared with the promises](security/security-limits.md)
 - [A signing node that could not sign counted as one](security/signer-without-newest-key.md)
 - [A ready host without a stored identity](security/spare-identity.md)
+- [A spot token admitted an on-demand agent](security/spot-token-and-on-demand.md)
 
 ## Testing
 
@@ -644,6 +702,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A VM left before its host was erased](testing/move-before-the-erasure.md)
 - [The drill on several machines](testing/multi-machine-drill.md)
 - [What a new reader could not follow in the manual](testing/newcomer-reading.md)
+- [The simulated operator accepted every refusal of a recovery](testing/operator-that-accepts-any-refusal.md)
 - [The simulated operator accepted every loss](testing/operator-that-accepts-every-loss.md)
 - [The simulated operator ignored a refusal](testing/operator-that-ignores-a-refusal.md)
 - [Probing every cutover](testing/probing-every-cutover.md)
