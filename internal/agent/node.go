@@ -258,8 +258,8 @@ func (n *Node) startComponents(config NodeConfig, member membership.Member, loca
 	placer := &placement.Placer{Transport: t, Members: config.Members, GetAddressPools: catalogClient.GetAddressPools, Waves: waves}
 	n.Disks, err = diskservice.Open(diskservice.Config{
 		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,
-		WitnessPath: config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.DiskProgressFile),
-		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
+		WitnessFS: ballast.WrapFS(config.FS), WitnessPath: config.FS.PathJoin(raftDirectory, datadir.DiskProgressFile),
+		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		GetObjectStore: n.Objects.GetStore, CheckpointInterval: config.CheckpointInterval,
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,

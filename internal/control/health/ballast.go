@@ -22,8 +22,8 @@ const (
 	writeProbeBytes = 4096
 )
 
-// Ballast is a file without content that holds space for the Raft store, whose failure would end the
-// agent and its guests. The space is released only to a write that has failed: whatever filled the
+// Ballast is a file without content that holds space for the Raft store, whose failure would end the agent and its
+// guests, and for the marks of the disk replicas, without which those refuse writes. The space is released only to a write that has failed: whatever filled the
 // file system would take it if it were released at a threshold. It is safe for concurrent use.
 type Ballast struct {
 	file      vfs.File
@@ -100,7 +100,7 @@ func (b *Ballast) probeWrite() error {
 	return b.file.SyncData()
 }
 
-// WrapFS returns files with creations and appends that use up the ballast before they fail for lack of space.
+// WrapFS returns files with creations and writes that use up the ballast before they fail for lack of space.
 func (b *Ballast) WrapFS(files vfs.FS) vfs.FS { return ballastFS{files, b} }
 
 type ballastFS struct {
@@ -127,6 +127,10 @@ func (f ballastFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWrite
 	return f.openFile(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldPath, newPath, category) })
 }
 
+func (f ballastFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openFile(func() (vfs.File, error) { return f.FS.OpenReadWrite(path, category, options...) })
+}
+
 // ballastFile does not repeat a sync, because a failed one may have dropped its data.
 type ballastFile struct {
 	vfs.File
@@ -137,6 +141,14 @@ func (f ballastFile) Write(data []byte) (writtenBytes int, err error) {
 	err = f.ballast.retryWhileFull(func() error {
 		byteCount, err := f.File.Write(data[writtenBytes:])
 		writtenBytes += byteCount
+		return err
+	})
+	return writtenBytes, err
+}
+
+func (f ballastFile) WriteAt(data []byte, offset int64) (writtenBytes int, err error) {
+	err = f.ballast.retryWhileFull(func() (err error) {
+		writtenBytes, err = f.File.WriteAt(data, offset)
 		return err
 	})
 	return writtenBytes, err

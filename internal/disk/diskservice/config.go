@@ -25,6 +25,8 @@ type Config struct {
 	// WitnessPath is the prefix of the files outside Directory for the marks of the replicas. If it is empty, only the
 	// comparison of replicas detects a rollback.
 	WitnessPath string
+	// WitnessFS has those files. Nil selects FS.
+	WitnessFS vfs.FS
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
 	// ReserveFraction is the part of CapacityBytes that only replicas of existing disks may use.

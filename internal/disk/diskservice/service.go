@@ -44,7 +44,7 @@ func Open(config Config) (*Service, error) {
 		Node: node, FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes, ReserveFraction: config.ReserveFraction,
 		Removals: config.Removals, JournalSegmentBytes: config.JournalSegmentBytes, ScrubInterval: config.ScrubInterval, ReportDamage: config.ReportDamage,
 		GetObjectStore: config.GetObjectStore, CheckpointInterval: config.CheckpointInterval, Failpoints: config.Failpoints, HighWaterMarkPath: config.WitnessPath,
-		Salvaged: salvaged, RankHosts: config.RankHosts,
+		HighWaterMarkFS: config.WitnessFS, Salvaged: salvaged, RankHosts: config.RankHosts,
 	})
 	if err != nil {
 		return nil, err

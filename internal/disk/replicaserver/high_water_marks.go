@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -70,7 +71,7 @@ type highWaterMarks struct {
 // loadHighWaterMarks continues without an unreadable file, because a takeover still compares the replicas with each other.
 func loadHighWaterMarks(config Config, engine *replicastore.Engine) *highWaterMarks {
 	m := &highWaterMarks{
-		config: config, engine: engine, files: markFiles{fs: config.FS, path: config.HighWaterMarkPath}, saveWake: workqueue.NewSignal(),
+		config: config, engine: engine, files: markFiles{fs: cmp.Or(config.HighWaterMarkFS, config.FS), path: config.HighWaterMarkPath}, saveWake: workqueue.NewSignal(),
 		table: markTable{}, entries: map[ids.VMID]diskprotocol.EntryMark{}, nextSave: newMarkSave(), entrySaves: map[ids.VMID]*markSave{},
 		tableBranches: map[ids.VMID]uint64{},
 	}

@@ -31,6 +31,8 @@ type Config struct {
 	Directory string
 	// HighWaterMarkPath, unless it is empty, is the prefix of the files outside Directory that expose a rollback of the latter.
 	HighWaterMarkPath string
+	// HighWaterMarkFS has those files. Nil selects FS.
+	HighWaterMarkFS vfs.FS
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
 	// ReserveFraction is the part of CapacityBytes that only replicas of existing disks may use.
