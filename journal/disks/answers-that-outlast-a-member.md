@@ -39,7 +39,7 @@ writes. The writer now waits while fewer than two members outlast the next 30 s 
 - An operator's recovery trusts such a member unless a high-water mark, a commit limit or another copy contradicts it. If the rollback is by less than the 2 s that the marks lag, or
   includes them, and the log had three members, then no surviving byte differs from a history in which those writes never happened.
 
-### Why a lone restarted member stays a limit
+### Why a lone restarted member needs an operator
 
 Take a log with the members A, B and C, whose writer dies. A is erased, C is lost, and B restarts. Compare two histories:
 
@@ -55,7 +55,7 @@ The second has one rollback, in which the protocol promises to serve no old data
 | For every write: a permanent commit limit | Rejected [before](last-member-after-a-restart.md#the-commit-limit). It adds a Raft commit to each round. |
 | For the first write after a pause: the idle writer records its last entry | Sound, and rejected by argument. It helps only idle disks. Each burst of each disk would cost two Raft commits and wake its group. That write would also wait for an election, or for a group without a majority, where today three healthy replicas suffice. |
 
-So the behaviour is a documented limit, with the scenarios `LoneRestartedMemberWaitsForAnOperator` for the first history and `ErasedMemberConfirmsNoRolledBackOne` for the second.
+Both changes are possible, so the behaviour is a known issue and no limit. It has the scenarios `LoneRestartedMemberWaitsForAnOperator` for the first history and `ErasedMemberConfirmsNoRolledBackOne` for the second.
 
 ## Results
 

@@ -57,7 +57,7 @@ Seed 50002 of the simulation reported a deletion beside one copy, wrongly. A lea
 |---|---|---|
 | The disk was lost, until [the replica moved unconverted](conversion.md#a-revoked-host-with-an-unconverted-replica). | A crash leaves one recorded replica just before an upgrade, and its host is then revoked. The conversion waits for a second report, and an unconverted copy is not copied. | Lost it too, after a power loss in place of the upgrade |
 | The disk is lost. | The guest writes about as fast as the link, or the links barely suffice, while receivers are revoked in turn. | Lost it in most of those scripts |
-| The disk waits for `evac vm recover`, which loses nothing. That is [a limit](answers-that-outlast-a-member.md#why-a-lone-restarted-member-stays-a-limit). | Two holders are lost, erased or rolled back beside a restarted one. | Continued by itself in 14 of 1,100 seeds of `damage` and 1 of 440 of `open-log`. The reverse was not counted. |
+| The disk waits for `evac vm recover`, which loses nothing. That is [a limit](answers-that-outlast-a-member.md#why-a-lone-restarted-member-needs-an-operator). | Two holders are lost, erased or rolled back beside a restarted one. | Continued by itself in 14 of 1,100 seeds of `damage` and 1 of 440 of `open-log`. The reverse was not counted. |
 
 A recovery also names an empty replica of a lost disk as its "best copy", if the leader has added that after the loss.
 

@@ -28,3 +28,22 @@ func TestDiskContinuesFromACurrentReplicaOutsideTheLog(t *testing.T) {
 			"attach 4; read all"))
 	})
 }
+
+func TestDiskContinuesFromALoneRestartedMemberOfThree(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "lone-restarted-member-of-three", prepareAssertion(t, `
+			cluster 4 witness; attach w; write all; sleep 5s; crash 1 2 3 w; start 2; sleep 1m`,
+			"attach 2; read all"))
+	})
+}
+
+// Host 3 keeps running, and has not learned that the log continued without it.
+func TestRecoveryRefusesAReplicaThatOnlyLostHostsKnewToBeBypassed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "recovery-continues-from-bypassed-replica", prepareAssertion(t, `
+			cluster 3 witness; attach w; write all; sleep 5s; isolate 3; write 0; require nonmember 3; crash 1 2 o w v; heal; start 4; sleep 10s`,
+			"failed-recover"))
+	})
+}
