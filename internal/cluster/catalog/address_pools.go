@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog/addresspool"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -23,6 +24,24 @@ var PrivateNetworks = Setting[addresspool.Networks]{Name: "private-networks"}
 // GetAddressPools does not block. It returns none until the host has learned the cluster's settings.
 func (c *Client) GetAddressPools() addresspool.Set {
 	return c.GetPoolCopy().Pools
+}
+
+// RefreshMissingPools reads the address pools if the cached ones lack the public address of one of entries, as on a host
+// that has missed their announcement. It ignores a failure.
+func (c *Client) RefreshMissingPools(ctx context.Context, entries ...Entry) {
+	pools := c.GetAddressPools()
+	if slices.ContainsFunc(entries, func(entry Entry) bool { return LacksPublicAddress(pools, &entry.Record) }) {
+		_, _ = AddressPools.Read(ctx, c)
+	}
+}
+
+// LacksPublicAddress reports whether the spec of record needs a public address that pools do not give it.
+func LacksPublicAddress(pools addresspool.Set, record *vmrecord.Record) bool {
+	if !record.Spec.UsesPublicAddress() || !record.Address.IsValid() {
+		return false
+	}
+	_, hasBlock := pools.GetPortBlock(record.Address)
+	return !hasBlock
 }
 
 // PoolCopy is one state of AddressPools and PrivateNetworks.
@@ -43,7 +62,8 @@ func (c *Client) GetPoolCopy() PoolCopy {
 	}
 	pools, _ := AddressPools.decodeValue(values) // Without pools every VM still runs and is reachable.
 	networks, _ := PrivateNetworks.decodeValue(values)
-	decoded := PoolCopy{revision, pools, append(slices.Clip(networks.OrDefault()), c.Network)}
+	// A mark changes nothing for the VMs that have their endpoints, or for the gateways.
+	decoded := PoolCopy{revision, pools.WithClosingMark(c.Network, false), append(slices.Clip(networks.OrDefault()), c.Network)}
 	c.pools.Store(&decoded)
 	return decoded
 }

@@ -62,13 +62,16 @@ func ValidatePoolOfAddress(pools addresspool.Set, spec vmrecord.Spec, address ne
 	if _, hasBlock := pools.GetPortBlock(address); spec.UsesPublicAddress() && !hasBlock {
 		return fmt.Errorf("address %s has no public ports, because it is in no address pool with a public address, or is the first of its pool", address)
 	}
+	if pool, _ := pools.FindPool(address); spec.UsesPublicAddress() && pool.IsClosing {
+		return fmt.Errorf("address pool %s is being deleted; if that was interrupted, delete or create the pool again", pool.Prefix)
+	}
 	return nil
 }
 
 // selectEligiblePools returns the pools from which a VM of spec may get an address that it does not request.
 func selectEligiblePools(pools addresspool.Set, spec vmrecord.Spec) addresspool.Set {
 	if pools = pools.SelectShared(); spec.UsesPublicAddress() {
-		pools = pools.SelectPublic()
+		pools = pools.SelectPublic().SelectOpen()
 	}
 	if spec.Zone != "" {
 		pools = pools.SelectZone(spec.Zone)
@@ -113,6 +116,20 @@ func listAddressScopes(pools addresspool.Set, vm ids.VMID, spec vmrecord.Spec, h
 		addScope(slices.DeleteFunc(eligible, func(pool addresspool.Pool) bool { return pool.Zone == hostZone }))
 	}
 	return scopes
+}
+
+// confirmPublicAddress follows the claim of the address. See addresspool.Pool.IsClosing.
+func (p *Provisioner) confirmPublicAddress(ctx context.Context, c *creation) error {
+	if !c.Spec.UsesPublicAddress() || !c.entry.Record.Address.IsValid() {
+		return nil
+	}
+	ctx, cancel := p.withTimeout(ctx, attemptTimeout)
+	defer cancel()
+	pools, err := catalog.AddressPools.Read(ctx, p.Catalog)
+	if err != nil {
+		return err
+	}
+	return ValidatePoolOfAddress(pools, c.Spec, c.entry.Record.Address)
 }
 
 func (p *Provisioner) claimPoolAddress(ctx context.Context, c *creation) error {

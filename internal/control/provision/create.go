@@ -197,6 +197,10 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) (err e
 			return err
 		}
 	}
+	if err := p.confirmPublicAddress(ctx, c); err != nil {
+		p.cancelCreation(ctx, c, false)
+		return fmt.Errorf("%w: %w", errRetry, err)
+	}
 	attemptCtx, cancel := p.withTimeout(ctx, attemptTimeout)
 	defer cancel()
 	stopRenewals := p.startRenewals(attemptCtx, c.owner.Host, c.getDemand())

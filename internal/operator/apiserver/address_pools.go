@@ -44,6 +44,7 @@ func (s *Server) CreateAddressPools(ctx context.Context, request *evacv1.CreateA
 	}
 	response := &evacv1.CreateAddressPoolsResponse{Pools: convertPools(added)}
 	_, err = catalog.AddressPools.Update(ctx, s.Catalog, func(current addresspool.Set) (addresspool.Set, error) {
+		current = current.WithClosingMark(prefix, false) // This cancels a deletion that was interrupted.
 		union, err := current.AddPools(added)
 		response.CreatedCount = int32(len(slices.DeleteFunc(slices.Clone(added), func(pool addresspool.Pool) bool { return slices.Contains(current, pool) })))
 		if err == nil && response.CreatedCount > 0 {
@@ -74,12 +75,26 @@ func (s *Server) DeleteAddressPools(ctx context.Context, request *evacv1.DeleteA
 		return nil, err
 	}
 	var removed addresspool.Set
-	_, err = catalog.AddressPools.Update(ctx, s.Catalog, func(current addresspool.Set) (remaining addresspool.Set, err error) {
-		remaining, removed, err = current.RemovePools(prefix)
-		return remaining, cmp.Or(err, s.validatePublicAddressesUnused(ctx, removed))
-	})
-	if err != nil {
-		return nil, err
+	// Only a check that follows the marks can end with the removal. See addresspool.Pool.IsClosing.
+	for isRemoved := false; !isRemoved; {
+		var refusal error
+		_, err = catalog.AddressPools.Update(ctx, s.Catalog, func(current addresspool.Set) (remaining addresspool.Set, err error) {
+			if remaining, removed, err = current.RemovePools(prefix); err != nil {
+				return nil, err
+			}
+			refusal = s.validatePublicAddressesUnused(ctx, removed)
+			if isRemoved = refusal == nil && len(removed.SelectPublic().SelectOpen()) == 0; isRemoved {
+				return remaining, nil
+			}
+			marked := current.WithClosingMark(prefix, refusal == nil)
+			if slices.Equal(marked, current) {
+				return nil, refusal
+			}
+			return marked, nil
+		})
+		if err = cmp.Or(refusal, err); err != nil {
+			return nil, err
+		}
 	}
 	return &evacv1.DeleteAddressPoolsResponse{Pools: convertPools(removed)}, nil
 }
@@ -131,4 +146,28 @@ func (s *Server) validatePoolUpdate(ctx context.Context, current vmrecord.Record
 		return newError(connect.CodeFailedPrecondition, "VM %s: %w; only a replacement can change its address", spec.Name, err)
 	}
 	return nil
+}
+
+// confirmPublicAddress follows the change from former to updated, which has spec or is being rolled out to it. It fails if
+// the VM has started to use the public address of a pool that a concurrent deletion may not have seen it use.
+func (s *Server) confirmPublicAddress(ctx context.Context, former, updated vmrecord.Record, spec vmrecord.Spec) error {
+	if !spec.UsesPublicAddress() || former.Spec.UsesPublicAddress() {
+		return nil
+	}
+	if err := s.Catalog.PublishRecord(ctx, updated); err != nil {
+		return err
+	}
+	return s.validatePoolUpdate(ctx, former, spec)
+}
+
+// withdrawPublicAccess undoes the part of an update that confirmPublicAddress has refused with cause, and returns the error of the call.
+func (s *Server) withdrawPublicAccess(ctx context.Context, entry catalog.Entry, cause error) error {
+	spec := entry.Record.GetDesiredSpec()
+	spec.Published, spec.HasOutboundNAT = nil, false
+	record, err := s.Provisioner.UpdateSpec(ctx, entry, spec, s.requireRevision(ctx, getRevision(entry.Record)))
+	if err != nil {
+		return fmt.Errorf("the update is applied, but the VM may have no public address: %w", cause)
+	}
+	s.publishRecord(ctx, record)
+	return fmt.Errorf("the update is applied without its public access: %w", cause)
 }

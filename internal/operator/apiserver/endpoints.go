@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"net/netip"
 
 	"connectrpc.com/connect"
@@ -37,20 +38,6 @@ func ConvertPublicAccess(spec vmrecord.Spec, message *evacv1.VMSpec) *evacv1.VMS
 	return message
 }
 
-// refreshMissingPools reads the address pools if the cached ones lack the public address of one of entries, as on a host
-// that has missed their announcement. While the settings are unavailable, such a VM is described without endpoints.
-func (s *Server) refreshMissingPools(ctx context.Context, entries ...catalog.Entry) {
-	pools := s.Catalog.GetAddressPools()
-	for index := range entries {
-		if record := &entries[index].Record; record.Spec.UsesPublicAddress() {
-			if _, hasBlock := pools.GetPortBlock(record.Address); !hasBlock {
-				_, _ = catalog.AddressPools.Read(ctx, s.Catalog)
-				return
-			}
-		}
-	}
-}
-
 func (s *Server) addEndpoints(vm *evacv1.VM, record vmrecord.Record) {
 	block, hasBlock := s.Catalog.GetAddressPools().GetPortBlock(record.Address)
 	if !hasBlock {
@@ -76,6 +63,15 @@ func (s *Server) validateNoNodeHasAddress(pools addresspool.Set) error {
 	return nil
 }
 
+// mayUsePublicAddress includes both outcomes of an active rollout.
+func mayUsePublicAddress(record *vmrecord.Record) bool {
+	specs := []*vmrecord.Spec{&record.Spec}
+	if record.Rollout.IsActive() {
+		specs = append(specs, record.Rollout.Spec, record.Rollout.FormerSpec)
+	}
+	return slices.ContainsFunc(specs, func(spec *vmrecord.Spec) bool { return spec != nil && spec.UsesPublicAddress() })
+}
+
 // validatePublicAddressesUnused refuses the deletion of pools whose public addresses a VM uses.
 func (s *Server) validatePublicAddressesUnused(ctx context.Context, pools addresspool.Set) error {
 	if len(pools.SelectPublic()) == 0 {
@@ -83,7 +79,7 @@ func (s *Server) validatePublicAddressesUnused(ctx context.Context, pools addres
 	}
 	entries, errs := s.Catalog.ListEntriesInAnyState(ctx)
 	for _, entry := range entries {
-		if block, hasBlock := pools.GetPortBlock(entry.Record.Address); hasBlock && entry.Record.Spec.UsesPublicAddress() {
+		if block, hasBlock := pools.GetPortBlock(entry.Record.Address); hasBlock && mayUsePublicAddress(&entry.Record) {
 			return newError(connect.CodeFailedPrecondition, "VM %s uses the public address %s; delete it, or update it with --publish none --outbound none", entry.Record.Spec.Name, block.PublicAddress)
 		}
 	}

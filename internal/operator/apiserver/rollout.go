@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"crypto/rand"
 	"strings"
 	"time"
@@ -112,8 +113,12 @@ func (s *Server) BeginRollout(ctx context.Context, request *evacv1.BeginRolloutR
 	}
 	rollout.Spec = new(spec.WithSlotsOf(entry.Record.Spec))
 	rollout.AppliedSpec, rollout.Target = rollout.Spec, entry.Record.GetEarlierChange(rollout.ID)
+	former := entry.Record
 	if entry.Record, err = s.Provisioner.BeginRollout(ctx, entry, rollout, request.DrainTimeout.AsDuration(), precondition); err != nil {
 		return nil, err
+	}
+	if err := s.confirmPublicAddress(ctx, former, entry.Record, spec); err != nil {
+		return nil, fmt.Errorf("the rollout has begun, but the VM may have no public address: %w", err)
 	}
 	return &evacv1.BeginRolloutResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
 }

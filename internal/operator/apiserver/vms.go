@@ -91,7 +91,7 @@ func (s *Server) findVMOrReplacement(ctx context.Context, name string) (catalog.
 	if err == nil && entry.State != catalog.EntryActive {
 		err = fmt.Errorf("VM %q: %w", name, catalog.ErrNotFound)
 	}
-	s.refreshMissingPools(ctx, entry)
+	s.Catalog.RefreshMissingPools(ctx, entry)
 	return entry, err
 }
 
@@ -238,7 +238,7 @@ func (s *Server) listEntries(ctx context.Context, request *evacv1.ListVMsRequest
 	defer cancel()
 	if request.Name == "" {
 		entries, errs := s.Catalog.ListEntriesAndReplacements(ctx)
-		s.refreshMissingPools(ctx, entries...)
+		s.Catalog.RefreshMissingPools(ctx, entries...)
 		unavailableShards, err = convertShardErrors(errs, request.AllowPartial)
 		return entries, unavailableShards, err
 	}
@@ -276,9 +276,12 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 	if err := s.validateAddressUpdate(ctx, entry.Record, spec); err != nil {
 		return nil, err
 	}
-	precondition := s.requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
+	former, precondition := entry.Record, s.requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
 	if entry.Record, err = s.Provisioner.UpdateSpec(ctx, entry, spec, precondition); err != nil {
 		return nil, err
+	}
+	if err := s.confirmPublicAddress(ctx, former, entry.Record, spec); err != nil {
+		return nil, s.withdrawPublicAccess(ctx, entry, err)
 	}
 	return &evacv1.UpdateVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
 }

@@ -67,7 +67,7 @@ func (c *Collector) Close() { c.unsubscribe() }
 func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 	s := &Snapshot{Members: c.Members, Observer: membership.GetName(c.Members, c.Transport.GetHost()), Time: time.Now()}
 	s.GroupSize, _ = c.GetGroupSize()
-	s.Tokens, s.AddressPools = c.Transport.GetAuthority().ListTokens(), c.Catalog.GetAddressPools()
+	s.Tokens = c.Transport.GetAuthority().ListTokens()
 	s.HasObjectStore, s.IsDiskRiskAccepted = c.HasObjectStore(), c.IsDiskRiskAccepted()
 	s.MissingVMs = c.Catalog.GetCachedMissingVMs().ListUndismissed()
 	listedHosts := make(chan []Host, 1)
@@ -80,6 +80,10 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 		for _, shard := range s.Shards {
 			shardEntries = append(shardEntries, shard.Entries)
 		}
+		if !slices.ContainsFunc(s.Shards[:], func(shard Shard) bool { return shard.Err != nil }) {
+			c.Catalog.RefreshMissingPools(ctx, slices.Concat(shardEntries...)...)
+		}
+		s.AddressPools = c.Catalog.GetAddressPools()
 		// The listing covers every agent, because the voters in the entries of an unavailable shard may all have been replaced.
 		outages, vmSurvey := c.findOutages(ctx, listing, slices.Concat(shardEntries...), func([]membership.Member) []Host { return <-listedHosts })
 		s.Outages, s.HasSilentAgent = outages, shardSurvey.hasSilentAgent() || vmSurvey.hasSilentAgent()

@@ -78,6 +78,9 @@ func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCo
 	case record.Conflict != "":
 		f.addProblem(KindVMConflict, SubjectVM, name, "it was stopped: %s", record.Conflict)
 	}
+	if catalog.LacksPublicAddress(f.AddressPools, record) {
+		f.addProblem(KindVMWithoutEndpoint, SubjectVM, name, "it publishes ports or uses outbound NAT, but its address %s is in no pool with a public address", record.Address)
+	}
 	f.checkCopies(vm, zoneCount)
 	if !f.AreGroupsDegraded(vm) || outage.Reason != "" {
 		return

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/addresspool"
 	"evac/internal/cluster/membership"
 	"evac/internal/operator/clusterstate"
@@ -45,6 +46,27 @@ func TestPoolsWithoutAGatewayAndFailingHooksAreProblems(t *testing.T) {
 	} {
 		if problem := findGatewayProblem(clusterstate.Snapshot{AddressPools: pools}, gateway.Stats{Pools: test.status}, test.kind); problem.Subject != test.expectedSubject {
 			t.Errorf("the status %+v gives %+v, expected the subject %q", test.status, problem, test.expectedSubject)
+		}
+	}
+}
+
+func TestDegradedGatewayIsAProblem(t *testing.T) {
+	for reason, expected := range map[string]string{"its link is down": "gateway-0", "": ""} {
+		if problem := findGatewayProblem(clusterstate.Snapshot{}, gateway.Stats{Pools: poolclaim.Status{Degradation: reason}}, problems.KindGatewayDegraded); problem.Subject != expected {
+			t.Errorf("with the degradation %q, the problem has the subject %q, expected %q", reason, problem.Subject, expected)
+		}
+	}
+}
+
+func TestVMWithoutItsPublicAddressIsAProblem(t *testing.T) {
+	pools, _ := addresspool.SplitPrefix(netip.MustParsePrefix("10.200.0.0/26"), "a")
+	pools[0].PublicAddress, pools[0].GatewayAddress = netip.MustParseAddr("203.0.113.7"), netip.MustParseAddr("203.0.113.7")
+	for address, expected := range map[string]string{"10.200.0.5": "", "10.200.1.5": "lobby"} {
+		snapshot, entry := clusterstate.Snapshot{AddressPools: pools}, catalog.Entry{State: catalog.EntryActive}
+		entry.Record.Spec.Name, entry.Record.Spec.HasOutboundNAT, entry.Record.Address = "lobby", true, netip.MustParseAddr(address)
+		snapshot.Shards[0].Entries = []catalog.Entry{entry}
+		if problem := findGatewayProblem(snapshot, gateway.Stats{}, problems.KindVMWithoutEndpoint); problem.Subject != expected {
+			t.Errorf("at address %s, the problem has the subject %q, expected %q", address, problem.Subject, expected)
 		}
 	}
 }

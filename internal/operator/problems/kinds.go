@@ -27,6 +27,7 @@ const (
 	KindDeadlineAtRisk       Kind = "deadline_at_risk"
 	KindDiskAtLastCopy       Kind = "disk_at_last_copy"
 	KindGatewayNotForwarding Kind = "gateway_not_forwarding"
+	KindVMWithoutEndpoint    Kind = "vm_without_endpoint"
 	KindGatewayDegraded      Kind = "gateway_degraded"
 	KindHostUnreachable      Kind = "host_unreachable"
 	KindTooFewHosts          Kind = "too_few_hosts"
@@ -154,6 +155,7 @@ var Definitions = []Definition{
 	{KindFencePortBlocked, SeverityWarning, "open the gateway's fence port; its log names the first such agent"},
 	{KindExpiryFilterMissing, SeverityWarning, "grant the gateway CAP_BPF, run it outside a time namespace, and restart it"},
 	{KindPoolHookFailing, SeverityWarning, "repair the gateway's pool hook, or its access to the router; other gateways serve its pools meanwhile"},
+	{KindVMWithoutEndpoint, SeverityWarning, "create its address pool with a public address, or update the VM with --publish none --outbound none"},
 	{KindPoolWithoutGateway, SeverityWarning, "start a gateway with that --zone, or give the gateways a --pool-hook"},
 	{KindCatalogUnreachable, SeverityWarning, "check the link between the two hosts, and the leader's load; the shard itself needs nothing"},
 	{KindCatalogRebuilding, SeverityWarning, "repair or stop the agents that do not answer"},

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/cluster/catalog"
@@ -27,8 +26,6 @@ const (
 	ttlSeconds  = 5
 	// maxUDPBytes keeps an answer within one packet of the overlay.
 	maxUDPBytes = driver.MTU - 28
-	// maxConnectionCount keeps lookups from using up the gateway's descriptors.
-	maxConnectionCount = 256
 )
 
 // GetServerAddress returns the address of the gateways' DNS servers. The catalog gives it to no VM.
@@ -43,7 +40,7 @@ type Server struct {
 	// AllowsResolver reports whether guests may send queries to an address outside Network.
 	AllowsResolver func(netip.Addr) bool
 
-	forwards forwardLimiter
+	forwards clientLimiter
 }
 
 // Serve listens on UDP and TCP at address until ctx ends. Several gateways on one machine can share the address.
@@ -60,7 +57,7 @@ func (s *Server) Serve(ctx context.Context, address netip.AddrPort) error {
 	}
 	defer listener.Close()
 	failures := make(chan error, 2)
-	for _, server := range []*dns.Server{{PacketConn: packets, UDPSize: maxUDPBytes}, {Listener: netutil.LimitListener(listener, maxConnectionCount)}} {
+	for _, server := range []*dns.Server{{PacketConn: packets, UDPSize: maxUDPBytes}, {Listener: &limitedListener{Listener: listener}}} {
 		server.Handler = s
 		go func() { failures <- server.ActivateAndServe() }()
 	}

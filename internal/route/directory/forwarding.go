@@ -2,8 +2,8 @@ package directory
 
 import (
 	"context"
+	"net"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// maxForwardCount bounds the queries in progress, each of which has a descriptor for each of its resolvers.
-	// maxGuestForwardCount keeps a guest with silent resolvers from using them all.
-	maxForwardCount      = 512
-	maxGuestForwardCount = 128
 	// nextResolverDelay is how long a resolver may be silent before the next one gets the query too.
 	nextResolverDelay = 500 * time.Millisecond
 	// forwardTimeout is below the 5 s after which glibc repeats a query.
@@ -118,6 +114,10 @@ func (r resolver) exchangeQuery(ctx context.Context, query *dns.Msg) *dns.Msg {
 	if err != nil {
 		return nil
 	}
+	if stream, isTCP := connection.Conn.(*net.TCPConn); isTCP {
+		// A normal close would hold the local port in TIME-WAIT for 60 s, which limits a gateway to 470 queries per second.
+		_ = stream.SetLinger(0)
+	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	// The guest's own ID would make a forged answer easier.
@@ -128,35 +128,4 @@ func (r resolver) exchangeQuery(ctx context.Context, query *dns.Msg) *dns.Msg {
 		return nil
 	}
 	return reply
-}
-
-// forwardLimiter counts the forwarded queries in progress. The zero value has none.
-type forwardLimiter struct {
-	mu           sync.Mutex
-	totalCount   int
-	clientCounts map[netip.Addr]int
-}
-
-// tryAcquire returns false if a further query of client would exceed maxForwardCount or maxGuestForwardCount.
-func (l *forwardLimiter) tryAcquire(client netip.Addr) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.totalCount == maxForwardCount || l.clientCounts[client] == maxGuestForwardCount {
-		return false
-	}
-	if l.clientCounts == nil {
-		l.clientCounts = map[netip.Addr]int{}
-	}
-	l.totalCount++
-	l.clientCounts[client]++
-	return true
-}
-
-func (l *forwardLimiter) release(client netip.Addr) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.totalCount--
-	if l.clientCounts[client]--; l.clientCounts[client] == 0 {
-		delete(l.clientCounts, client)
-	}
 }

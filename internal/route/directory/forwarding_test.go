@@ -120,18 +120,21 @@ func TestForwardingSkipsResolversThatFail(t *testing.T) {
 }
 
 func TestOneGuestCannotUseAllForwards(t *testing.T) {
-	var limiter forwardLimiter
+	var limiter clientLimiter
 	client := testNetwork.Addr()
-	for range maxForwardCount / maxGuestForwardCount {
+	totalCount := 0
+	for guestIndex := 0; totalCount < maxSlotCount; guestIndex++ {
 		client = client.Next()
-		for index := range maxGuestForwardCount + 1 {
-			if isAcquired := limiter.tryAcquire(client); isAcquired != (index < maxGuestForwardCount) {
-				t.Fatalf("query %d of %s gives %t, expected a limit of %d", index, client, isAcquired, maxGuestForwardCount)
-			}
+		count := 0
+		for limiter.tryAcquire(client) {
+			count++
+		}
+		if totalCount += count; count == 0 || count > 128 || totalCount >= maxSlotCount && guestIndex < 16 {
+			t.Fatalf("guest %d with silent resolvers has %d of %d queries in progress", guestIndex, count, totalCount)
 		}
 	}
 	if limiter.tryAcquire(client.Next()) {
-		t.Errorf("over %d queries are in progress", maxForwardCount)
+		t.Errorf("over %d queries are in progress", maxSlotCount)
 	}
 	if limiter.release(client); !limiter.tryAcquire(client.Next()) {
 		t.Error("a completed query still counts")

@@ -48,7 +48,17 @@ type fairQueue struct {
 
 func (q *fairQueue) isEmpty() bool { return q.first == nil }
 
-// pushMessages queues copies of messages. It drops guests' packets beyond their VM's limit, and other
+// countStandingQueues returns the number of VMs that exceed their share.
+func (q *fairQueue) countStandingQueues() (count int) {
+	for queue, now := q.first, time.Now(); queue != nil; queue = queue.next {
+		if now.Sub(queue.startTime) > maxBurstDuration {
+			count++
+		}
+	}
+	return count
+}
+
+// pushMessages queues copies of messages. It drops packets beyond their VM's limit, and other
 // messages beyond twice maxBurstBytes.
 func (q *fairQueue) pushMessages(messages []tunnel.Message) {
 	now, droppedCount, limit := time.Now(), int64(0), 0
@@ -63,7 +73,7 @@ func (q *fairQueue) pushMessages(messages []tunnel.Message) {
 			}
 		}
 		length := len(queue.storage) - queue.offset
-		if message.Kind == tunnel.KindFromGuest && length >= limit || length >= 2*maxBurstBytes {
+		if (message.Kind == tunnel.KindFromGuest || message.Kind == tunnel.KindToGuest) && length >= limit || length >= 2*maxBurstBytes {
 			droppedCount++
 			continue
 		}

@@ -96,7 +96,7 @@ func (f *forwarder) getStats() Stats {
 	var droppedCount, overloadCount, packetCount, byteCount int64
 	for _, s := range f.shards {
 		droppedCount += s.inboundHeld.droppedCount.Load() + s.outboundHeld.droppedCount.Load()
-		overloadCount += s.backlog.droppedCount.Load()
+		overloadCount += s.backlog.droppedCount.Load() + s.inboundBacklog.droppedCount.Load()
 		packetCount += s.forwardedPacketCount.Load()
 		byteCount += s.forwardedByteCount.Load()
 	}

@@ -122,7 +122,8 @@ func (m markerClient) requireMarker(expected byte) {
 	var payload [1]byte
 	m.requireSuccess(m.connection.SetReadDeadline(time.Now().Add(testTimeout)))
 	if _, err := m.connection.Read(payload[:]); err != nil || payload[0] != expected {
-		m.Fatalf("received marker %d and error %v, expected marker %d", payload[0], err, expected)
+		stats, _ := m.getStats(0)
+		m.Fatalf("received marker %d and error %v, expected marker %d; the gateway has %+v, and the second agent %+v", payload[0], err, expected, stats, m.agents[1].endpoint.GetStats())
 	}
 }
 

@@ -11,7 +11,7 @@
 // A packet to or from the public address of a pool passes unchanged. Its port selects the VM (package nat).
 //
 // There is a shard for each processor, up to 16, and the packets from one host use one shard. Under overload a shard serves
-// its VMs in round robin. Agents avoid a gateway that answers 25 ms later than twice the fastest, unless it alone serves the pool.
+// its VMs in round robin, in both directions. Agents avoid a gateway that answers 25 ms later than twice the fastest, unless it alone serves the pool.
 //
 // A live migration does not wait for the route leases. A guest's packet therefore also needs a permit of its
 // sender (package overlay), which ends before a successor runs. A packet without one is held, and its sender is asked.
@@ -111,7 +111,7 @@ type Stats struct {
 	// UnroutablePackets were dropped from a hold queue by its time or size limit, as without a lease or a permit, or because
 	// their sender lost its epoch or its lease during the hold.
 	UnroutablePackets int64
-	// OverloadPackets were dropped because their VM sent more than its share of an overloaded shard.
+	// OverloadPackets were dropped because their VM sent or received more than its share of an overloaded shard.
 	OverloadPackets int64
 	// PublicPacketsLimited were dropped because they exceeded Config.PublicPacketRate.
 	PublicPacketsLimited int64 `cbor:",omitempty"`

@@ -13,8 +13,12 @@ const (
 	maxHoldDuration = 3 * time.Second
 	maxQueueBytes   = 4 << 20
 	maxTotalBytes   = 64 << 20
-	// maxQueueCount limits the work of one retry when clients send to unused addresses.
+	// Beyond maxSharedBytes, a queue may hold only minQueueBytes, so that a few flooded VMs leave the rest to all others.
+	maxSharedBytes = maxTotalBytes * 3 / 4
+	// maxQueueCount limits the work of one retry.
 	maxQueueCount = 16384
+	// Addresses that no known VM has share a small budget, because a scan gives each a queue, and every retry visits all queues.
+	maxUnknownQueueCount, maxUnknownQueueBytes = 128, 128 << 10
 	// heldPacketOverheadBytes approximates the memory of a heldPacket without its payload.
 	heldPacketOverheadBytes = 120
 )
@@ -29,24 +33,45 @@ func (p heldPacket) getSize() int { return len(p.message.Payload) + heldPacketOv
 type holdQueue struct {
 	packets   []heldPacket
 	byteCount int
+	isUnknown bool
 }
 
 // holdQueues keeps packets that have no valid route, in order per key. Only droppedCount is safe for
 // concurrent use. The zero value is empty.
 type holdQueues[Key comparable] struct {
-	queues       map[Key]*holdQueue
-	byteCount    int
-	droppedCount atomic.Int64
+	queues            map[Key]*holdQueue
+	byteCount         int
+	unknownQueueCount int
+	droppedCount      atomic.Int64
 }
 
 func (h *holdQueues[Key]) hasPackets(key Key) bool { return h.queues[key] != nil }
 
 // holdPacket queues a copy of message, or drops it if a limit is reached.
 func (h *holdQueues[Key]) holdPacket(key Key, message tunnel.Message) {
+	h.appendPacket(key, message, false)
+}
+
+// holdUnknownPacket is holdPacket for a key that may belong to no VM.
+func (h *holdQueues[Key]) holdUnknownPacket(key Key, message tunnel.Message) {
+	h.appendPacket(key, message, true)
+}
+
+func (h *holdQueues[Key]) getQueueLimit(isUnknown bool) (byteCount int) {
+	switch {
+	case h.byteCount > maxSharedBytes:
+		return minQueueBytes
+	case isUnknown:
+		return maxUnknownQueueBytes
+	}
+	return maxQueueBytes
+}
+
+func (h *holdQueues[Key]) appendPacket(key Key, message tunnel.Message, isUnknown bool) {
 	packet := heldPacket{message, time.Now()}
 	queue, size := h.queues[key], packet.getSize()
-	if h.byteCount+size > maxTotalBytes || (queue == nil && len(h.queues) >= maxQueueCount) ||
-		(queue != nil && queue.byteCount+size > maxQueueBytes) {
+	lacksQueue := queue == nil && (len(h.queues) >= maxQueueCount || isUnknown && h.unknownQueueCount >= maxUnknownQueueCount)
+	if lacksQueue || h.byteCount+size > maxTotalBytes || queue != nil && queue.byteCount+size > h.getQueueLimit(isUnknown) {
 		h.droppedCount.Add(1)
 		return
 	}
@@ -54,8 +79,10 @@ func (h *holdQueues[Key]) holdPacket(key Key, message tunnel.Message) {
 		if h.queues == nil {
 			h.queues = make(map[Key]*holdQueue)
 		}
-		queue = &holdQueue{}
-		h.queues[key] = queue
+		queue = &holdQueue{isUnknown: isUnknown}
+		if h.queues[key] = queue; isUnknown {
+			h.unknownQueueCount++
+		}
 	}
 	packet.message.Payload = bytes.Clone(message.Payload)
 	queue.packets = append(queue.packets, packet)
@@ -88,7 +115,9 @@ func (h *holdQueues[Key]) retryQueue(key Key, consume func(Key, tunnel.Message) 
 			h.byteCount -= packet.getSize()
 		}
 		if len(queue.packets) == 0 {
-			delete(h.queues, key)
+			if delete(h.queues, key); queue.isUnknown {
+				h.unknownQueueCount--
+			}
 		}
 	}
 }

@@ -1,20 +1,45 @@
 package gateway
 
 import (
+	"cmp"
+	"encoding/binary"
 	"net/netip"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
 
-// handleDeviceBatch applies the fences first, so a backlog in the socket does not keep packets on an old route.
-func (s *shard) handleDeviceBatch(packets [][]byte) {
-	now := s.fences.applyFences()
-	defer s.writer.Flush()
-	s.inboundMu.Lock()
-	defer s.inboundMu.Unlock()
+// readDevice forwards one batch from the device. If that does not empty its queue, the shard is behind. It then moves the
+// packets to inboundBacklog, which costs a small part of forwarding them, so that a flooded VM does not delay the others.
+func (s *shard) readDevice() error {
+	for start := time.Now(); ; {
+		packets, err := s.queue.readPackets()
+		if err != nil {
+			return err
+		}
+		isFull, messages := len(packets) == tunBatchSize, s.admitPackets(packets)
+		if !isFull && s.inboundBacklog.isEmpty() {
+			s.routeInbound(messages)
+		} else {
+			s.inboundBacklog.pushMessages(messages)
+		}
+		if !isFull {
+			s.deviceLagStart = time.Time{}
+			return nil
+		}
+		if time.Since(start) >= maxReadDuration {
+			s.deviceLagStart = cmp.Or(s.deviceLagStart, start)
+			return nil
+		}
+	}
+}
+
+// admitPackets returns a message for each packet to a VM, which is valid until the next call. Its field VM has the VM's address.
+func (s *shard) admitPackets(packets [][]byte) []tunnel.Message {
+	now, messages := time.Now(), s.admittedMessages[:0]
 	for _, packet := range packets {
 		// The kernel also sends IPv6 neighbor discovery to the device.
 		source, destination, isForVM := tunnel.ParseAddresses(packet)
@@ -22,16 +47,41 @@ func (s *shard) handleDeviceBatch(packets [][]byte) {
 			destination, isForVM = s.path.public.admitInput(packet, destination, now)
 		}
 		if isForVM && s.path.recordInput(source, destination) {
-			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}}, now)
+			octets := destination.As4()
+			messages = append(messages, tunnel.Message{Record: tunnel.Record{Kind: tunnel.KindToGuest, VM: ids.VMID(binary.BigEndian.Uint32(octets[:])), Payload: packet}})
 		}
 	}
+	return messages
+}
+
+// routeInbound forwards messages, which come from admitPackets, and then a batch of inboundBacklog. It applies the fences first, so a backlog
+// in the socket does not keep packets on an old route.
+func (s *shard) routeInbound(messages []tunnel.Message) {
+	now := s.fences.applyFences()
+	defer s.writer.Flush()
+	s.inboundMu.Lock()
+	defer s.inboundMu.Unlock()
+	routeMessage := func(message tunnel.Message) {
+		var octets [4]byte
+		binary.BigEndian.PutUint32(octets[:], uint32(message.VM))
+		s.routeInboundLocked(netip.AddrFrom4(octets), message, now)
+	}
+	for _, message := range messages {
+		routeMessage(message)
+	}
+	s.inboundBacklog.popMessages(tunBatchSize, routeMessage)
 }
 
 func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Message, now time.Time) {
-	if s.inboundHeld.hasPackets(destination) || !s.tryInboundLocked(destination, message, now) {
-		s.inboundHeld.holdPacket(destination, message)
-		workqueue.Notify(s.packetHeld)
+	if !s.inboundHeld.hasPackets(destination) && s.tryInboundLocked(destination, message, now) {
+		return
 	}
+	if s.table.HasAddress(destination) {
+		s.inboundHeld.holdPacket(destination, message)
+	} else {
+		s.inboundHeld.holdUnknownPacket(destination, message)
+	}
+	workqueue.Notify(s.packetHeld)
 }
 
 // tryInboundLocked returns false if destination has no valid route.

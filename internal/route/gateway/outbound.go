@@ -55,7 +55,9 @@ func (s *shard) handleMessageLocked(message tunnel.Message) {
 		s.sendClock(message.From)
 		s.writer.AppendControl(message.From, message.Record)
 	case tunnel.KindServiceProbe:
-		s.prober.recordAnswer(message.From, int64(message.Epoch))
+		if !s.isOverloaded() {
+			s.prober.recordAnswer(message.From, int64(message.Epoch))
+		}
 	case tunnel.KindEcho:
 		s.writer.AppendControl(message.From, message.Record)
 	case tunnel.KindInputLimit:

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	DefaultPublicPacketRate = 100_000
 	// publicBurstDivisor lets a VM receive a tenth of a second's packets at once.
 	publicBurstDivisor = 10
+	// A VM's burst has a reserve of half its size for the clients that send less than its rate divided by heavyClientDivisor.
+	heavyClientDivisor = 32
 )
 
 // publicPool is a pool with the rate limits of its VMs, by their offset.
@@ -40,20 +43,24 @@ type publicAddresses struct {
 	packetRate   int
 	table        atomic.Pointer[publicTable]
 	limitedCount atomic.Int64
+	clients      clientCounts
 }
 
 func newPublicAddresses(packetRate int) *publicAddresses {
-	p := &publicAddresses{packetRate: packetRate}
+	p := &publicAddresses{packetRate: packetRate, clients: clientCounts{seed: maphash.MakeSeed(), origin: time.Now()}}
 	p.table.Store(&publicTable{})
 	return p
 }
+
+// getReserve returns the tokens of a VM's limiter that a heavy client cannot take.
+func (p *publicAddresses) getReserve() int { return p.packetRate / publicBurstDivisor / 2 }
 
 func (p *publicAddresses) setPools(pools catalog.PoolCopy) {
 	table := &publicTable{pools, map[netip.Addr]*publicPool{}}
 	for _, pool := range pools.Pools.SelectPublic() {
 		added := &publicPool{Pool: pool}
 		for offset := range added.limiters {
-			added.limiters[offset] = rate.NewLimiter(rate.Limit(p.packetRate), 1+p.packetRate/publicBurstDivisor)
+			added.limiters[offset] = rate.NewLimiter(rate.Limit(p.packetRate), 1+p.packetRate/publicBurstDivisor+p.getReserve())
 		}
 		table.byGatewayAddress[pool.GatewayAddress] = added
 	}
@@ -73,7 +80,9 @@ func (p *publicAddresses) admitInput(data []byte, destination netip.Addr, now ti
 	if block, _ := table.Pools.GetPortBlock(vmAddress); !ok || !packet.BelongsTo(block) || table.PrivateNetworks.Contains(packet.Remote.Addr()) {
 		return vmAddress, false
 	}
-	if !pool.limiters[vmAddress.As4()[3]%addresspool.AddressCount].AllowN(now, 1) {
+	limiter := pool.limiters[vmAddress.As4()[3]%addresspool.AddressCount]
+	isHeavy := p.clients.countPacket(packet.Remote.Addr(), vmAddress, now) > 1+p.packetRate/publicBurstDivisor/heavyClientDivisor
+	if isHeavy && limiter.TokensAt(now) < float64(1+p.getReserve()) || !limiter.AllowN(now, 1) {
 		p.limitedCount.Add(1)
 		return vmAddress, false
 	}

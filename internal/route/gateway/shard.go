@@ -27,6 +27,8 @@ const (
 	spareThreadCount = 2
 	// Between two rounds, a shard lets input collect for a part of the packing interval, up to maxBatchDelay.
 	batchDelayDivisor, maxBatchDelay = 8, 100 * time.Microsecond
+	// maxHeavyVMCount VMs may exceed their shares of a shard that still serves the others well.
+	maxHeavyVMCount = 8
 	// stopPollTimeoutMS is how soon an idle shard notices the end of its context.
 	stopPollTimeoutMS = 250
 )
@@ -45,11 +47,13 @@ type shard struct {
 	queue    *tunQueue
 	receiver *tunnel.Receiver
 	writer   *tunnel.Writer
-	backlog  fairQueue
+	// backlog holds the messages from the socket, and inboundBacklog results of admitPackets.
+	backlog, inboundBacklog fairQueue
+	admittedMessages        [tunBatchSize]tunnel.Message
 	// isBusy is false while the shard waits for input.
 	isBusy atomic.Bool
-	// hasUnreadPackets is set if the last round has not emptied the TUN queue.
-	hasUnreadPackets bool
+	// deviceLagStart is zero if the last round has emptied the TUN queue, and otherwise the start of the first such round.
+	deviceLagStart time.Time
 
 	forwardedPacketCount, forwardedByteCount atomic.Int64
 
@@ -85,7 +89,7 @@ func (s *shard) forwardPackets(ctx context.Context) error {
 		}
 		if hasInput, err := s.waitForInput(descriptors); err != nil {
 			return fmt.Errorf("poll the overlay socket and the TUN device: %w", err)
-		} else if !hasInput && s.backlog.isEmpty() {
+		} else if !hasInput && !s.hasBacklog() {
 			continue
 		}
 		if descriptors[0].Revents != 0 {
@@ -93,13 +97,13 @@ func (s *shard) forwardPackets(ctx context.Context) error {
 			}
 		}
 		s.handleBacklog()
-		if s.hasUnreadPackets = false; descriptors[1].Revents != 0 {
-			packets, err := s.queue.readPackets()
-			if err != nil {
-				return err
-			}
-			s.hasUnreadPackets = len(packets) == tunBatchSize
-			s.handleDeviceBatch(packets)
+		if descriptors[1].Revents == 0 {
+			s.deviceLagStart = time.Time{}
+		} else if err := s.readDevice(); err != nil {
+			return err
+		}
+		if !s.inboundBacklog.isEmpty() {
+			s.routeInbound(nil)
 		}
 		if descriptors[2].Revents != 0 {
 			s.writer.HandleTimer()
@@ -107,12 +111,22 @@ func (s *shard) forwardPackets(ctx context.Context) error {
 	}
 }
 
+func (s *shard) hasBacklog() bool {
+	return !s.backlog.isEmpty() || !s.inboundBacklog.isEmpty() || !s.deviceLagStart.IsZero()
+}
+
+// isOverloaded reports whether the shard delays packets that a probe overtakes: those in the device, or those of more than a few VMs.
+func (s *shard) isOverloaded() bool {
+	return !s.deviceLagStart.IsZero() && time.Since(s.deviceLagStart) > maxBurstDuration ||
+		max(s.backlog.countStandingQueues(), s.inboundBacklog.countStandingQueues()) > maxHeavyVMCount
+}
+
 // waitForInput does not wait while the shard has a backlog. The last of descriptors is the writer's timer.
 func (s *shard) waitForInput(descriptors []unix.PollFd) (hasInput bool, err error) {
-	if !s.backlog.isEmpty() {
+	if s.hasBacklog() {
 		return pollBriefly(descriptors, 0)
 	}
-	if interval := s.socket.GetInterval(); interval > 0 && s.isBusy.Load() && !s.hasUnreadPackets {
+	if interval := s.socket.GetInterval(); interval > 0 && s.isBusy.Load() {
 		// On a busy gateway, a wake-up for each packet would cost more than the packet.
 		_, _ = pollBriefly(descriptors[len(descriptors)-1:], min(interval/batchDelayDivisor, maxBatchDelay))
 		if hasInput, err = pollBriefly(descriptors, 0); hasInput || err != nil {

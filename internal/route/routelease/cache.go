@@ -74,9 +74,11 @@ func (c *Cache) GetRoute(address netip.Addr, now time.Time) (Route, bool) {
 	if cached := c.grantsByAddress[address.As4()]; cached.isValid(now) {
 		return cached.Route, true
 	}
-	if route, ok := c.table.GetRoute(address); ok {
-		c.loadGrant(route.VM)
+	route, ok := c.table.GetRoute(address)
+	if !ok {
+		return Route{}, false
 	}
+	c.loadGrant(route.VM)
 	return c.table.GetRoute(address)
 }
 

@@ -117,6 +117,13 @@ func (t *Table) GetRoute(address netip.Addr) (Route, bool) {
 	return Route{}, false
 }
 
+// HasAddress reports whether some VM has had a lease for address of late.
+func (t *Table) HasAddress(address netip.Addr) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.routesByAddress[address] != nil
+}
+
 // ObserveOwner judges authenticated evidence that owner runs vm under epoch. Unless the epoch is
 // stale, the route switches to owner at once: a host uses an epoch only after the VM group has
 // allocated it, and committed it or left it to a source that never resumes. The verdict holds for the moment of the call, so the caller must act on it

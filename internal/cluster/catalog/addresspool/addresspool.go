@@ -51,6 +51,9 @@ type Pool struct {
 	// behind a cloud's one-to-one NAT. Both are zero in a pool without a public address.
 	PublicAddress  netip.Addr `cbor:"3,keyasint,omitzero"`
 	GatewayAddress netip.Addr `cbor:"4,keyasint,omitzero"`
+	// IsClosing is set while a deletion checks that no VM uses the public address. A VM that starts to use it reads the pools
+	// again once its catalog entry shows that. So either the deletion finds the VM, or the VM finds this mark.
+	IsClosing bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Set holds disjoint pools in order of address. No method modifies it.
@@ -126,6 +129,22 @@ func (s Set) SelectZone(zone string) Set {
 // SelectShared returns the pools of more than one address. A VM gets the others only by requesting their address.
 func (s Set) SelectShared() Set {
 	return slices.DeleteFunc(slices.Clone(s), func(pool Pool) bool { return pool.Prefix.IsSingleIP() })
+}
+
+// SelectOpen returns the pools without IsClosing.
+func (s Set) SelectOpen() Set {
+	return slices.DeleteFunc(slices.Clone(s), func(pool Pool) bool { return pool.IsClosing })
+}
+
+// WithClosingMark returns s with that value of IsClosing in the pools that overlap prefix and have a public address.
+func (s Set) WithClosingMark(prefix netip.Prefix, isClosing bool) Set {
+	marked := slices.Clone(s)
+	for index, pool := range marked {
+		if pool.PublicAddress.IsValid() && prefix.Overlaps(pool.Prefix) {
+			marked[index].IsClosing = isClosing
+		}
+	}
+	return marked
 }
 
 // ListZones returns the home zones in order.

@@ -18,6 +18,8 @@ const (
 	establishedLifetime = 124 * 60
 	// A flow that has never been answered gives up its port or slot after unansweredTimeout seconds without a packet.
 	unansweredTimeout = 5
+	// One that only one end has closed does so after halfClosedTimeout seconds, for which Linux keeps an orphan in FIN-WAIT-2.
+	halfClosedTimeout = 60
 
 	tcpFlagFIN, tcpFlagSYN, tcpFlagRST, tcpFlagACK = 0x01, 0x02, 0x04, 0x10
 )
@@ -31,10 +33,14 @@ const (
 	flagEstablished
 	flagGuestClosed
 	flagRemoteClosed
-	// flagReset lasts until the guest shows with an ACK that it has ignored the RST (RFC 7857, section 2).
+	// flagReset lasts until both ends have shown with a later packet that the RST was ignored (RFC 7857, section 2). One is no
+	// proof, because it may have crossed the RST.
 	flagReset
+	flagGuestContinued
+	flagRemoteContinued
 
-	flagsClosed = flagGuestClosed | flagRemoteClosed
+	flagsClosed    = flagGuestClosed | flagRemoteClosed
+	flagsContinued = flagGuestContinued | flagRemoteContinued
 )
 
 // flowKey is a remote address and port with either the guest's or the public port.
@@ -92,8 +98,15 @@ func (f flow) getLifetime() int64 {
 
 // isLive is false for a flow whose port and slot a new one may take.
 func (f flow) isLive(now int64) bool {
-	lastPacketTime := f.expiry - f.getLifetime()
-	return f.expiry > now && !f.isClosed() && (f.flags&flagEstablished != 0 || now < lastPacketTime+unansweredTimeout)
+	idleSeconds := now - (f.expiry - f.getLifetime())
+	switch {
+	case f.expiry <= now || f.isClosed():
+		return false
+	case f.flags&flagEstablished == 0:
+		return idleSeconds < unansweredTimeout
+	default:
+		return f.flags&flagsClosed == 0 || idleSeconds < halfClosedTimeout
+	}
 }
 
 // recordPacket returns the flow after a packet with tcpFlags. closedFlag is that of its sender.
@@ -102,12 +115,16 @@ func (f flow) recordPacket(tcpFlags byte, closedFlag flowFlags, now int64) flow 
 	case f.key.isUDP && isInput:
 		f.flags |= flagEstablished
 	case tcpFlags&tcpFlagRST != 0:
-		f.flags |= flagReset
+		f.flags = f.flags&^flagsContinued | flagReset
 	case isInput:
+		f.flags |= flagRemoteContinued
 	case tcpFlags&(tcpFlagSYN|tcpFlagACK) == tcpFlagSYN:
 		f.flags = 0
 	case tcpFlags&tcpFlagACK != 0:
-		f.flags = f.flags&^flagReset | flagEstablished
+		f.flags |= flagEstablished | flagGuestContinued
+	}
+	if f.flags&flagReset == 0 || f.flags&flagsContinued == flagsContinued {
+		f.flags &^= flagReset | flagsContinued
 	}
 	if tcpFlags&tcpFlagFIN != 0 {
 		f.flags |= closedFlag
