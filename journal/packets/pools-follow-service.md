@@ -34,13 +34,24 @@ That came from the assignment: contiguous ranges were computed anew, so the loss
 | The round trip of the route heartbeats | They use TCP, so they miss a blocked overlay port, and they too are sent only while the process runs. |
 | Each holder publishes a successor for each pool | A gateway that never saw that plan and one that did can each wait for the other. |
 | A setting for the clients' interface | A default must be right without it. |
-| A starting gateway ranks last for every pool (tried) | At a cold start the first to finish its measurement took all pools. Pools that were never routed now ignore that. |
+| A starting gateway ranks last for every pool (tried) | At a cold start the first to finish its measurement took all pools. Exempting every pool without a known claim let a gateway that restarted within a round take its own back unproven. The exemption now needs all gateways to be new. |
 | One sample of a client, resolved in the next round (tried) | A link that failed within 0.5 s of the first client left no sample. Peers now confirm a route to a client that the gateway cannot resolve. |
 | A failed gateway releases to any peer with a lower average of failures (tried) | When all failed within a second, a third of the pools moved to the last one. |
+
+**Measured** on one busy machine, one run each. `degraded-gateway-under-load` has four gateways at 60% of their links, and players that send every 20 ms. These are the worst players' p99 gaps, in ms.
+
+| Fault of one gateway | Before | Its players, from 10 to 20 s | The others, from 0 to 40 s | Most moves of a pool |
+|---|---|---|---|---|
+| 20% loss each way | 68 | 38 | 43 | 1 |
+| Stopped for 400 of 500 ms | 39 | 30 | 29 | 1 |
+| Overlay port closed | 31 | 29 | 29 | 1 |
+| All four stopped for 400 of 500 ms | 33 | 440 | 436 | 0 |
+
+In `gateway-restarts-in-random-order`, the longest gap of ten planned restarts was 67 ms, and that of ten crashes 1.9 s with a hook of 1 s. No connection broke in any run.
 
 **Costs.** Each gateway sends and receives 100 datagrams a second, about 25 kB/s each way, and five agents wake 20 times a second. `/readyz` passes about 1.5 s later.
 A pool can leave its zone, where traffic is billed. A firewall that forbids only the test packets keeps a gateway with a hook from getting pools while a proven one exists.
 
 **What remains.** Loss or filtering on the clients' side only is invisible. Up to about 3% of loss per round trip is tolerated. A gateway that is over 25 ms further from most agents than another counts as slow.
 
-**Tests.** `poolclaim/service_test.go`, `gateway/service_test.go`, and five scripts in test/bugs/fixed, of which `lossy-gateway-keeps-pools` has both faults.
+**Tests.** `poolclaim/service_test.go`, `gateway/service_test.go`, and seven scripts in test/bugs/fixed, of which `lossy-gateway-keeps-pools` has both faults.

@@ -72,6 +72,9 @@ func (r *dialRoute) isRoundDue(now time.Time) bool {
 // IsDisconnected reports whether peer sends datagrams, but has no control connection from this host and accepts none,
 // directly or through a relay. It is false if this host can connect to no other host either.
 func (t *Transport) IsDisconnected(peer ids.HostID) bool {
+	if t.routes.getDialRouteCount(peer).Load() == 0 {
+		return false
+	}
 	t.routes.mu.Lock()
 	defer t.routes.mu.Unlock()
 	r := t.routes.dialRoutes[peer]
@@ -119,6 +122,7 @@ func (t *Transport) recordDial(peer, relay ids.HostID, isConnected bool) {
 			return
 		}
 		table.dialRoutes[peer] = r
+		table.getDialRouteCount(peer).Add(1)
 	}
 	probed.searchTime, r.failureTime, r.useTime = time.Now(), time.Now(), time.Now()
 	r.hasPath, r.relay = false, 0
@@ -126,6 +130,9 @@ func (t *Transport) recordDial(peer, relay ids.HostID, isConnected bool) {
 
 // recordDatagram notes that the process of peer runs.
 func (t *Transport) recordDatagram(peer ids.HostID) {
+	if t.routes.getDialRouteCount(peer).Load() == 0 {
+		return
+	}
 	t.routes.mu.Lock()
 	defer t.routes.mu.Unlock()
 	if r := t.routes.dialRoutes[peer]; r != nil {
@@ -154,6 +161,7 @@ func (t *Transport) keepDialRoute(peer ids.HostID, r *dialRoute) bool {
 	}
 	if !isNeeded {
 		delete(table.dialRoutes, peer)
+		table.getDialRouteCount(peer).Add(-1)
 		if r.hasPath {
 			t.ensureRouteLocked(peer, 0) // It closes the connections that still use a relay.
 		}

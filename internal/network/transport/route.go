@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -108,6 +109,8 @@ type routeTable struct {
 	listRelays func(peer ids.HostID) []ids.HostID
 	routes     map[ids.HostID]*route
 	dialRoutes map[ids.HostID]*dialRoute
+	// dialRouteCounts counts the keys of dialRoutes by their low bits. It needs no lock, and keeps mu off the path of most datagrams.
+	dialRouteCounts [1024]atomic.Int32
 }
 
 func newRouteTable() routeTable {
@@ -147,6 +150,10 @@ func (t *Transport) admitRoundLocked(r *route) bool {
 		budget = table.slowProbes
 	}
 	return t.trySpendPackets(budget, directProbeCount+len(r.candidates))
+}
+
+func (table *routeTable) getDialRouteCount(peer ids.HostID) *atomic.Int32 {
+	return &table.dialRouteCounts[peer%ids.HostID(len(table.dialRouteCounts))]
 }
 
 // EnableRelays lets the Transport reach a peer through another host while the direct path is cut. listRelays returns

@@ -45,6 +45,14 @@ func (g Gateway) Collect(samples chan<- prometheus.Metric) {
 	sendCounter(samples, "evac_gateway_repairs_total", "Restorations of the kernel's configuration.", stats.RepairCount)
 	sendCounter(samples, "evac_gateway_forwarded_packets_total", "IP packets forwarded in either direction.", stats.ForwardedPackets)
 	sendCounter(samples, "evac_gateway_datagrams_total", "Overlay datagrams sent and received.", stats.Datagrams)
+	for direction, counts := range map[string]map[string]int64{"sent": stats.DatagramKinds.Sent, "received": stats.DatagramKinds.Received} {
+		for kind, count := range counts {
+			sendCounter(samples, "evac_gateway_datagrams_by_kind_total", "Overlay datagrams by the kind of their last record.", count, "direction", direction, "kind", kind)
+		}
+	}
+	for direction, count := range map[string]int64{"to_guest": stats.HeldInboundPackets, "from_guest": stats.HeldOutboundPackets} {
+		sendCounter(samples, "evac_gateway_held_packets_total", "Packets that have waited for a route, a lease or a permit.", count, "direction", direction)
+	}
 	sendGauge(samples, "evac_gateway_packing_interval_seconds", "How long a packet can wait to share a datagram.", stats.PackingInterval.Seconds())
 	sendCounter(samples, "evac_gateway_forwarded_bytes_total", "IP bytes forwarded in either direction.", stats.ForwardedBytes)
 	for kind, count := range map[string]int64{"packet": stats.StalePacketsRejected, "announcement": stats.StaleAnnouncementsRejected} {

@@ -93,10 +93,12 @@ func (f *forwarder) retryHeldPackets() bool {
 }
 
 func (f *forwarder) getStats() Stats {
-	var droppedCount, overloadCount, packetCount, byteCount int64
+	var droppedCount, overloadCount, packetCount, byteCount, heldInboundCount, heldOutboundCount int64
 	for _, s := range f.shards {
 		droppedCount += s.inboundHeld.droppedCount.Load() + s.outboundHeld.droppedCount.Load()
 		overloadCount += s.backlog.droppedCount.Load() + s.inboundBacklog.droppedCount.Load()
+		heldInboundCount += s.inboundHeld.heldCount.Load()
+		heldOutboundCount += s.outboundHeld.heldCount.Load()
 		packetCount += s.forwardedPacketCount.Load()
 		byteCount += s.forwardedByteCount.Load()
 	}
@@ -106,6 +108,9 @@ func (f *forwarder) getStats() Stats {
 		ForwardedPackets:           packetCount,
 		ForwardedBytes:             byteCount,
 		Datagrams:                  f.socket.GetDatagramCount(),
+		DatagramKinds:              f.socket.CountDatagramsByKind(),
+		HeldInboundPackets:         heldInboundCount,
+		HeldOutboundPackets:        heldOutboundCount,
 		PackingInterval:            f.socket.GetInterval(),
 		OverloadPackets:            overloadCount,
 		PublicPacketsLimited:       f.path.public.limitedCount.Load(),

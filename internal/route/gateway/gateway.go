@@ -106,8 +106,12 @@ type Stats struct {
 	// ForwardedPackets and ForwardedBytes count IP packets in both directions.
 	ForwardedPackets, ForwardedBytes int64
 	// Datagrams counts the overlay datagrams in both directions. PackingInterval is the current one.
-	Datagrams       int64         `cbor:",omitempty"`
-	PackingInterval time.Duration `cbor:",omitempty"`
+	Datagrams       int64                 `cbor:",omitempty"`
+	PackingInterval time.Duration         `cbor:",omitempty"`
+	DatagramKinds   tunnel.DatagramCounts `cbor:"2,keyasint,omitzero"`
+	// HeldInboundPackets and HeldOutboundPackets had to wait for a route, and for a lease or a permit of their sender.
+	HeldInboundPackets  int64 `cbor:"3,keyasint,omitempty"`
+	HeldOutboundPackets int64 `cbor:"4,keyasint,omitempty"`
 	// UnroutablePackets were dropped from a hold queue by its time or size limit, as without a lease or a permit, or because
 	// their sender lost its epoch or its lease during the hold.
 	UnroutablePackets int64

@@ -36,13 +36,14 @@ type holdQueue struct {
 	isUnknown bool
 }
 
-// holdQueues keeps packets that have no valid route, in order per key. Only droppedCount is safe for
+// holdQueues keeps packets that have no valid route, in order per key. Only the atomic counts are safe for
 // concurrent use. The zero value is empty.
 type holdQueues[Key comparable] struct {
 	queues            map[Key]*holdQueue
 	byteCount         int
 	unknownQueueCount int
-	droppedCount      atomic.Int64
+
+	heldCount, droppedCount atomic.Int64
 }
 
 func (h *holdQueues[Key]) hasPackets(key Key) bool { return h.queues[key] != nil }
@@ -84,6 +85,7 @@ func (h *holdQueues[Key]) appendPacket(key Key, message tunnel.Message, isUnknow
 			h.unknownQueueCount++
 		}
 	}
+	h.heldCount.Add(1)
 	packet.message.Payload = bytes.Clone(message.Payload)
 	queue.packets = append(queue.packets, packet)
 	queue.byteCount += size

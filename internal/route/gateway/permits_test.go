@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"evac/internal/base/ids"
+	"evac/internal/route/overlay"
 	"evac/internal/route/overlay/tunnel"
 )
 
@@ -120,4 +122,30 @@ func TestPermitRequestsBackOffUntilAPermitArrivesInTime(t *testing.T) {
 			t.Errorf("the gateway has sent %d requests in a second, expected 7; a request is due after a valid permit: %t", requestCount, isDue)
 		}
 	})
+}
+
+func TestHeldOutputOfManyVMsCostsFewDatagrams(t *testing.T) {
+	const vmCount, duration = 50, 2 * time.Second
+	c := startCluster(t)
+	c.startGateway(0)
+	var ports []*overlay.Port
+	for vm := range ids.VMID(vmCount) {
+		c.createAddress(1 + vm)
+		ports = append(ports, c.agents[0].openPort(1+vm, 1))
+		ports[vm].StartRevocation()
+	}
+	c.waitUntilStats("all VMs have routes", 0, func(stats Stats) bool { return stats.RouteCount == vmCount })
+	startTime := time.Now()
+	for time.Since(startTime) < duration {
+		for vm, port := range ports {
+			port.SendPackets([][]byte{buildPacket(getVMAddress(ids.VMID(1+vm)), getVMAddress(1), 0)})
+			time.Sleep(time.Millisecond)
+		}
+	}
+	stats, err := c.getStats(0)
+	c.requireSuccess(err)
+	maxCount := vmCount * (5 + int64(time.Since(startTime)/maxPermitRequestInterval))
+	if count := stats.DatagramKinds.Sent["permit_request"]; count == 0 || count > maxCount || stats.HeldOutboundPackets < vmCount || stats.DatagramKinds.Received["packet"] == 0 {
+		t.Errorf("the gateway has %+v, expected held packets and at most %d datagrams with requests", stats, maxCount)
+	}
 }

@@ -52,8 +52,8 @@ func (p zonePool) selectByStride(candidates []*report) *report {
 // getRank is lower for a gateway that pool prefers: by a working hook, then by its grade, then by its zone.
 func (s *snapshot) getRank(gateway *report, pool addresspool.Pool) int {
 	rank := 2 * int(gateway.Service.Grade)
-	// When gateways start together, the first to finish its measurement must not take all pools.
-	if gateway.Service.IsStarting && s.getLatestClaimTime(pool).IsZero() {
+	// When all gateways start together, the first to finish its measurement must not take all pools.
+	if gateway.Service.IsNew && s.getLatestClaimTime(pool).IsZero() && !slices.ContainsFunc(s.gateways, func(other *report) bool { return !other.Service.IsNew }) {
 		rank = 0
 	}
 	if gateway.Claims[pool.Prefix].hasFailedSince(s.now.Add(-failureRetention)) {

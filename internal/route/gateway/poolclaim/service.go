@@ -76,8 +76,8 @@ type service struct {
 	FailurePercent int           `cbor:"4,keyasint,omitempty"`
 	MinDelay       time.Duration `cbor:"5,keyasint,omitempty"`
 	Clients        Clients       `cbor:"6,keyasint,omitzero"`
-	// IsStarting is set while the grade is gradeFailed only for lack of evidence.
-	IsStarting bool `cbor:"7,keyasint,omitempty"`
+	// IsNew is set during the first maxStartRoundCount rounds, in which gradeFailed may only mean a lack of evidence.
+	IsNew bool `cbor:"7,keyasint,omitempty"`
 	// IsFailing is set while the gateway is on its way to gradeFailed.
 	IsFailing bool `cbor:"8,keyasint,omitempty"`
 }
@@ -178,7 +178,7 @@ func (j *serviceJudge) recordRound(now time.Time, measurement Measurement, peers
 }
 
 func (j *serviceJudge) getService(now time.Time) service {
-	s := service{IsStarting: !j.hasStarted, IsBackingOff: now.Before(j.backoffEnd), FailurePercent: int(j.failurePercent), MinDelay: j.latest.MinDelay, Clients: j.latest.Clients}
+	s := service{IsNew: j.roundCount < maxStartRoundCount, IsBackingOff: now.Before(j.backoffEnd), FailurePercent: int(j.failurePercent), MinDelay: j.latest.MinDelay, Clients: j.latest.Clients}
 	switch {
 	case !j.hasStarted || j.failed.isSet:
 		s.Grade = gradeFailed

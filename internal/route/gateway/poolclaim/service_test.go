@@ -188,10 +188,15 @@ func TestRestartedGatewayTakesNoPoolUnlessItForwards(t *testing.T) {
 	for fault, measurement := range faultMeasurements {
 		t.Run(fault, func(t *testing.T) {
 			runWithRoutes(t, 1, zoneRoutes, func(r *testRouter) {
+				time.Sleep(2 * rebalanceDelay)
+				r.takeCounts()
 				g := r.restartGateway("a1", 100*time.Millisecond, measurement)
-				r.requireCountsAfter(time.Minute, map[string]int{"a2": 8, "a3": 8, "a4": 8}, 6)
-				if g.GetStatus().Degradation == "" {
-					t.Error("the gateway reports no degradation")
+				r.requireCountsAfter(3*time.Second, map[string]int{"a2": 8, "a3": 8, "a4": 8}, 6)
+				r.requireNoMoveWithin(time.Minute)
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				if g.status.Degradation == "" || len(g.claims) > 0 {
+					t.Errorf("the gateway reports the degradation %q and has claimed %d pools, expected a reason and none", g.status.Degradation, len(g.claims))
 				}
 			})
 		})

@@ -17,6 +17,10 @@ const (
 	minInterval = 50 * time.Microsecond
 	// adjustmentPeriod is the shortest time over which a rate is measured.
 	adjustmentPeriod = 20 * time.Millisecond
+	// A datagram rate below the limit shortens the interval only after decreaseStepCount adjustments, among which a stall of the
+	// process counts as one. An overloaded gateway handles its datagrams in bursts. If each gap between them were measured by
+	// itself, it would reset the interval, which a burst can only double.
+	decreaseStepCount = 22
 )
 
 // Packing configures the packing interval. The zero value is the default.
@@ -51,9 +55,14 @@ type intervalController struct {
 	// The next fields hold a time.Duration. limitInterval is what MaxDatagramRate requires, and adjustmentTime is on readClock.
 	loadInterval, limitInterval, adjustmentTime atomic.Int64
 
-	// mu guards the counts at adjustmentTime.
-	mu                              sync.Mutex
-	lastRecordCount, lastTotalCount int64
+	// mu guards the fields below.
+	mu sync.Mutex
+	// lastRecordCount is recordCount at adjustmentTime.
+	lastRecordCount int64
+	// The datagram rate has been measured for windowDuration and windowStepCount adjustments, since the total was windowStartCount.
+	windowStartCount int64
+	windowDuration   time.Duration
+	windowStepCount  int
 }
 
 func (c *intervalController) getInterval() time.Duration {
@@ -73,12 +82,18 @@ func (c *intervalController) updateInterval(now time.Duration) time.Duration {
 }
 
 func (c *intervalController) adjustIntervalsLocked(elapsed time.Duration) {
-	recordCount, totalCount := c.recordCount.Load(), c.sentCount.Load()+c.receivedCount.Load()
-	recordRate, totalRate := float64(recordCount-c.lastRecordCount)/elapsed.Seconds(), float64(totalCount-c.lastTotalCount)/elapsed.Seconds()
-	c.lastRecordCount, c.lastTotalCount = recordCount, totalCount
-	c.loadInterval.Store(int64(getLoadInterval(recordRate)))
-	if limit := c.packing.MaxDatagramRate; limit > 0 {
-		c.limitInterval.Store(int64(adjustInterval(time.Duration(c.limitInterval.Load()), totalRate, float64(limit))))
+	recordCount := c.recordCount.Load()
+	c.loadInterval.Store(int64(getLoadInterval(float64(recordCount-c.lastRecordCount) / elapsed.Seconds())))
+	c.lastRecordCount = recordCount
+	limit := float64(c.packing.MaxDatagramRate)
+	if limit == 0 {
+		return
+	}
+	c.windowDuration, c.windowStepCount = c.windowDuration+elapsed, c.windowStepCount+1
+	totalCount := c.sentCount.Load() + c.receivedCount.Load()
+	if rate := float64(totalCount-c.windowStartCount) / c.windowDuration.Seconds(); rate > limit || c.windowStepCount >= decreaseStepCount {
+		c.limitInterval.Store(int64(adjustInterval(time.Duration(c.limitInterval.Load()), rate, limit)))
+		c.windowStartCount, c.windowDuration, c.windowStepCount = totalCount, 0, 0
 	}
 }
 

@@ -30,8 +30,10 @@ type peerQueue struct {
 
 	mu sync.Mutex
 	// plaintexts holds the complete datagrams, which end at the offsets in ends, and then the partial one.
-	plaintexts  []byte
-	ends        []int
+	plaintexts []byte
+	ends       []int
+	// lastKinds has the kind of the last record of each datagram.
+	lastKinds   []Kind
 	recordCount int
 	// dueTime is the time on readClock from which the records may leave, and useTime that of the last send.
 	dueTime, useTime time.Duration
@@ -66,19 +68,21 @@ func (q *peerQueue) appendRecordLocked(record Record, isControl bool) {
 	}
 	q.hasControl = q.hasControl || isControl
 	if q.getPartialSizeLocked() == 0 {
-		q.plaintexts = appendDatagramHeader(q.plaintexts)
+		q.plaintexts, q.lastKinds = appendDatagramHeader(q.plaintexts), append(q.lastKinds, 0)
 	}
+	q.lastKinds[len(q.lastKinds)-1] = record.Kind
 	q.plaintexts, q.recordCount = appendRecord(q.plaintexts, record), q.recordCount+1
 }
 
 // removeDatagramsLocked passes each datagram to consume, and returns the number of their records.
-func (q *peerQueue) removeDatagramsLocked(consume func(plaintext []byte)) (recordCount int) {
+func (q *peerQueue) removeDatagramsLocked(consume func(plaintext []byte, lastKind Kind)) (recordCount int) {
 	q.completeDatagramLocked()
 	start := 0
-	for _, end := range q.ends {
-		consume(q.plaintexts[start:end])
+	for index, end := range q.ends {
+		consume(q.plaintexts[start:end], q.lastKinds[index])
 		start = end
 	}
+	q.lastKinds = q.lastKinds[:0]
 	recordCount, q.recordCount, q.plaintexts, q.ends, q.hasControl = q.recordCount, 0, q.plaintexts[:0], q.ends[:0], false
 	return recordCount
 }

@@ -126,6 +126,7 @@ func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) {
 }
 
 func (r *Receiver) decodeDatagram(sealed []byte, arrivalTime time.Time) {
+	previousCount := len(r.messages)
 	plaintexts, from, err := r.socket.opener.Open(r.plaintexts, sealed)
 	if err == nil {
 		r.messages, err = decodeMessages(r.messages, from, arrivalTime, plaintexts[len(r.plaintexts):])
@@ -133,6 +134,9 @@ func (r *Receiver) decodeDatagram(sealed []byte, arrivalTime time.Time) {
 	if err != nil {
 		r.socket.invalidDatagramCount.Add(1)
 		return
+	}
+	if len(r.messages) > previousCount {
+		r.writer.receivedCounts[r.messages[len(r.messages)-1].Kind].Add(1)
 	}
 	if r.socket.config.Role == RoleAgent {
 		if queue := r.socket.queues.getQueue(from); queue != nil {

@@ -24,6 +24,8 @@ const (
 type Writer struct {
 	socket *Socket
 	timer  *timer
+	// receivedCounts is that of the Receiver of the same queue.
+	sentCounts, receivedCounts kindCounters
 
 	mu    sync.Mutex
 	peers map[ids.HostID]*writerPeer
@@ -155,7 +157,7 @@ func (w *Writer) sendQueueLocked(q *peerQueue, now time.Duration, isUrgent bool)
 	probedMTUs := q.path.startRound(now, len(q.plaintexts))
 	round := q.path.round
 	q.useTime = now
-	recordCount := q.removeDatagramsLocked(func(plaintext []byte) { w.sealDatagramLocked(q.host, plaintext) })
+	recordCount := q.removeDatagramsLocked(func(plaintext []byte, lastKind Kind) { w.sealDatagramLocked(q.host, plaintext, lastKind) })
 	q.mu.Unlock()
 	w.socket.intervals.recordCount.Add(int64(recordCount))
 	if now >= q.addressExpiry || !q.address.IsValid() {
@@ -189,7 +191,8 @@ func (w *Writer) claimQueueLocked(q *peerQueue, now time.Duration, isUrgent bool
 	return false
 }
 
-func (w *Writer) sealDatagramLocked(to ids.HostID, plaintext []byte) {
+func (w *Writer) sealDatagramLocked(to ids.HostID, plaintext []byte, lastKind Kind) {
+	w.sentCounts[lastKind].Add(1)
 	setRequestedInterval(plaintext, w.socket.intervals.getInterval())
 	w.batch.data = w.socket.sealer.Seal(append(w.batch.data, byte(GetChannel(w.socket.config.Host))), plaintext, to)
 	w.batch.ends = append(w.batch.ends, len(w.batch.data))
@@ -210,7 +213,7 @@ func (w *Writer) sendBatchLocked(to ids.HostID, address netip.AddrPort) (failure
 // sendRecordLocked sends record in a datagram of its own.
 func (w *Writer) sendRecordLocked(to ids.HostID, address netip.AddrPort, record Record) (failureCount int) {
 	w.plaintext = appendRecord(appendDatagramHeader(w.plaintext[:0]), record)
-	w.sealDatagramLocked(to, w.plaintext)
+	w.sealDatagramLocked(to, w.plaintext, record.Kind)
 	return w.sendBatchLocked(to, address)
 }
 
