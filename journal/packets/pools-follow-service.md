@@ -15,12 +15,12 @@
 **Cause.** A gateway counted as able to serve if its control port answered. Moving pools for slowness had been [rejected](pools-under-overload.md), because it overloaded the next gateway.
 That came from the assignment: contiguous ranges were computed anew, so the loss of the first of four gateways put all its pools on the second.
 
-**Fix.** Each gateway grades itself as good, slow or failed (`poolclaim/service.go`), and every decision about pools ranks by that grade.
+**Fix.** Each gateway grades itself from good to failed (`poolclaim/service.go`), and every decision about pools ranks by that grade.
 
 | Rule | Why |
 |---|---|
-| The gateway probes five agents over the overlay, 20 times a second | Agents ping only while their guests send, and probe one gateway in several seconds. A new gateway needs a verdict before it has traffic. |
-| All gateways probe the same agents, and ignore a minority of bad ones | A slow or lost zone would otherwise be blamed on its gateway. |
+| The gateway probes a few agents of each zone over the overlay, 20 times a second | Agents ping only while their guests send, and probe one gateway in several seconds. A new gateway needs a verdict before it has traffic. |
+| All gateways probe the same agents, ignore a minority of bad ones, and go by their best zone | A slow or lost zone would otherwise be blamed on its gateway. |
 | A delay counts from the time when the probe was due | A process that is stopped for 94% of the time sends only while it runs, and would measure 1 ms. |
 | The holder releases pools, and only while a peer is clearly better | One node decides, so no pool moves twice. If all are slow, nobody is better. |
 | Lost and released pools go by their index modulo the candidates | It needs no agreement on history, and spreads any range evenly. Contiguous ranges remain for rebalancing, since heartbeats carry them. |
@@ -38,6 +38,15 @@ That came from the assignment: contiguous ranges were computed anew, so the loss
 | One sample of a client, resolved in the next round (tried) | A link that failed within 0.5 s of the first client left no sample. Peers now confirm a route to a client that the gateway cannot resolve. |
 | A failed gateway releases to any peer with a lower average of failures (tried) | When all failed within a second, a third of the pools moved to the last one. |
 
+**Four regressions of the first version,** found by an independent test of the fix (a model), each with a script:
+
+| Regression | Cause | Fix |
+|---|---|---|
+| Loss between two zones moved a pool from its intact gateway onto the lossy path. | The five probed agents could have their majority in one zone. | Each zone is probed, and the best counts. |
+| One agent with 12% loss degraded healthy gateways at random. | In one second, its 2 or 3 failures of 20 were no outlier. | Outliers are judged over 4 s. A busy machine then still degraded one gateway, at 5% for 3 s, so its average must now exceed twice the peer's by 3 points instead of 1. |
+| An isolated gateway kept its pools if the standby served no DNS. | Every defect had the grade of a gateway that forwards nothing. | Five grades: good, without DNS, slow, doubtful, failed. |
+| After a change of uplinks, all gateways failed `/readyz` for good. | A link that had once led to a client was remembered until its deletion. | It is forgotten when the route leaves it while it runs, or when a client's packet arrives. Without a hook it does not count. |
+
 **Measured** on one busy machine, one run each. `degraded-gateway-under-load` has four gateways at 60% of their links, and players that send every 20 ms. These are the worst players' p99 gaps, in ms.
 
 | Fault of one gateway | Before | Its players, from 10 to 20 s | The others, from 0 to 40 s | Most moves of a pool |
@@ -49,9 +58,9 @@ That came from the assignment: contiguous ranges were computed anew, so the loss
 
 In `gateway-restarts-in-random-order`, the longest gap of ten planned restarts was 67 ms, and that of ten crashes 1.9 s with a hook of 1 s. No connection broke in any run.
 
-**Costs.** Each gateway sends and receives 100 datagrams a second, about 25 kB/s each way, and five agents wake 20 times a second. `/readyz` passes about 1.5 s later.
+**Costs.** Each gateway sends and receives 20 datagrams a second for each probed agent, which is 180 with three zones, and those agents wake 20 times a second. `/readyz` passes about 1.5 s later.
 A pool can leave its zone, where traffic is billed. A firewall that forbids only the test packets keeps a gateway with a hook from getting pools while a proven one exists.
 
-**What remains.** Loss or filtering on the clients' side only is invisible. Up to about 3% of loss per round trip is tolerated. A gateway that is over 25 ms further from most agents than another counts as slow.
+**What remains.** Loss or filtering on the clients' side only, or towards only some zones, moves no pool. Up to about 4% of loss per round trip is tolerated. A gateway that is over 25 ms further from its nearest zone than another counts as slow.
 
-**Tests.** `poolclaim/service_test.go`, `gateway/service_test.go`, and seven scripts in test/bugs/fixed, of which `lossy-gateway-keeps-pools` has both faults.
+**Tests.** `poolclaim/service_test.go`, `gateway/service_test.go`, and eleven scripts in test/bugs/fixed, of which `lossy-gateway-keeps-pools` has both faults.

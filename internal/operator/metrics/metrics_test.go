@@ -18,6 +18,7 @@ import (
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/webhook"
 	"evac/internal/route/gateway"
+	"evac/internal/route/overlay/tunnel"
 	"evac/internal/testing/alerttest"
 	"evac/internal/testing/simulation"
 )
@@ -118,7 +119,9 @@ func TestAgentMetricsFollowTheCluster(t *testing.T) {
 }
 
 func TestRulesAndDocumentationMatchTheExportedMetrics(t *testing.T) {
-	exposition := querySource(metrics.Gateway{GetStats: func() gateway.Stats { return gateway.Stats{} }}, "/metrics").Body.String()
+	exposition := querySource(metrics.Gateway{GetStats: func() gateway.Stats {
+		return gateway.Stats{DatagramKinds: tunnel.DatagramCounts{Sent: map[string]int64{"packet": 1}}}
+	}}, "/metrics").Body.String()
 	simulation.RunCluster(t, simulation.Options{Seed: 1, HostCount: 3, ConfigureNode: func(_ *simulation.Host, config *agent.NodeConfig) {
 		config.Webhook = &webhook.Config{URL: "http://receiver.test/", Transport: http.NewFileTransportFS(os.DirFS(t.TempDir()))}
 		config.PoolProviders = map[string]provider.Provider{"other": nil}

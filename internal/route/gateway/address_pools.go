@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"log/slog"
 	"time"
 
@@ -44,10 +43,13 @@ func (f *forwarder) measureService(reference poolclaim.Reference, names *nameSer
 	if measurement.Clients = clients; err != nil {
 		measurement.Defect = err.Error()
 	}
-	// Without a hook, a load balancer that polls /readyz would never send the client's packet that ends this state.
+	// Without a hook, a load balancer that polls /readyz would never send the client's packet that ends these states.
+	if err := f.path.clients.checkLinks(); hasHook && err != nil {
+		measurement.Defect = err.Error()
+	}
 	if hasHook && f.path.isUnproven.Load() {
 		measurement.Defect = unprovenPathDefect
 	}
-	measurement.Defect = cmp.Or(measurement.Defect, names.getFailure())
+	measurement.NameFailure = names.getFailure()
 	return measurement
 }

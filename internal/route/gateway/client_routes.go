@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -83,19 +84,28 @@ func (r *clientRoutes) checkClient(address netip.Addr) (isPrivate bool, err erro
 		if r.linkClients == nil {
 			r.linkClients = map[int]netip.Addr{}
 		}
+		// A route that leaves a running link has been moved on purpose.
+		maps.DeleteFunc(r.linkClients, func(index int, client netip.Addr) bool {
+			return client == address && checkFormerLink(index, client) == nil
+		})
 		r.linkClients[link.Attrs().Index] = address
 	}
 	return isPrivate, err
 }
 
-// checkLinks fails if a link that has led to a client is down. Its routes have then disappeared, and the default route may lead elsewhere.
+// checkFormerLink is checkClientLink for a link that may have been deleted, which is no error.
+func checkFormerLink(index int, client netip.Addr) error {
+	if link, err := netlink.LinkByIndex(index); err == nil {
+		return checkClientLink(link, client)
+	}
+	return nil
+}
+
+// checkLinks fails if a link went down while it led to a client, and no client's packet has arrived since. Its routes have
+// then disappeared, and the default route may lead elsewhere.
 func (r *clientRoutes) checkLinks() (defect error) {
 	for index, client := range r.linkClients {
-		if link, err := netlink.LinkByIndex(index); err != nil {
-			delete(r.linkClients, index)
-		} else {
-			defect = cmp.Or(defect, checkClientLink(link, client))
-		}
+		defect = cmp.Or(defect, checkFormerLink(index, client))
 	}
 	return defect
 }
@@ -111,6 +121,8 @@ func (r *clientRoutes) addPendingSample() {
 		return
 	} else if err == nil {
 		added.linkIndex = link.Attrs().Index
+		// Clients still reach the gateway, so another link has replaced any that is down.
+		maps.DeleteFunc(r.linkClients, func(index int, client netip.Addr) bool { return checkFormerLink(index, client) != nil })
 	}
 	r.samples = slices.DeleteFunc(r.samples, func(sample clientSample) bool { return sample.linkIndex == added.linkIndex })
 	r.samples = append(r.samples[max(len(r.samples)+1-maxClientSampleCount, 0):], added)
@@ -124,7 +136,6 @@ func sortUniqueAddresses(addresses []netip.Addr) []netip.Addr {
 // A source without a route is no defect by itself, because it may be forged.
 func (r *clientRoutes) checkRoutes(peers poolclaim.Clients, hasPublicPools bool) (local poolclaim.Clients, defect error) {
 	r.addPendingSample()
-	defect = r.checkLinks()
 	var retained []clientSample
 	for _, sample := range r.samples {
 		if _, err := r.checkClient(sample.address); err == nil {

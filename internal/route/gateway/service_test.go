@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -30,6 +31,12 @@ func TestProbesMeasureThePathsToMostAgents(t *testing.T) {
 		"three agents are down": {func(agent ids.HostID, _ int64) time.Duration {
 			return []time.Duration{lost, time.Millisecond}[agent/4]
 		}, 100, 0},
+		"one agent is lossy": {func(agent ids.HostID, slot int64) time.Duration {
+			return []time.Duration{lost, time.Millisecond}[min(slot%7+int64(agent-1), 1)]
+		}, 0, time.Millisecond},
+		"the path to the largest zone is lossy": {func(agent ids.HostID, slot int64) time.Duration {
+			return []time.Duration{lost, time.Millisecond}[min(slot%3+int64(agent/4), 1)]
+		}, 0, time.Millisecond},
 		"lossy": {func(agent ids.HostID, slot int64) time.Duration {
 			return []time.Duration{lost, time.Millisecond}[min((slot+int64(agent))%20, 1)]
 		}, 5, time.Millisecond},
@@ -38,10 +45,13 @@ func TestProbesMeasureThePathsToMostAgents(t *testing.T) {
 		}, 80, time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			prober, agents := newServiceProber(), []ids.HostID{1, 2, 3, 4, 5}
+			prober, agents := newServiceProber(), map[ids.HostID]string{1: "a", 2: "a", 3: "a", 4: "a", 5: "a"}
+			if strings.Contains(name, "zone") {
+				agents[4], agents[5] = "b", "c"
+			}
 			prober.setAgents(agents, 1)
 			for slot := int64(1); slot < 100; slot++ {
-				for _, agent := range agents {
+				for agent := range agents {
 					if delay := test.getDelay(agent, slot); delay != lost {
 						time.AfterFunc(time.Until(prober.getSlotStart(slot).Add(delay)), func() { prober.recordAnswer(agent, slot) })
 					}
@@ -69,6 +79,7 @@ func TestClientRoutesFindALinkThatIsDownAndARouteThatOnlyPeersHave(t *testing.T)
 	waitForDefect := func(peers poolclaim.Clients, text string) (local poolclaim.Clients) {
 		c.waitUntil("the defect is "+text, func() bool {
 			local, err = routes.checkRoutes(peers, false)
+			err = cmp.Or(routes.checkLinks(), err)
 			return err == nil && text == "" || err != nil && text != "" && strings.Contains(err.Error(), text)
 		})
 		return local
@@ -86,6 +97,21 @@ func TestClientRoutesFindALinkThatIsDownAndARouteThatOnlyPeersHave(t *testing.T)
 	waitForDefect(poolclaim.Clients{}, "link clients to the client 192.0.2.2 is down")
 	c.requireSuccess(netlink.LinkSetUp(peer))
 	waitForDefect(poolclaim.Clients{}, "")
+
+	// Another link takes over, first after the failure of this one, and then before it.
+	const loopbackIndex = 1
+	replacement := &netlink.Route{LinkIndex: loopbackIndex, Dst: netlink.NewIPNet(client.AsSlice())}
+	c.requireSuccess(errors.Join(netlink.LinkSetDown(link), netlink.RouteAdd(replacement)))
+	waitForDefect(poolclaim.Clients{Routed: []netip.Addr{client}}, "link clients")
+	routes.recordClient(client)
+	waitForDefect(poolclaim.Clients{}, "")
+	c.requireSuccess(errors.Join(netlink.RouteDel(replacement), netlink.LinkSetUp(link)))
+	waitForDefect(poolclaim.Clients{}, "")
+	c.requireSuccess(netlink.RouteAdd(replacement))
+	waitForDefect(poolclaim.Clients{}, "")
+	c.requireSuccess(netlink.LinkSetDown(link))
+	waitForDefect(poolclaim.Clients{}, "")
+	c.requireSuccess(netlink.RouteDel(replacement))
 }
 
 func TestGatewayWithAHookIsDegradedUntilItsKernelHasForwarded(t *testing.T) {

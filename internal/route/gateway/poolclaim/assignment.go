@@ -76,7 +76,7 @@ func (s *snapshot) listCandidates(pool addresspool.Pool, isEligible func(*report
 }
 
 // isStable reports whether the gateway takes part in rebalancing.
-func (r *report) isStable() bool { return r.Service.Grade == gradeGood && !r.Service.IsBackingOff }
+func (r *report) isStable() bool { return r.Service.Grade < gradeSlow && !r.Service.IsBackingOff }
 
 // selectGateway returns the gateway that should serve pool, or nil if none is ready. serving is the result of findServingGateway.
 func (s *snapshot) selectGateway(pool zonePool, serving *report) *report {
@@ -86,7 +86,7 @@ func (s *snapshot) selectGateway(pool zonePool, serving *report) *report {
 		claimant := s.findLastClaimant(pool.Pool)
 		lacksOnlyContact := claimant != nil && claimant.CanClaim && claimant.IsForwarding
 		candidates := s.listCandidates(pool.Pool, func(gateway *report) bool {
-			return !lacksOnlyContact || gateway.Service.Grade == gradeGood || gateway.Service.Grade < claimant.Service.Grade
+			return !lacksOnlyContact || gateway.Service.Grade < gradeSlow || gateway.Service.Grade < claimant.Service.Grade
 		})
 		if s.getLatestClaimTime(pool.Pool).IsZero() {
 			return pool.selectByRange(candidates)
@@ -98,7 +98,7 @@ func (s *snapshot) selectGateway(pool zonePool, serving *report) *report {
 		if successor != nil && successor.Service.canRelieve(serving.Service) {
 			return successor
 		}
-	case s.isSettled() && serving.Service.Grade == gradeGood:
+	case s.isSettled() && serving.Service.Grade < gradeSlow:
 		home := pool.selectByRange(s.listCandidates(pool.Pool, (*report).isStable))
 		if home == nil {
 			break

@@ -138,7 +138,7 @@ func (c *Claimer) markSilentPeers() {
 			listed.missedRoundCount = min(listed.missedRoundCount, minMissedRoundLimit-1)
 		}
 		limit := listed.getMissedRoundLimit()
-		if missCount > max(answerCount, 1) || c.judge.slow.isSet {
+		if missCount > max(answerCount, 1) || c.judge.conditions[gradeSlow].isSet {
 			limit = max(limit, stalledMissedRoundLimit)
 		}
 		listed.isSilent = listed.isSilent || listed.missedRoundCount >= limit

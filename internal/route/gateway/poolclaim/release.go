@@ -34,7 +34,7 @@ func (r *releaser) advanceRound(s *snapshot, served addresspool.Set, isDegraded,
 	if !needsRelief {
 		return
 	}
-	if s.local.Service.Grade == gradeFailed {
+	if s.local.Service.Grade > gradeSlow {
 		r.released = slices.Clone(served)
 		return
 	}

@@ -17,7 +17,7 @@ const (
 	// A gateway loses a grade when its bad rounds outnumber the others by gradeRoundCount. One stall of a second is three.
 	gradeRoundCount  = 6
 	maxBadRoundCount = gradeRoundCount + 2
-	// maxSpareBadRoundCount is the most bad rounds of a gateway with spare capacity.
+	// maxSpareBadRoundCount is the most bad rounds of a gateway that relieves another.
 	maxSpareBadRoundCount = 2
 	// maxStartRoundCount bounds the wait for the first good round.
 	maxStartRoundCount = 20
@@ -47,9 +47,9 @@ type Measurement struct {
 	FailurePercent int
 	// MinDelay and MedianDelay are those of the answered probes. They are zero without any.
 	MinDelay, MedianDelay time.Duration
-	// Defect names a local reason why the gateway cannot serve a pool's clients or guests, or is empty.
-	Defect  string
-	Clients Clients
+	// Defect names a local reason why the gateway may not reach a pool's clients, and NameFailure one why it serves no DNS.
+	Defect, NameFailure string
+	Clients             Clients
 	// isIsolated is set if most of the cluster does not answer the gateway's calls.
 	isIsolated bool
 }
@@ -59,17 +59,39 @@ type grade uint8
 
 const (
 	gradeGood grade = iota
+	// gradeLimited forwards well, but has a Measurement.NameFailure.
+	gradeLimited
 	// gradeSlow is late or lossy.
 	gradeSlow
-	// gradeFailed has a defect, gets no answers, or has not had a good round since its start.
+	// gradeDoubtful has a Measurement.Defect.
+	gradeDoubtful
+	// gradeFailed gets no answers from the agents, or has not had a good round since its start.
 	gradeFailed
 )
+
+// computeGrade returns the grade of one round, and its part in service.FailurePercent.
+func (m Measurement) computeGrade(baseDelay time.Duration) (_ grade, failurePercent int) {
+	if failurePercent = m.FailurePercent; m.MedianDelay > 2*baseDelay+slowDelayMargin {
+		failurePercent = max(failurePercent, 50)
+	}
+	switch {
+	case m.MedianDelay == 0 || m.isIsolated:
+		return gradeFailed, 100
+	case m.Defect != "":
+		return gradeDoubtful, failurePercent
+	case failurePercent >= slowFailurePercent:
+		return gradeSlow, failurePercent
+	case m.NameFailure != "":
+		return gradeLimited, failurePercent
+	}
+	return gradeGood, failurePercent
+}
 
 // service is the part of a report that describes how well the gateway forwards.
 type service struct {
 	Grade grade `cbor:"1,keyasint,omitempty"`
-	// IsSaturated is set unless the gateway is good and has had almost no bad round of late.
-	IsSaturated bool `cbor:"2,keyasint,omitempty"`
+	// RecentGrade is Grade, or the worse one of more than maxSpareBadRoundCount recent rounds.
+	RecentGrade grade `cbor:"2,keyasint,omitempty"`
 	// IsBackingOff is set for a time after the gateway has been degraded.
 	IsBackingOff bool `cbor:"3,keyasint,omitempty"`
 	// FailurePercent is a moving average, in which a round with a high median counts as 50 or more.
@@ -78,16 +100,12 @@ type service struct {
 	Clients        Clients       `cbor:"6,keyasint,omitzero"`
 	// IsNew is set during the first maxStartRoundCount rounds, in which gradeFailed may only mean a lack of evidence.
 	IsNew bool `cbor:"7,keyasint,omitempty"`
-	// IsFailing is set while the gateway is on its way to gradeFailed.
-	IsFailing bool `cbor:"8,keyasint,omitempty"`
 }
 
 // canRelieve reports whether a gateway with service s would serve the pools of one with service holder clearly better.
+// The margin makes a small difference count only after several seconds.
 func (s service) canRelieve(holder service) bool {
-	if holder.Grade == gradeSlow {
-		return !s.IsSaturated && holder.FailurePercent > 2*s.FailurePercent+1
-	}
-	return s.Grade < holder.Grade && !s.IsFailing
+	return s.RecentGrade < holder.Grade && (holder.Grade != gradeSlow || holder.FailurePercent > 2*s.FailurePercent+slowFailurePercent)
 }
 
 // condition is set when bad rounds outnumber the others by gradeRoundCount, and until they no longer outnumber them.
@@ -108,12 +126,13 @@ func (c *condition) recordRound(isBad bool) {
 // serviceJudge derives the local gateway's service from one Measurement per round.
 type serviceJudge struct {
 	// baseDelay is the shortest round trip that any gateway has recently had, or zero.
-	baseDelay      time.Duration
-	slow, failed   condition
+	baseDelay time.Duration
+	// conditions has for each grade the rounds with that or a worse one.
+	conditions     [gradeFailed + 1]condition
 	failurePercent float64
 	roundCount     int
 	hasStarted     bool
-	// latest is the latest Measurement, and latestBad that of the latest slow or failed round.
+	// latest is the latest Measurement, and latestBad that of the latest round that was not good.
 	latest, latestBad Measurement
 	isLatestBad       bool
 	// isDegraded is set from the time when a peer could relieve the gateway until no peer has a better grade.
@@ -143,27 +162,23 @@ func (j *serviceJudge) buildReference(peers []service) (reference Reference) {
 
 // recordRound reports whether the gateway is worse than one of peers, and was so in this round.
 func (j *serviceJudge) recordRound(now time.Time, measurement Measurement, peers []service) (needsRelief bool) {
-	failurePercent, hasFailed := measurement.FailurePercent, measurement.Defect != "" || measurement.MedianDelay == 0 || measurement.isIsolated
-	if hasFailed {
-		failurePercent = 100
-	} else if measurement.MedianDelay > 2*j.baseDelay+slowDelayMargin {
-		failurePercent = max(failurePercent, 50)
-	}
-	if j.latest, j.isLatestBad = measurement, failurePercent >= slowFailurePercent; j.isLatestBad {
+	roundGrade, failurePercent := measurement.computeGrade(j.baseDelay)
+	if j.latest, j.isLatestBad = measurement, roundGrade != gradeGood; j.isLatestBad {
 		j.latestBad = measurement
 	}
-	j.slow.recordRound(j.isLatestBad)
-	j.failed.recordRound(hasFailed)
+	for level := gradeLimited; level <= gradeFailed; level++ {
+		j.conditions[level].recordRound(roundGrade >= level)
+	}
 	j.failurePercent += (float64(failurePercent) - j.failurePercent) / averagedRoundCount
 	if j.roundCount++; !j.hasStarted && !j.isLatestBad {
-		j.slow, j.failed, j.failurePercent = condition{}, condition{}, 0
+		j.conditions, j.failurePercent = [gradeFailed + 1]condition{}, 0
 	}
 	if j.hasStarted = j.hasStarted || !j.isLatestBad || j.roundCount >= maxStartRoundCount; !j.hasStarted {
 		return false
 	}
 	local, hasBetterPeer := j.getService(now), false
 	for _, peer := range peers {
-		hasBetterPeer, needsRelief = hasBetterPeer || peer.Grade < local.Grade, needsRelief || j.isLatestBad && peer.canRelieve(local)
+		hasBetterPeer, needsRelief = hasBetterPeer || peer.Grade < local.Grade, needsRelief || roundGrade >= local.Grade && peer.canRelieve(local)
 	}
 	if needsRelief && !j.isDegraded {
 		if now.Sub(j.backoffEnd) > maxBackoff {
@@ -179,21 +194,23 @@ func (j *serviceJudge) recordRound(now time.Time, measurement Measurement, peers
 
 func (j *serviceJudge) getService(now time.Time) service {
 	s := service{IsNew: j.roundCount < maxStartRoundCount, IsBackingOff: now.Before(j.backoffEnd), FailurePercent: int(j.failurePercent), MinDelay: j.latest.MinDelay, Clients: j.latest.Clients}
-	switch {
-	case !j.hasStarted || j.failed.isSet:
-		s.Grade = gradeFailed
-	case j.slow.isSet:
-		s.Grade = gradeSlow
+	for level := gradeLimited; level <= gradeFailed; level++ {
+		if j.conditions[level].isSet || !j.hasStarted {
+			s.Grade, s.RecentGrade = level, level
+		} else if j.conditions[level].badRoundCount > maxSpareBadRoundCount {
+			s.RecentGrade = level
+		}
 	}
-	s.IsSaturated, s.IsFailing = s.Grade != gradeGood || j.slow.badRoundCount > maxSpareBadRoundCount, j.failed.badRoundCount > maxSpareBadRoundCount
 	return s
 }
 
 // describeDegradation returns "" unless the gateway has a lasting defect, or is worse than another. If all are slow, the agents may be the cause.
 func (j *serviceJudge) describeDegradation() string {
 	switch bad := j.latestBad; {
-	case j.hasStarted && j.failed.isSet && bad.Defect != "":
+	case j.hasStarted && j.conditions[gradeDoubtful].isSet && bad.Defect != "":
 		return bad.Defect
+	case j.hasStarted && j.conditions[gradeLimited].isSet && bad.NameFailure != "":
+		return bad.NameFailure
 	case !j.isDegraded:
 		return ""
 	case bad.isIsolated:

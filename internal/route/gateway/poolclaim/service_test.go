@@ -309,3 +309,41 @@ func TestLateHookOfAGatewayWhoseClockIsBehindIsCorrectedAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestPoolsPreferAGatewayThatForwardsWhateverItsDefect(t *testing.T) {
+	withoutNames, unproven := healthyMeasurement, healthyMeasurement
+	withoutNames.NameFailure, unproven.Defect = "it serves no DNS", "it has forwarded nothing"
+	for name, test := range map[string]struct {
+		holder, standby Measurement
+		isIsolated      bool
+		expected        string
+	}{
+		"isolated holder, standby without DNS": {withoutNames, withoutNames, true, "a2"},
+		"isolated holder, unproven standby":    {healthyMeasurement, unproven, true, "a2"},
+		"silent holder, unproven standby":      {silentMeasurement, unproven, false, "a2"},
+		"lossy holder, standby without DNS":    {lossyMeasurement, withoutNames, false, "a2"},
+		"holder without DNS, lossy standby":    {withoutNames, lossyMeasurement, false, "a1"},
+		"lossy holder, unproven standby":       {lossyMeasurement, unproven, false, "a1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRoutes(t, 1, []string{"a1", "a2"}, func(r *testRouter) {
+				r.gateways["a2"].setMeasurement(test.standby)
+				r.requireRoutesAfter(10*time.Second, "a1", "a1")
+				if r.gateways["a1"].setMeasurement(test.holder); test.isIsolated {
+					r.gateways["a1"].isolationTime.Store(new(time.Now()))
+				}
+				r.requireRoutesAfter(10*time.Second, test.expected, test.expected)
+			})
+		})
+	}
+}
+
+func TestSlightLossMovesPoolsOnlyIfItLasts(t *testing.T) {
+	runWithRoutes(t, 1, []string{"a1", "a2"}, func(r *testRouter) {
+		slightLoss := healthyMeasurement
+		slightLoss.FailurePercent = 5
+		r.gateways["a1"].setMeasurement(slightLoss)
+		r.requireNoMoveWithin(5 * time.Second)
+		r.requireRoutesAfter(5*time.Second, "a2", "a2")
+	})
+}
