@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"net/netip"
+	"slices"
 
 	"connectrpc.com/connect"
 

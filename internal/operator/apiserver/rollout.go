@@ -3,8 +3,8 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"crypto/rand"
+	"fmt"
 	"strings"
 	"time"
 
