@@ -15,7 +15,7 @@ import (
 // readDevice forwards one batch from the device. If that does not empty its queue, the shard is behind. It then moves the
 // packets to inboundBacklog, which costs a small part of forwarding them, so that a flooded VM does not delay the others.
 func (s *shard) readDevice() error {
-	for start := time.Now(); ; {
+	for start, batchCount := time.Now(), 1; ; batchCount++ {
 		packets, err := s.queue.readPackets()
 		if err != nil {
 			return err
@@ -30,7 +30,7 @@ func (s *shard) readDevice() error {
 			s.deviceLagStart = time.Time{}
 			return nil
 		}
-		if time.Since(start) >= maxReadDuration {
+		if batchCount >= minReadBatchCount && time.Since(start) >= maxReadDuration {
 			s.deviceLagStart = cmp.Or(s.deviceLagStart, start)
 			return nil
 		}

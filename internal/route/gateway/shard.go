@@ -23,6 +23,8 @@ const (
 	roundMessageCount = 128
 	// maxReadDuration limits the reading in one round, so that a shard also forwards under any load.
 	maxReadDuration = time.Millisecond
+	// A shard that is behind reads at least minReadBatchCount batches from the device for each that it forwards, however slow its CPU is.
+	minReadBatchCount = 4
 	// spareThreadCount is the number of threads for heartbeats and gossip. A busy shard does not yield its own.
 	spareThreadCount = 2
 	// Between two rounds, a shard lets input collect for a part of the packing interval, up to maxBatchDelay.
