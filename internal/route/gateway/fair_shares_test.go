@@ -77,7 +77,8 @@ func TestPacketOvertakesTheBacklogOfAFloodedVM(t *testing.T) {
 	flooded, other := c.dialGuest(1), c.dialGuest(2)
 	runWhileFrozen(func() {
 		for range floodCount {
-			_, err := flooded.Write([]byte{1})
+			// The agent groups each 64 KiB of its input by VM, which would hide the order of smaller packets.
+			_, err := flooded.Write(make([]byte, 500))
 			c.requireSuccess(err)
 		}
 		_, err := other.Write([]byte{2})
