@@ -74,3 +74,12 @@ func TestReplacingVMGetsTheUpdateOfItsPredecessor(t *testing.T) {
 		t.Errorf("the steps are %q, expected the selection of the new VM last", service.steps)
 	}
 }
+
+func TestUndoFailsForAVMThatItsUpdateHasChangedWithoutARollout(t *testing.T) {
+	service := startStatefulService(t, "db-1", "db-2")
+	service.vms[0].Rollout = &evacv1.Rollout{Id: "x", Undo: true, Phase: evacv1.RolloutPhase_ROLLOUT_PHASE_DONE}
+	service.vms[1].PendingUpdate = &evacv1.PendingUpdate{Id: "x", StartTime: timestamppb.Now(), WithoutRollout: true}
+	if output, message := runCommand(t, exitFailed, "rollout", "undo", "-l", "app=db"); !strings.Contains(output+message, "keeps the settings of the update") {
+		t.Errorf("the command lacks the cause: %s%s", output, message)
+	}
+}

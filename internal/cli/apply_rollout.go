@@ -39,7 +39,7 @@ func (s *applier) recordUpdate(ctx context.Context, changes []manifest.Change) (
 	for _, change := range changes {
 		planned[change.Spec.Name] = change
 	}
-	hasRollouts := rollout.FindLatest(s.existing) != nil
+	hasRollouts := s.hasRollouts(changes)
 	var requests []*evacv1.SetPendingUpdateRequest
 	for _, entry := range entries {
 		for _, vm := range entry.Members {
@@ -51,10 +51,15 @@ func (s *applier) recordUpdate(ctx context.Context, changes []manifest.Change) (
 	return id, s.setPendingUpdates(ctx, requests)
 }
 
+// hasRollouts reports whether the cluster has, or changes begin, a rollout that an undo could revert.
+func (s *applier) hasRollouts(changes []manifest.Change) bool {
+	return rollout.FindLatest(s.existing) != nil || slices.ContainsFunc(changes, func(change manifest.Change) bool { return change.IsInPlace })
+}
+
 // recordReplacements gives the update id to the VMs that have replaced others, whose records ended with them.
 func (s *applier) recordReplacements(ctx context.Context, changes []manifest.Change, id string) error {
 	var requests []*evacv1.SetPendingUpdateRequest
-	hasRollouts := rollout.FindLatest(s.existing) != nil
+	hasRollouts := s.hasRollouts(changes)
 	for _, change := range changes {
 		if hasRollouts && change.Action == manifest.ActionReplace && !change.IsInPlace {
 			requests = append(requests, &evacv1.SetPendingUpdateRequest{Name: change.Spec.Name, RolloutId: id, WithoutRollout: true})

@@ -135,6 +135,8 @@ func (s *session) undoUpdate(ctx context.Context, group vmGroup, policy rollout.
 		switch {
 		case errs[index] == nil && rollout.KeepsUndoneImage(vm, update.ID, members):
 			errs[index] = newExitError(exitFailed, "it keeps the image %s, because it has no former disk to return to; revert the manifest and apply it", vm.Spec.Image)
+		case errs[index] == nil && vm.Rollout.GetId() != update.ID && vm.PendingUpdate.GetId() == update.ID && vm.PendingUpdate.WithoutRollout:
+			errs[index] = newExitError(exitFailed, "it keeps the settings of the update, which needed no rollout of it; revert the manifest and apply it")
 		case errors.Is(errs[index], rollout.ErrSkipped), errs[index] == nil && vm.Rollout.GetId() != update.ID:
 			errs[index] = errSkipped
 		}

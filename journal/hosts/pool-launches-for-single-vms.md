@@ -11,6 +11,8 @@ An independent test of a user's tasks (a model) found four faults of the planner
 
 The report of a refused or unplaced VM is the evidence that no existing host fits. Comparing it with the hosts' free memory instead would launch nothing when another rule, such as the CPUs, is the cause.
 
+An independent test of these fixes (a model) found that the group's spare hosts blocked the deletion of a pool. A deleted pool has no headroom (`TestDeletedPoolKeepsOnlyTheHostsOfAnAntiAffinityGroup`).
+
 **Not done.** The planner still has its own arithmetic, and does not call the placement rules. It ignores home zones and the VMs' CPUs, and the headroom is still a sum. A type is selected by memory, not by disk space.
 
 **Cost.** A pool with an anti-affinity group may keep more hosts.

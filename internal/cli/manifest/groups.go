@@ -156,11 +156,10 @@ func (m Manifest) ResolveMembers(existing []*evacv1.VM, pruneLabels map[string]s
 			vms = append(vms, group.listVMs()...)
 			continue
 		}
-		pruneLabels := pruneLabels
+		members, pruneLabels := group.listMembers(existing, owners, pruneLabels), pruneLabels
 		if !group.HasPolicy() {
 			pruneLabels = nil // No member then differs from another but by its number.
 		}
-		members := group.listMembers(existing, owners, pruneLabels)
 		var clientCounts map[string]int
 		if len(members) > group.Count && len(pruneLabels) > 0 {
 			clientCounts = countClients(members)

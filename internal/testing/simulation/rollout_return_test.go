@@ -85,6 +85,22 @@ func TestRollbackLeavesEarlierChangesPending(t *testing.T) {
 	})
 }
 
+func TestUndoBootsTheFormerResourcesAndLeavesEarlierChangesPending(t *testing.T) {
+	const pendingBytes = 1 << 30
+	runRolloutCluster(t, getFirstSeed(t), 1, func(r *rolloutCluster) {
+		spec := r.listVMs()[0].Spec
+		spec.MemoryBytes = pendingBytes
+		r.RequireNoError(getError(r.api.UpdateVM(r.t.Context(), &evacv1.UpdateVMRequest{Spec: spec})))
+		r.RequireNoError(r.beginRollout(subjectVM, "a", func(spec *evacv1.VMSpec) { spec.Image, spec.MemoryBytes = "v2", DefaultMemoryBytes }))
+		r.requireImages("v2")
+		r.RequireNoError(r.undoUpdate())
+		r.requireImages("v1")
+		if vm := r.listVMs()[0]; vm.Spec.MemoryBytes != pendingBytes || vm.ActiveSpec.GetMemoryBytes() != DefaultMemoryBytes {
+			r.t.Errorf("the VM has %d bytes of memory and its guest %d, expected %d and %d", vm.Spec.MemoryBytes, vm.ActiveSpec.GetMemoryBytes(), pendingBytes, DefaultMemoryBytes)
+		}
+	})
+}
+
 func TestRolloutStopsNoGuestForASpecThatFitsNowhere(t *testing.T) {
 	runRolloutCluster(t, getFirstSeed(t), 1, func(r *rolloutCluster) {
 		err := r.beginRollout(subjectVM, "a", func(spec *evacv1.VMSpec) { spec.MemoryBytes = 1 << 30 })

@@ -215,6 +215,7 @@ func (r *Record) advanceRollout(command Command) error {
 	case next == RolloutFailed:
 	case rollout.Phase == RolloutWriting:
 		r.replaceSpec(*rollout.Spec)
+		r.restoreNextSpec(rollout.getNextSpecAfterUndo())
 		r.resumeAfterRollout(rollout.ShouldRun)
 		rollout.HasStarted = rollout.ShouldRun
 	case next == RolloutRolledBack:
@@ -240,7 +241,7 @@ func (r *Record) restoreNextSpec(next *Spec) {
 		return
 	}
 	pending := *next
-	if pending.DiskBytes = r.Spec.DiskBytes; !r.Spec.WithResources(pending).Equal(r.Spec) {
+	if pending.DiskBytes = r.Spec.DiskBytes; !r.Spec.HasEqualResources(pending) {
 		r.NextSpec = &pending
 	}
 }

@@ -14,6 +14,8 @@ type UndoTarget struct {
 	Applied Spec `cbor:"2,keyasint"`
 	// Snapshot is empty if that rollout has kept the disk.
 	Snapshot string `cbor:"3,keyasint,omitempty"`
+	// FormerNext has the resources that were pending beside Former, or is nil.
+	FormerNext *Spec `cbor:"4,keyasint,omitempty"`
 }
 
 // GetUpdateTime orders the updates of different VMs. An undo does not make its update a later one.
@@ -44,11 +46,9 @@ func (r *Record) GetUndoTarget() *UndoTarget {
 	if rollout.IsUndo || rollout.Phase == RolloutRolledBack && rollout.Target != nil {
 		return rollout.Target
 	}
-	target := &UndoTarget{Former: *rollout.FormerSpec, Applied: r.GetDesiredSpec(), Snapshot: rollout.Snapshot}
+	target := &UndoTarget{Former: *rollout.FormerSpec, Applied: r.GetDesiredSpec(), Snapshot: rollout.Snapshot, FormerNext: rollout.FormerNextSpec}
 	if earlier := rollout.Target; earlier != nil {
-		target.Former, target.Snapshot = earlier.Former, cmp.Or(earlier.Snapshot, target.Snapshot)
-	} else if rollout.FormerNextSpec != nil {
-		target.Former = target.Former.WithResources(*rollout.FormerNextSpec)
+		target.Former, target.FormerNext, target.Snapshot = earlier.Former, earlier.FormerNext, cmp.Or(earlier.Snapshot, target.Snapshot)
 	}
 	if rollout.AppliedSpec != nil {
 		target.Applied = *rollout.AppliedSpec
@@ -56,6 +56,19 @@ func (r *Record) GetUndoTarget() *UndoTarget {
 		target.Applied.SnapshotSchedule, target.Applied.Ingress = target.Former.SnapshotSchedule, target.Former.Ingress
 	}
 	return target
+}
+
+// getNextSpecAfterUndo returns the resources that are pending again once r has given the VM its spec. It returns nil unless r is
+// an undo, or if a request has changed the resources since the update.
+func (r *Rollout) getNextSpecAfterUndo() *Spec {
+	if !r.IsUndo || r.Target == nil {
+		return nil
+	}
+	former := r.Target.Former
+	if former.DiskBytes = r.Spec.DiskBytes; !former.HasEqualResources(*r.Spec) {
+		return nil
+	}
+	return r.Target.FormerNext
 }
 
 // RevertSpec returns current with the former value of each setting, label and option that no later request has changed.

@@ -75,6 +75,15 @@ func TestEachVMOfAnAntiAffinityGroupKeepsAHostAfterAWave(t *testing.T) {
 	}
 }
 
+func TestDeletedPoolKeepsOnlyTheHostsOfAnAntiAffinityGroup(t *testing.T) {
+	f := newFleet()
+	f.setVMCount(5)
+	f.LargestGroupSize, f.Specs[0].IsDeleting = 5, true
+	if actual, expected := describePlan(MakePlan(f.Input)), "draining i-1 deletion"; actual != expected {
+		t.Errorf("the plan is %q, expected %q", actual, expected)
+	}
+}
+
 func TestUnansweredLaunchesNeitherMultiplyUnderThrottlingNorBlockAfterTheirExpiry(t *testing.T) {
 	for name, test := range map[string]struct {
 		age         time.Duration

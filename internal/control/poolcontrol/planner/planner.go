@@ -192,6 +192,8 @@ func (b *balance) computeRequirement(pools []*pool) {
 func (p *pool) countHostsForGroups() int {
 	if p.LargestGroupSize < 2 {
 		return -p.openCount
+	} else if p.spec.IsDeleting { // It has no headroom.
+		return p.LargestGroupSize - p.openCount
 	}
 	return p.LargestGroupSize + p.spec.WaveHostCount - p.openCount
 }
