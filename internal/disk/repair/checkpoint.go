@@ -49,7 +49,7 @@ func (f *Filler) newCheckpointSource(covered coverage.Set, priority objectstore.
 		}
 		return offer, err
 	}
-	return source{covered: covered, connect: func(context.Context) (fetchFunc, error) { return fetch, nil }}
+	return source{readsWholeExtents: true, covered: covered, connect: func(context.Context) (fetchFunc, error) { return fetch, nil }}
 }
 
 // readCheckpointOffer also returns an offer with an error. That offer has no values, and omits the extent that has failed. After the

@@ -27,9 +27,9 @@ const (
 	// An offer has what the link carries in offerLinkTime, and at most maxOfferBytes.
 	offerLinkTime = 100 * time.Millisecond
 	maxOfferBytes = replicastore.MaxOfferBytes / 2
-	// A notice to the receiver discards the answers in flight. An urgent copy therefore asks for less than an extent, but at least
-	// minClaimBlockCount blocks, if that takes longer than maxAnswerLinkTime.
-	maxAnswerLinkTime  = 2 * time.Second
+	// A new plan discards the answers in flight, and the last ones leave other links idle. A fill therefore asks a peer for less than an
+	// extent, but at least minClaimBlockCount blocks, if that takes longer than maxAnswerLinkTime.
+	maxAnswerLinkTime  = 400 * time.Millisecond
 	minClaimBlockCount = 16
 	// minHedgeDelay is added to the time that the requests in flight need before an idle source repeats one.
 	minHedgeDelay = 500 * time.Millisecond
@@ -184,7 +184,7 @@ func (p *pass) runJob(ctx context.Context, planned job) (hasGained bool, err err
 		}
 		r.remainingBytes.Add(-sumDataBytes(offer))
 	}}
-	for blockCount := int64(replicastore.ExtentBlockCount); planned.rank.IsUrgent() && t.requestLinkTime > maxAnswerLinkTime && blockCount > minClaimBlockCount; {
+	for blockCount := int64(replicastore.ExtentBlockCount); !planned.usesOnlyStore && t.requestLinkTime > maxAnswerLinkTime && blockCount > minClaimBlockCount; {
 		blockCount /= 2
 		t.maxClaimBlockCount, t.requestLinkTime = blockCount, t.requestLinkTime/2
 	}

@@ -39,6 +39,8 @@ type source struct {
 	preferred coverage.Set
 	// streamCount, if above one, is the number of streams that connect opens.
 	streamCount int
+	// readsWholeExtents means that a part of an extent would cost as much as all of it.
+	readsWholeExtents bool
 	// connect returns a function that is valid until ctx ends.
 	connect func(ctx context.Context) (fetchFunc, error)
 }
@@ -75,6 +77,8 @@ type transfer struct {
 	untried []coverage.Set
 	// preferred has source.preferred for each.
 	preferred []coverage.Set
+	// readsWholeExtents has source.readsWholeExtents for each.
+	readsWholeExtents []bool
 	// hasAnswered is set for each source from its first offer on.
 	hasAnswered []bool
 	claims      []*claim
@@ -89,7 +93,9 @@ func (t *transfer) run(ctx context.Context, needed coverage.Set, sources []sourc
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.changed, t.untried, t.preferred, t.hasAnswered = make(chan struct{}), nil, nil, make([]bool, len(sources))
-	for _, s := range sources {
+	t.readsWholeExtents = make([]bool, len(sources))
+	for index, s := range sources {
+		t.readsWholeExtents[index] = s.readsWholeExtents
 		t.untried, t.preferred = append(t.untried, needed.Intersect(s.covered)), append(t.preferred, s.preferred)
 	}
 	errs := make([]error, len(sources))
@@ -278,7 +284,7 @@ func (t *transfer) tryClaimLocked(index int, candidates coverage.Set, windowExte
 	if end >= t.target.GetSizeBytes()/replicastore.BlockSize {
 		end = coverage.EndOfDisk
 	}
-	if t.maxClaimBlockCount > 0 && windowExtentCount == 1 && first+t.maxClaimBlockCount < t.target.GetSizeBytes()/replicastore.BlockSize {
+	if t.maxClaimBlockCount > 0 && !t.readsWholeExtents[index] && windowExtentCount == 1 && first+t.maxClaimBlockCount < t.target.GetSizeBytes()/replicastore.BlockSize {
 		end = min(end, first+t.maxClaimBlockCount)
 	}
 	for _, other := range exclusive {
