@@ -7,6 +7,6 @@
 **Fix.** A boot with a probe marks the record, and the owner clears the mark when the probe first passes. That covers every boot, also a restart after a crash. A migration or a resumption keeps the mark as it is.
 Creating one surge VM before the others would have left that one in the answers.
 
-**Cost.** One more Raft write per boot of a VM with a probe, and its label lists it about a second later. A guest that passes once and fails later stays listed until it is restarted.
+**Cost.** One more Raft write per boot of a VM with a probe, and its label lists it about a second later. Guests whose probe needs the label's answer, as in the bootstrap of a cluster, must use VM names instead. A guest that passes once and fails later stays listed until it is restarted.
 
 **Tests.** `TestVMServesOnlyOnceItsProbeHasPassed` and `test/bugs/fixed/unready-surge-vms-in-dns.sh`.

@@ -261,6 +261,7 @@ func (r *replicaSet) prepareCopy(ctx context.Context, request diskprotocol.Prepa
 	if err != nil {
 		return err
 	}
+	defer t.endPreparation()
 	r.config.Node.Groups.AddHints(request.Disk.GetGroup(ids.KindDisk), request.GroupHosts)
 	existing, err := r.engine.GetCopy(request.Disk)
 	if err == nil && request.Version == (diskrecord.Version{}) {
@@ -282,7 +283,6 @@ func (r *replicaSet) prepareCopy(ctx context.Context, request diskprotocol.Prepa
 		t.verification.markVerified(local.GetIncarnation())
 		r.marks.exposeRollback(local)
 	}
-	t.recordWake.Notify()
 	return err
 }
 

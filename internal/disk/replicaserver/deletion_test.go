@@ -187,6 +187,20 @@ func TestPreparedCopyThatNoRecordAddsIsDeleted(t *testing.T) {
 	})
 }
 
+func TestCopyThatIsCreatedAfterTheDeletionOfItsPredecessorIsTracked(t *testing.T) {
+	runCluster(t, 0, func(c *testCluster) {
+		host := c.hosts[3]
+		tracked, err := host.server.replicas.prepareTracker(testDisk, c.record.GetVersion())
+		c.requireSuccess(err)
+		tracked.endDeletion(true)
+		time.Sleep(time.Second)
+		_, err = host.server.engine.CreateCopy(c.Context(), testDisk, testSizeBytes)
+		c.requireSuccess(err)
+		tracked.endPreparation()
+		c.waitUntil("the copy is deleted", func() bool { return !host.hasFiles(testDisk) })
+	})
+}
+
 func TestUsedCopyOutlastsAFailedCreationOfItsDisk(t *testing.T) {
 	runCluster(t, 0, func(c *testCluster) {
 		host := c.hosts[0]

@@ -72,6 +72,8 @@ type tracker struct {
 	prepareTime    time.Time
 	prepareVersion diskrecord.Version
 	isDeleting     bool
+	// preparationCount counts the calls of prepareTracker whose copy may still be created.
+	preparationCount atomic.Int32
 }
 
 // startTrackerLocked returns the tracker of disk, which it starts if there is none.
@@ -97,7 +99,8 @@ func (r *replicaSet) startTrackerLocked(disk ids.VMID) *tracker {
 	return t
 }
 
-// prepareTracker precedes every creation of a copy. The tracker then lasts for additionTimeout, even without one.
+// prepareTracker precedes every creation of a copy. After a success the caller must call endPreparation. The tracker lasts until then,
+// and for additionTimeout unless it deletes a copy.
 func (r *replicaSet) prepareTracker(disk ids.VMID, version diskrecord.Version) (*tracker, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,8 +110,14 @@ func (r *replicaSet) prepareTracker(disk ids.VMID, version diskrecord.Version) (
 	err := t.nameVersionLocked(version)
 	if err == nil {
 		t.prepareTime, t.prepareVersion = time.Now(), version
+		t.preparationCount.Add(1)
 	}
 	return t, err
+}
+
+func (t *tracker) endPreparation() {
+	t.preparationCount.Add(-1)
+	t.recordWake.Notify()
 }
 
 // findCopy returns the copy of disk for a request whose sender has seen version of the record.
@@ -200,8 +209,9 @@ func (t *tracker) followRecord(ctx context.Context) {
 func (t *tracker) removeIfUnused() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	isPreparing := t.preparationCount.Load() > 0 // It precedes the lookup, because a preparation can end in between.
 	_, err := t.engine.GetReplica(t.disk)
-	isUnused := errors.Is(err, replicastore.ErrNotFound) && t.getTimeSincePrepare() > additionTimeout
+	isUnused := !isPreparing && errors.Is(err, replicastore.ErrNotFound) && t.getTimeSincePrepare() > additionTimeout
 	if isUnused {
 		delete(t.trackers, t.disk)
 	}

@@ -143,7 +143,10 @@ func TestNewVMTakesNoMemoryFromARollout(t *testing.T) {
 		r.fillOtherHosts()
 		r.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second})
 		r.RequireNoError(r.beginRollout(subjectVM, "a", setNewImage))
-		r.waitForPhase(evacv1.RolloutPhase_ROLLOUT_PHASE_WRITING)
+		for readSubjectVM(r.Cluster, r.api).Host != "" {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second) // The snapshot needs several requests.
 		if err := r.apiHost.CreateVM(&evacv1.VMSpec{Name: "late", MemoryBytes: fillerBytes}); err == nil {
 			r.t.Error("a new VM has taken the memory of the stopped guest")
 		}
