@@ -39,10 +39,18 @@ func (h *heldState) estimateWireBytes() int64 {
 	return max(h.pinned.WireBytes-int64(linksched.EstimateWireBytes(int(h.replication.upload.GetProgress().SentBytes))), 1)
 }
 
-// predictReplications sorts states by priority, smallest first, and predicts them on an uplink of rate behind guestBytes.
+// getRescueRank puts a rescue that merely replaces the verification of a successor behind the others.
+func (h *heldState) getRescueRank() int {
+	if h.action == rescueCopy && slices.ContainsFunc(h.copies, observedCopy.isSuccessor) {
+		return 1
+	}
+	return 0
+}
+
+// predictReplications sorts states by getRescueRank and priority, smallest first, and predicts them on an uplink of rate behind guestBytes.
 func predictReplications(states []*heldState, guestBytes int64, rate float64, timeToStop time.Duration) []completion.Prediction {
 	slices.SortFunc(states, func(a, b *heldState) int {
-		return cmp.Or(cmp.Compare(b.record.Spec.Priority, a.record.Spec.Priority), cmp.Compare(a.estimateWireBytes(), b.estimateWireBytes()), cmp.Compare(a.pinned.VM, b.pinned.VM))
+		return cmp.Or(cmp.Compare(a.getRescueRank(), b.getRescueRank()), cmp.Compare(b.record.Spec.Priority, a.record.Spec.Priority), cmp.Compare(a.estimateWireBytes(), b.estimateWireBytes()), cmp.Compare(a.pinned.VM, b.pinned.VM))
 	})
 	flows := make([]completion.Flow, len(states))
 	for index, held := range states {
@@ -142,7 +150,9 @@ func (e *Evacuator) startReplicationLocked(held *heldState) {
 			held.action, held.slowReceiverCount = keepCopy, 0 // The next reconcileSavedState sees the new copy.
 		case running.upload != nil && ctx.Err() == nil:
 			e.Logger.Warn("the copy of a saved state has failed", "vm", pinned.Name, "error", err)
-			e.suspensions.failedHolders.addFailure(running.upload.GetHolder().Host, time.Now())
+			if !errors.Is(err, standby.ErrSavedStateLost) && !errors.Is(err, standby.ErrSavedCopyUnreadable) {
+				e.suspensions.failedHolders.addFailure(running.upload.GetHolder().Host, time.Now())
+			}
 		}
 	})
 }
@@ -170,6 +180,11 @@ func (e *Evacuator) replicateSavedState(ctx context.Context, running *managedRep
 	if err != nil {
 		return err
 	}
+	e.mu.Lock()
+	if held := e.heldStates[pinned.Copy]; held != nil && held.action == rescueCopy {
+		held.rescuedCopy = added.Copy
+	}
+	e.mu.Unlock()
 	e.Logger.Info("copied a saved state", "vm", pinned.Name, "holder", holder.Name)
 	return e.proposeSavedCopyChange(record, vmrecord.AddSavedCopy(added))
 }

@@ -22,7 +22,8 @@ import (
 )
 
 // The holders of a saved state keep savedCopyCount copies of it on hosts that stay (replication.go), and give theirs up when they
-// leave or lack space and another remains. The leader of the VM's group removes the copies that are lost or silent.
+// leave, lack space or cannot read it, and another is proven readable.
+// The leader of the VM's group removes the copies that are lost or silent.
 
 const (
 	savedCopyCount = 2
@@ -46,6 +47,8 @@ type heldState struct {
 	replication *managedReplication
 	retryTime   time.Time
 	lacksHolder bool
+	// rescuedCopy is the latest copy that this host has sent for rescueCopy.
+	rescuedCopy vmrecord.SavedCopy
 	// slowReceiverCount counts the receivers that were given up since the last complete copy.
 	slowReceiverCount int
 }
@@ -54,6 +57,8 @@ type heldState struct {
 type observedCopy struct {
 	vmrecord.SavedCopy
 	isLocal, isConfirmed bool
+	// isUnusable is set if its holder reports it as lost or unreadable.
+	isUnusable bool
 	// lifetime is the holder's hoststate.State.GetRemainingLifetime.
 	lifetime time.Duration
 }
@@ -78,16 +83,19 @@ type copyConditions struct {
 	isShortOfSpace, isResuming bool
 	// mayAwaitHandover lets a leaving holder keep its copy while the one that stays makes a second.
 	mayAwaitHandover bool
+	// isUnverified is set if standby.VerifySavedCopy has not succeeded for the only successor.
+	isUnverified bool
 }
 
 // decideCopyAction returns what to do with the local one of copies. A holder leaves the sending to one that stays, or to an older
 // copy that lasts as long. It never leaves it to a newer one on a leaving host, because each may know of the other's notice but
-// not of its deadline. A VM that is resuming needs no more redundancy. It is a pure function.
+// not of its deadline. A VM that is resuming needs no more redundancy. A leaving holder whose successor has neither
+// made a second copy nor passed a verification in time sends its own. It is a pure function.
 func decideCopyAction(copies []observedCopy, conditions copyConditions) copyAction {
 	localIndex := slices.IndexFunc(copies, func(listed observedCopy) bool { return listed.isLocal })
 	local, stayingCount, successorCount, hasOtherSender := copies[localIndex], 0, 0, false
 	for index, listed := range copies {
-		if listed.isStaying() {
+		if listed.isStaying() && !listed.isUnusable {
 			stayingCount++
 		}
 		if listed.isSuccessor() {
@@ -97,8 +105,12 @@ func decideCopyAction(copies []observedCopy, conditions copyConditions) copyActi
 	}
 	isHandedOver := !local.isStaying() && (successorCount >= savedCopyCount || !conditions.mayAwaitHandover)
 	switch {
-	case successorCount > 0 && (conditions.isShortOfSpace || isHandedOver):
+	case successorCount > 0 && !conditions.isUnverified && (conditions.isShortOfSpace || isHandedOver || local.isUnusable):
 		return removeCopy
+	case local.isUnusable:
+		return keepCopy
+	case conditions.isUnverified && isHandedOver:
+		return rescueCopy
 	case hasOtherSender:
 		return keepCopy
 	case !local.isStaying():
@@ -210,7 +222,8 @@ func (e *Evacuator) maintainSavedCopy(ctx context.Context, record vmrecord.Recor
 	for index, err := range standby.CheckSavedCopies(ctx, e.Transport, named) {
 		saved := named[index].Copy
 		isLocal := saved == pinned.Copy
-		copies = append(copies, observedCopy{saved, isLocal, isLocal || err == nil, e.getHostState(saved.Holder).GetRemainingLifetime(time.Now())})
+		isUnusable := errors.Is(err, standby.ErrSavedStateLost) || errors.Is(err, standby.ErrSavedCopyUnreadable)
+		copies = append(copies, observedCopy{saved, isLocal, err == nil, isUnusable, e.getHostState(saved.Holder).GetRemainingLifetime(time.Now())})
 	}
 	conditions, successorIndex := copyConditions{isShortOfSpace: manager.IsShortOfSpace(), isResuming: record.HasOwner()}, slices.IndexFunc(copies, observedCopy.isSuccessor)
 	copyTime := EstimateDuration(pinned.WireBytes, computeBestRate(e.Link.GetBudget(linksched.Egress)))
@@ -218,7 +231,7 @@ func (e *Evacuator) maintainSavedCopy(ctx context.Context, record vmrecord.Recor
 	e.mu.Lock()
 	held := e.heldStates[pinned.Copy]
 	if held == nil {
-		held = &heldState{}
+		held = &heldState{pinned: pinned, record: record, copies: copies}
 		e.heldStates[pinned.Copy] = held
 	}
 	if held.handoverTime = cmp.Or(held.handoverTime, time.Now()); successorIndex < 0 || !e.leaving {
@@ -226,7 +239,15 @@ func (e *Evacuator) maintainSavedCopy(ctx context.Context, record vmrecord.Recor
 	}
 	hasTime := e.deadline.IsZero() || time.Until(e.deadline) > minHandoverTime
 	conditions.mayAwaitHandover = hasTime && (held.handoverTime.IsZero() || time.Since(held.handoverTime) < minHandoverTime+safetyFactor*copyTime)
+	rescuedCopy := held.rescuedCopy
+	e.mu.Unlock()
 	action := decideCopyAction(copies, conditions)
+	// A second successor and rescuedCopy are the results of recent replications, which have verified every page.
+	if action == removeCopy && copies[successorIndex].SavedCopy != rescuedCopy && !slices.ContainsFunc(copies[successorIndex+1:], observedCopy.isSuccessor) {
+		conditions.isUnverified = standby.VerifySavedCopy(ctx, e.Transport, *record.SavedState, copies[successorIndex].SavedCopy) != nil
+		action = decideCopyAction(copies, conditions)
+	}
+	e.mu.Lock()
 	if action != held.action {
 		held.retryTime, held.lacksHolder = time.Time{}, false
 	}

@@ -15,10 +15,12 @@ func TestDecideCopyAction(t *testing.T) {
 	}
 	newOther := func(lifetime time.Duration) observedCopy { return observedCopy{isConfirmed: true, lifetime: lifetime} }
 	silent := observedCopy{lifetime: staying}
+	unreadable := observedCopy{isUnusable: true, lifetime: staying}
+	unreadableLocal := observedCopy{isLocal: true, isUnusable: true, lifetime: staying}
 	for name, test := range map[string]struct {
-		copies                               []observedCopy
-		isShortOfSpace, isResuming, mayAwait bool
-		expected                             copyAction
+		copies                                             []observedCopy
+		isShortOfSpace, isResuming, mayAwait, isUnverified bool
+		expected                                           copyAction
 	}{
 		"one copy":                           {copies: []observedCopy{newLocal(staying)}, expected: replicateCopy},
 		"one copy of a resuming VM":          {copies: []observedCopy{newLocal(staying)}, isResuming: true, expected: keepCopy},
@@ -32,12 +34,17 @@ func TestDecideCopyAction(t *testing.T) {
 		"it has yet to make its second copy": {copies: []observedCopy{newLocal(time.Minute), newOther(staying)}, mayAwait: true, expected: keepCopy},
 		"it has made its second copy":        {copies: []observedCopy{newLocal(time.Minute), newOther(staying), newOther(staying)}, mayAwait: true, expected: removeCopy},
 		"the holder that stays is silent":    {copies: []observedCopy{silent, newLocal(time.Minute)}, expected: rescueCopy},
+		"the successor is unverified":        {copies: []observedCopy{newLocal(time.Minute), newOther(staying)}, isUnverified: true, expected: rescueCopy},
+		"full disk and an unverified copy":   {copies: []observedCopy{newLocal(staying), newOther(staying)}, isShortOfSpace: true, isUnverified: true, expected: keepCopy},
+		"the other copy is unreadable":       {copies: []observedCopy{unreadable, newLocal(staying)}, expected: replicateCopy},
+		"the local copy is unreadable":       {copies: []observedCopy{unreadableLocal, newOther(staying)}, expected: removeCopy},
+		"the only copy is unreadable":        {copies: []observedCopy{unreadableLocal}, expected: keepCopy},
 		"both leave, and this one is older":  {copies: []observedCopy{newLocal(time.Minute), newOther(time.Minute + time.Second)}, expected: rescueCopy},
 		"the other deadline is unknown":      {copies: []observedCopy{newLocal(time.Minute), newOther(draining)}, expected: rescueCopy},
 		"both leave, and this one is newer":  {copies: []observedCopy{newOther(time.Minute), newLocal(time.Minute + time.Second)}, expected: keepCopy},
 		"both leave, and this one later":     {copies: []observedCopy{newOther(time.Minute), newLocal(time.Hour)}, expected: rescueCopy},
 	} {
-		if action := decideCopyAction(test.copies, copyConditions{test.isShortOfSpace, test.isResuming, test.mayAwait}); action != test.expected {
+		if action := decideCopyAction(test.copies, copyConditions{test.isShortOfSpace, test.isResuming, test.mayAwait, test.isUnverified}); action != test.expected {
 			t.Errorf("%s: the action is %d, expected %d", name, action, test.expected)
 		}
 	}

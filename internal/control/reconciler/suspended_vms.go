@@ -52,7 +52,7 @@ func (r *Reconciler) reviewSavedState(ctx context.Context, record vmrecord.Recor
 			failed = listed.Copy
 		}
 	}
-	if staying.Holder != 0 && failed.Holder != 0 {
+	if staying.Holder != 0 && failed.Holder != 0 && standby.VerifySavedCopy(ctx, r.Transport, saved, staying) == nil {
 		return true, r.proposeCommand(ctx, record.ID, vmrecord.RemoveSavedCopy(failed, staying))
 	}
 	deadline := r.getHoldersDeadline(record)

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,19 +45,33 @@ func (i *instance) validateLoad(source vmrecord.SavedReplica) error {
 	return i.validateHostStays()
 }
 
-// selectSavedCopy prefers the local copy, and then the confirmed one whose holder stays longest.
+// selectSavedCopy orders the confirmed copies: the local one first, and then by the lifetime of their holders. Each failure of the
+// VM advances to the next, because a holder may pass the check and still supply no block.
 func (i *instance) selectSavedCopy(saved vmrecord.SavedState) vmrecord.SavedReplica {
 	copies := saved.ListCopies()
-	if index := slices.IndexFunc(copies, func(listed vmrecord.SavedReplica) bool { return listed.Copy.Holder == i.Local.Host }); index >= 0 || len(copies) == 1 {
-		return copies[max(index, 0)]
+	if len(copies) == 1 {
+		return copies[0]
 	}
-	best, bestLifetime := copies[0], time.Duration(-1)
+	var confirmed []vmrecord.SavedReplica
 	for index, err := range standby.CheckSavedCopies(i.ctx, i.Transport, copies) {
-		if lifetime := i.getHostState(copies[index].Copy.Holder).GetRemainingLifetime(time.Now()); err == nil && lifetime > bestLifetime {
-			best, bestLifetime = copies[index], lifetime
+		if err == nil {
+			confirmed = append(confirmed, copies[index])
 		}
 	}
-	return best
+	if len(confirmed) > 0 {
+		copies = confirmed
+	}
+	now := time.Now()
+	slices.SortStableFunc(copies, func(a, b vmrecord.SavedReplica) int {
+		switch i.Local.Host {
+		case a.Copy.Holder:
+			return -1
+		case b.Copy.Holder:
+			return 1
+		}
+		return cmp.Compare(i.getHostState(b.Copy.Holder).GetRemainingLifetime(now), i.getHostState(a.Copy.Holder).GetRemainingLifetime(now))
+	})
+	return copies[int(i.getRecord().FailureCount)%len(copies)]
 }
 
 // loadSavedGuest fills the new guest from saved, and returns the function that continues it after the commit of

@@ -130,7 +130,7 @@ func (m *Manager) restoreCopy(data KeptData) (fileName string, err error) {
 	}
 	m.held[request.ID] = &heldCopy{
 		copyRequest: request, releaseSpace: releaseSpace, rewriteTime: time.Now(), renewTime: time.Now(),
-		pageStore: pageStore{file: file, inFile: inFile, pin: pin{saved: kept.Copy, manifest: kept.Manifest, wireBytes: estimateStateBytes(kept.Manifest), undoKeep: m.newKeepUndo(path, data.Discard)}},
+		pageStore: pageStore{file: file, inFile: inFile, pin: pin{saved: kept.Copy, manifest: kept.Manifest, health: &copyHealth{}, wireBytes: estimateStateBytes(kept.Manifest), undoKeep: m.newKeepUndo(path, data.Discard)}},
 	}
 	return kept.FileName, nil
 }

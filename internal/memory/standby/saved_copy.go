@@ -33,15 +33,15 @@ type sealRequest struct {
 var (
 	pinMethod      = transport.Method[vmrecord.SavedCopy, struct{}]{Name: "standby.pin", Class: linksched.ClassControl}
 	sealMethod     = transport.Method[sealRequest, struct{}]{Name: "standby.seal", Class: linksched.ClassControl}
-	checkMethod    = transport.Method[vmrecord.SavedCopy, struct{}]{Name: "standby.check-saved", Class: linksched.ClassControl}
 	manifestMethod = transport.Method[vmrecord.SavedCopy, []byte]{Name: "standby.manifest", Class: linksched.ClassControl}
 )
 
 // pin is zero for a copy that is a cache.
 type pin struct {
 	saved vmrecord.SavedCopy
-	// manifest is nil until the copy is sealed.
+	// manifest and health are nil until the copy is sealed.
 	manifest []byte
+	health   *copyHealth
 	// wireBytes is the result of estimateStateBytes.
 	wireBytes int64
 	// undoKeep is nil unless the next agent would restore the copy.
@@ -104,13 +104,13 @@ func (m *Manager) handlePin(_ context.Context, _ ids.HostID, saved vmrecord.Save
 	return struct{}{}, err
 }
 
-func (m *Manager) handleSeal(_ context.Context, _ ids.HostID, request sealRequest) (struct{}, error) {
+func (m *Manager) handleSeal(ctx context.Context, from ids.HostID, request sealRequest) (struct{}, error) {
 	held, err := m.getHeldCopy(getLocation(request.Copy).ID)
 	if err != nil {
 		return struct{}{}, err
 	}
 	if err := held.replacePin(func(current pin) (sealed pin, err error) {
-		if sealed = (pin{saved: request.Copy, manifest: request.Manifest, wireBytes: estimateStateBytes(request.Manifest)}); !current.admitsWriter(request.Copy) || held.file.isDropped.Load() {
+		if sealed = (pin{saved: request.Copy, manifest: request.Manifest, health: &copyHealth{}, wireBytes: estimateStateBytes(request.Manifest)}); !current.admitsWriter(request.Copy) || held.file.isDropped.Load() {
 			return current, errOtherWriter
 		}
 		if m.config.Keeper != nil {
@@ -124,38 +124,24 @@ func (m *Manager) handleSeal(_ context.Context, _ ids.HostID, request sealReques
 	}
 	held.evictMemory()
 	m.pinsChanged.Notify()
-	_, _, err = m.getSealedCopy(request.Copy)
-	return struct{}{}, err
+	return m.handleCheck(ctx, from, request.Copy)
 }
 
-// getSealedCopy returns the copy and its manifest, or ErrSavedStateLost.
-func (m *Manager) getSealedCopy(saved vmrecord.SavedCopy) (*heldCopy, []byte, error) {
+// getSealedCopy returns the copy and its pin, or ErrSavedStateLost.
+func (m *Manager) getSealedCopy(saved vmrecord.SavedCopy) (*heldCopy, pin, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if held := m.held[getLocation(saved).ID]; held != nil {
 		if current := held.getPin(); current.saved == saved && current.manifest != nil {
-			return held, current.manifest, nil
+			return held, current, nil
 		}
 	}
-	return nil, nil, fmt.Errorf("%w: its host no longer has it", ErrSavedStateLost)
+	return nil, pin{}, fmt.Errorf("%w: its host no longer has it", ErrSavedStateLost)
 }
 
 func (m *Manager) handleManifest(_ context.Context, _ ids.HostID, saved vmrecord.SavedCopy) ([]byte, error) {
-	_, encoded, err := m.getSealedCopy(saved)
-	return encoded, err
-}
-
-func (m *Manager) handleCheck(_ context.Context, _ ids.HostID, saved vmrecord.SavedCopy) (struct{}, error) {
-	_, _, err := m.getSealedCopy(saved)
-	return struct{}{}, err
-}
-
-// checkSavedCopy asks the holder of a committed saved state. Only ErrSavedStateLost is final.
-func checkSavedCopy(ctx context.Context, t *transport.Transport, saved vmrecord.SavedCopy) error {
-	ctx, cancel := context.WithTimeout(ctx, checkInterval)
-	defer cancel()
-	_, err := checkMethod.Call(ctx, t, saved.Holder, saved)
-	return err
+	_, sealed, err := m.getSealedCopy(saved)
+	return sealed.manifest, err
 }
 
 // serveSavedPages handles a message of a save, whose pages neither wait for migrations nor enter memory.

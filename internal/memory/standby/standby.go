@@ -251,6 +251,7 @@ func Start(config Config) (*Manager, error) {
 	pinMethod.Handle(config.Transport, m.handlePin)
 	sealMethod.Handle(config.Transport, m.handleSeal)
 	checkMethod.Handle(config.Transport, m.handleCheck)
+	verifyMethod.Handle(config.Transport, m.handleVerify)
 	manifestMethod.Handle(config.Transport, m.handleManifest)
 	m.handleStream(uploadStream, m.serveUpload)
 	m.handleStream(fetchStream, m.serveFetch)

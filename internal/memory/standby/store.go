@@ -63,8 +63,8 @@ func (s *pageStore) readPages(pages selection, buffer []byte) ([]byte, error) {
 	if pages.mask == 0 {
 		return nil, nil
 	}
-	if s.getPin().manifest != nil {
-		return s.file.readPages(pages, buffer)
+	if health := s.getPin().health; health != nil {
+		return health.readPages(s.file, pages, buffer)
 	}
 	if err := s.promoteBlock(pages.block, buffer); err != nil {
 		return nil, err

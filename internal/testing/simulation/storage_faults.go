@@ -28,6 +28,8 @@ type StorageFault struct {
 	IsFullAtWrite, IsFullAtSync bool
 	// IsLogFullAtWrite and IsLogFullAtSync do the same to the Raft log, which ends the agent.
 	IsLogFullAtWrite, IsLogFullAtSync bool
+	// IsStandbyUnreadable makes the reads of standby files fail with EIO.
+	IsStandbyUnreadable bool
 }
 
 // SetStorageFault applies until the next call or crash. It has no effect on a host that is down.
@@ -77,6 +79,9 @@ func (p *process) observeFileOperation(operation errorfs.Op) error {
 	if fault.IsLogFullAtWrite && isLog && kind == errorfs.OpFileWrite || fault.IsLogFullAtSync && isLogSync {
 		p.hasLogError.Store(true)
 		return syscall.ENOSPC
+	}
+	if fault.IsStandbyUnreadable && kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, dataDirectory+"/standby/") {
+		return syscall.EIO
 	}
 	isWrite := kind == errorfs.OpFileWriteAt || kind == errorfs.OpCreate
 	if (fault.IsFullAtWrite && isWrite || fault.IsFullAtSync && isReplicaSync) && strings.HasPrefix(operation.Path, diskDirectory+"/") {
