@@ -2,13 +2,16 @@ package hostcontrol
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
+	"evac/internal/network/linksched"
 )
 
-// evacuationIdleTimeout is the time without progress of a migration after which a host with a failed Raft store gives its guests up. Until its
+// evacuationIdleTimeout is the time without progress of a migration or of a saved state's transfer after which a host with a failed Raft store gives its guests up. Until its
 // agent has restarted, its groups lack a voter, which may be why nothing can move.
 const evacuationIdleTimeout = 5 * time.Second
 
@@ -26,10 +29,32 @@ func (c *Controller) EvacuateAfterStoreFailure(ctx context.Context) {
 	c.ApplyChange(Change{exitDeadline: time.Now().Add(c.ExpectedNotice)})
 	progressTime, previousBytes := time.Now(), int64(0)
 	for (hasVolatileState() || c.IsForwarding()) && time.Since(progressTime) < evacuationIdleTimeout && workqueue.SleepWhileActive(ctx, releasePollInterval) {
-		if sentBytes := countMigratedBytes(c.Supervisor.ListInstances()); sentBytes != previousBytes {
+		if sentBytes := countMigratedBytes(c.Supervisor.ListInstances()) + c.countSavedStateBytes(); sentBytes != previousBytes || c.canSuspendGuest(ctx) {
 			progressTime, previousBytes = time.Now(), sentBytes
 		}
 	}
+}
+
+// countSavedStateBytes returns the uplink's counter of the class in which saved states are copied and loaded, or zero if the host
+// holds none. Unlike the progress of a transfer, it also advances while the buffers of the streams drain.
+func (c *Controller) countSavedStateBytes() int64 {
+	if len(c.Standby.ListPinnedCopies()) == 0 {
+		return 0
+	}
+	return c.Evacuator.Link.GetSentBytes(linksched.ClassMigration)
+}
+
+// canSuspendGuest reports whether the suspension of a guest runs or is planned for late in the notice, and its VM's group has a majority.
+func (c *Controller) canSuspendGuest(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, evacuationIdleTimeout/2)
+	defer cancel()
+	return slices.ContainsFunc(c.Supervisor.ListInstances(), func(instance supervisor.InstanceStatus) bool {
+		if !instance.IsSuspensionExpected {
+			return false
+		}
+		_, err := vmrecord.Type.Read(ctx, c.Groups, instance.Key.VM)
+		return err == nil
+	})
 }
 
 // countMigratedBytes returns the bytes that the outgoing migrations have sent, if their VMs' groups have committed them.

@@ -71,7 +71,7 @@ func (i *instance) selectSavedCopy(saved vmrecord.SavedState) vmrecord.SavedRepl
 		}
 		return cmp.Compare(i.getHostState(b.Copy.Holder).GetRemainingLifetime(now), i.getHostState(a.Copy.Holder).GetRemainingLifetime(now))
 	})
-	return copies[int(i.getRecord().FailureCount)%len(copies)]
+	return copies[i.getRecord().FailureCount%len(copies)]
 }
 
 // loadSavedGuest fills the new guest from saved, and returns the function that continues it after the commit of

@@ -78,6 +78,8 @@ type InstanceStatus struct {
 	// IsShuttingDown is set for restartShutdownTime after ShutDownForRestart.
 	IsShuttingDown bool
 	HasPowerButton bool
+	// IsSuspensionExpected is set while the guest is being suspended, or the plan would suspend it.
+	IsSuspensionExpected bool
 	// Interference says how a migration is slowing or stopping the guest, and is empty if none is.
 	// LastInterferenceTime is when one last did. A guest's silence until then is not its own failure.
 	Interference         lifecycle.Interference
@@ -108,7 +110,7 @@ func (i *instance) getStatus() InstanceStatus {
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.activity.own[CounterSentPackets].Load(),
 	}
 	status.IsShuttingDown, status.HasProbeFailed = i.isShuttingDownForRestartLocked(), i.hasProbeFailed.Load()
-	status.HasBooted = i.hasBooted.Load()
+	status.HasBooted, status.IsSuspensionExpected = i.hasBooted.Load(), i.isSuspensionExpectedLocked()
 	status.HasPowerButton, status.PacketBytes = i.powerButton != nil, i.packetBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath

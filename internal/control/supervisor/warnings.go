@@ -65,6 +65,10 @@ func (i *instance) expectShutdownLocked(endTime time.Time) {
 	})
 }
 
+func (i *instance) isSuspensionExpectedLocked() bool {
+	return i.warning.IsSuspensionExpected || i.state.Outgoing.Step != "" && i.outgoing.isSuspension()
+}
+
 func (i *instance) serveWarnings() {
 	i.prober.Warnings.Serve(i.ctx, i.guest.DeliverPackets, func() (guestcheck.Warning, bool) {
 		i.mu.Lock()
@@ -77,7 +81,7 @@ func (i *instance) serveWarnings() {
 			warning.State = guestcheck.StateRestartExpected
 		case i.record.IsDraining():
 			warning.State = guestcheck.StateDraining
-		case i.warning.IsSuspensionExpected || i.state.Outgoing.Step != "" && i.outgoing.isSuspension():
+		case i.isSuspensionExpectedLocked():
 			warning.State = guestcheck.StateSuspendExpected
 		case i.warning.IsMoveComing || i.state.Outgoing.Step != "":
 			warning.State = guestcheck.StateMoveComing
