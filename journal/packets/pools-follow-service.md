@@ -58,6 +58,9 @@ That came from the assignment: contiguous ranges were computed anew, so the loss
 
 In `gateway-restarts-in-random-order`, the longest gap of ten planned restarts was 67 ms, and that of ten crashes 1.9 s with a hook of 1 s. No connection broke in any run.
 
+The repair of the retired uplink let any client's packet end the defect, so one internal monitor kept a pool on a gateway without its uplink. An independent test of the fixes (a model) found that.
+Only a client that the lost route would have served now ends it (`TestOnlyAClientOfTheLostRouteShowsThatItsLinkIsReplaced`, `internal-client-hides-lost-uplink`).
+
 **Costs.** Each gateway sends and receives 20 datagrams a second for each probed agent, which is 180 with three zones, and those agents wake 20 times a second. `/readyz` passes about 1.5 s later.
 A pool can leave its zone, where traffic is billed. A firewall that forbids only the test packets keeps a gateway with a hook from getting pools while a proven one exists.
 

@@ -40,7 +40,27 @@ type clientRoutes struct {
 	// samples has the latest client of each link, the most recent last.
 	samples []clientSample
 	// linkClients has a client for each link that has led to one, by the link's index.
-	linkClients map[int]netip.Addr
+	linkClients map[int]routedClient
+}
+
+// routedClient is a client, and the length of the prefix of its route.
+type routedClient struct {
+	address      netip.Addr
+	prefixLength int
+}
+
+func newRoutedClient(address netip.Addr) routedClient {
+	client := routedClient{address: address}
+	// A default route has no destination. A route that has just disappeared counts as one.
+	if routes, err := netlink.RouteGetWithOptions(address.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true}); err == nil && len(routes) > 0 && routes[0].Dst != nil {
+		client.prefixLength, _ = routes[0].Dst.Mask.Size()
+	}
+	return client
+}
+
+// hasServed reports whether the route of c would lead to other too, if it still existed.
+func (c routedClient) hasServed(other routedClient) bool {
+	return other.address == c.address || netip.PrefixFrom(c.address, c.prefixLength).Contains(other.address) && other.prefixLength <= c.prefixLength
 }
 
 func (r *clientRoutes) recordClient(address netip.Addr) {
@@ -82,13 +102,13 @@ func (r *clientRoutes) checkClient(address netip.Addr) (isPrivate bool, err erro
 	link, isPrivate, err := findClientLink(address)
 	if err == nil && !isPrivate {
 		if r.linkClients == nil {
-			r.linkClients = map[int]netip.Addr{}
+			r.linkClients = map[int]routedClient{}
 		}
 		// A route that leaves a running link has been moved on purpose.
-		maps.DeleteFunc(r.linkClients, func(index int, client netip.Addr) bool {
-			return client == address && checkFormerLink(index, client) == nil
+		maps.DeleteFunc(r.linkClients, func(index int, client routedClient) bool {
+			return client.address == address && checkFormerLink(index, address) == nil
 		})
-		r.linkClients[link.Attrs().Index] = address
+		r.linkClients[link.Attrs().Index] = newRoutedClient(address)
 	}
 	return isPrivate, err
 }
@@ -101,11 +121,11 @@ func checkFormerLink(index int, client netip.Addr) error {
 	return nil
 }
 
-// checkLinks fails if a link went down while it led to a client, and no client's packet has arrived since. Its routes have
+// checkLinks fails if a link went down while it led to a client, and no packet of a client of that route has arrived since. Its routes have
 // then disappeared, and the default route may lead elsewhere.
 func (r *clientRoutes) checkLinks() (defect error) {
 	for index, client := range r.linkClients {
-		defect = cmp.Or(defect, checkFormerLink(index, client))
+		defect = cmp.Or(defect, checkFormerLink(index, client.address))
 	}
 	return defect
 }
@@ -121,8 +141,11 @@ func (r *clientRoutes) addPendingSample() {
 		return
 	} else if err == nil {
 		added.linkIndex = link.Attrs().Index
-		// Clients still reach the gateway, so another link has replaced any that is down.
-		maps.DeleteFunc(r.linkClients, func(index int, client netip.Addr) bool { return checkFormerLink(index, client) != nil })
+		// The client still reaches the gateway, so another link has replaced its former one if that is down.
+		sender := newRoutedClient(*address)
+		maps.DeleteFunc(r.linkClients, func(index int, client routedClient) bool {
+			return client.hasServed(sender) && checkFormerLink(index, client.address) != nil
+		})
 	}
 	r.samples = slices.DeleteFunc(r.samples, func(sample clientSample) bool { return sample.linkIndex == added.linkIndex })
 	r.samples = append(r.samples[max(len(r.samples)+1-maxClientSampleCount, 0):], added)
