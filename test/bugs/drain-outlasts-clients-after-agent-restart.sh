@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A VM drains with one client and a timeout of 10 minutes. Its agent restarts, and the client then disconnects.
 # Expected: the drain ends within 60 s. CONTROL=1 omits the restart.
-source "$(dirname "$0")/harness/harness.sh"
+source "$(dirname "$0")/harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A guest writes a random value to its disk, and a spot host with a replica then ends without a release.
 # Expected: no file of that host has the value in plaintext. CONTROL=1 omits the write.
-source "$(dirname "$0")/harness/harness.sh"
+source "$(dirname "$0")/harness/harness.sh" || exit 2
 
 create_cluster
 for index in 1 2 3; do start_host $index --lifecycle spot; done

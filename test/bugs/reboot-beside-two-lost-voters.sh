@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Zone a, with two of five hosts, is lost. One second later b-2 reboots with its current files, and two replacements join.
 # Expected: three of five voters run, so all VMs serve. CONTROL=1 omits the reboot.
-source "$(dirname "$0")/harness/harness.sh"
+source "$(dirname "$0")/harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a b
 for index in 1 2 3 4 5; do create_vm_with_value "vm-$index"; done

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A monitoring host sends one small UDP packet to each address of the VM network in turn, 10,000 per second, as a discovery scan does.
 # Expected: the round trips of a VM's player stay about as short as without it. CONTROL=1 sends the same packets to one unused address.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 

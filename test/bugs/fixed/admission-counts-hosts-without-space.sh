@@ -2,7 +2,7 @@
 # Nine spot hosts in three zones, and three on-demand controllers without disk space, as docs/host-pools.md advises. Disks are created until one
 # is refused, and evac status --check passes. Two zones get their expected notice. One host of the third crashes 2 s after the deadline.
 # Expected: every admitted disk survives. CONTROL=1 omits the controllers.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Zone a, with two of five hosts, is lost. One second later the agent of b-2 is killed and starts again with its current files, and
 # two replacements join. Expected: three of five voters run, so all VMs serve. CONTROL=1 does not kill the agent.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a b
 for index in 1 2 3 4 5; do create_vm_with_value "vm-$index"; done

@@ -2,7 +2,7 @@
 # host-5 stores the saved state of a suspended VM. A drain then moves disk replicas there, which fill its --disk to 95%, as the
 # evacuation reserve allows. The agent of host-5 is killed and started again after 0.5 s, as in the documented upgrade.
 # Expected: the saved state survives, and the guest resumes with its memory. CONTROL=1 leaves the drain out.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

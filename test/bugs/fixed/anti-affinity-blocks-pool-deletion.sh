@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three hosts of no pool have room for everything, and run the three VMs of an anti-affinity group, one each. A pool has one host, which runs no VM.
 # The operator deletes the pool. Expected: its host is drained and terminated. CONTROL=1 gives the VMs no anti-affinity group.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 import harness

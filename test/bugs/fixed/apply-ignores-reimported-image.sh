@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # An image is deleted and imported again under its name with other content, and the manifest is applied with one more VM.
 # Expected: after status 0 all VMs of the entry have the same image. CONTROL=1 gives the second image another name.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_cluster_with_store 3
 head -c 1M /dev/urandom >old.raw && head -c 1M /dev/urandom >new.raw

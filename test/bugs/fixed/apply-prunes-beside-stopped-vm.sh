@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One evac apply raises the memory of an entry and prunes it from three VMs to two. While db-1 drains, db-2 stops.
 # Expected: the command either updates and starts db-2, or fails and prunes nothing. CONTROL=1 does not stop db-2.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

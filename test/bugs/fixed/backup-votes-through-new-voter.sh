@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Host a-1 of three is cut off, and its backup starts on a new machine and is verified. c-3 is replaced by c-5, and the network then
 # separates {copy, b-2} from {a-1, c-5}. Expected: at most one instance of a VM serves. CONTROL=1 keeps c-3.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 query_second() { run_in host-9 timeout "$2" redis-cli -h "${vm_addresses[$1]}" "${@:3}" 2>/dev/null; } # VM TIMEOUT_SECONDS COMMAND...
 

@@ -2,7 +2,7 @@
 # Five hosts. a-1 reboots while e-5 is down. Then {a-1, b-2} are cut off, e-5 returns, and a backup of a-1 starts on a new machine.
 # Then e-5 changes sides. Expected: at most one instance of a VM serves.
 # CONTROL=1 does not reboot a-1. RESTART=1 also kills the agent of e-5 once.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 query_second() { run_in host-9 timeout "$2" redis-cli -h "${vm_addresses[$1]}" "${@:3}" 2>/dev/null; } # VM TIMEOUT_SECONDS COMMAND...
 start_zone_cluster a b c d e

@@ -2,7 +2,7 @@
 # Six guests on spot hosts write their disks sequentially at full speed. Each disk has a replica on the one on-demand host, whose link is
 # down for 3 s. tc limits the links to the rate of --link.
 # Expected: all disks have three complete copies again within 90 s. CONTROL=1 ends the writes when the link returns.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_bridge 10.99.0.100
 size_mib=160

@@ -2,7 +2,7 @@
 # An admitted disk has 78% of the copy limit, on links that tc limits to the rate of --link. Its guest keeps overwriting 4 MiB, while the
 # three holders get a notice of 120 s beside three empty hosts.
 # Expected: the blocks that the guest wrote before the notice survive. CONTROL=1 leaves the guest idle.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 size_mib=${SIZE_MIB:-200}
 block_count=$((size_mib * 256))

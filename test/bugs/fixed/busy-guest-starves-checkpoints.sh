@@ -3,7 +3,7 @@
 # the links to the rate of --link. The guest then becomes idle, and the three holders get the expected notice beside three empty hosts.
 # Expected: checkpoints follow the writes, so the disk survives. CONTROL=1 delays the notice until a checkpoint has the writes.
 # OWNER=other runs the guest on another holder than the uploader.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_bridge 10.99.0.100
 size_mib=${SIZE_MIB:-240}

@@ -3,7 +3,7 @@
 # on host-6 only without both. No host has the disk space for the saved state of "large", so "high" can never resume there.
 # Expected: "small", whose suspension frees too little, keeps running, or at least resumes and stays.
 # CONTROL=1 gives "high" the priority 0.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A guest writes its disk continuously. The object store is down for 30 s, and then returns.
 # Expected: once checkpoints are uploaded again, evac status stops reporting checkpoints_failing. CONTROL=1 omits the outage.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 default_agent_flags=(--memory 1GiB --disk 20GiB --allow-overcommit)
 list_checkpoint_problems() { evac status --timeout 10s -o json | jq -r '.problems[]? | select(.kind == "checkpoints_failing") | "\(.subject): \(.cause)"'; }

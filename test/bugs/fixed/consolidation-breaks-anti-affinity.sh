@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Five VMs of one anti-affinity group run on five hosts of a pool that may shrink to three and grow to ten. No host gets a notice.
 # Expected: the VMs stay on different hosts. CONTROL=1 has three VMs.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 vm_count=5
 is_control && vm_count=3

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The leading controller of a pool with four hosts is paused for 4.5 s, which is shorter than its lease, up to five times.
 # Expected: the pool launches no host, because all four keep running. CONTROL=1 has no pause.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

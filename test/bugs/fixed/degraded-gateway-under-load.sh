@@ -2,7 +2,7 @@
 # Four gateways use 60% of their links. Gateway 1 then gets FAULT: lossy (default), late or closed. Expected: after 10 s its players'
 # p99 gap is under 200 ms, the others' is no worse, no connection breaks, no pool moves twice, and the status names the gateway.
 # FAULT=all makes all four late, and then nothing may move. CONTROL=1 injects no fault, and expects the same.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 source "$harness_directory/gateways.sh"
 
 make_late() { # GATEWAY_INDEX; stops it for 400 of every 500 ms

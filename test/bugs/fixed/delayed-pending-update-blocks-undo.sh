@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A TCP relay delays the first change request of evac apply, which exits with 6. The operator repeats the command, and the update succeeds.
 # The delayed request then arrives. Expected: evac rollout undo reverts the update. CONTROL=1 never delivers that request.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three idle hosts are drained and released, and keep running. The three holders of a disk then get a notice of 120 s.
 # Expected: the disk survives, because three running hosts have the space. CONTROL=1 uncordons the released hosts first.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 for index in 1 2 3; do start_host $index; done

@@ -2,7 +2,7 @@
 # Two disks have separate holders, and two staying hosts have space for one disk each. The holders of the first disk get a notice of
 # 120 s, and those of the second one 15 s later. After the deadlines one staying host crashes.
 # Expected: every admitted disk survives. CONTROL=1 omits the second notice.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 declare -A addresses
 write_value() { addresses[$1]=$(get_vm_address "$1") && [ "$(query_guest 10 "${addresses[$1]}" DISK.WRITE 0 "value-$1")" = OK ] || abort_setup "DISK.WRITE on $1"; }

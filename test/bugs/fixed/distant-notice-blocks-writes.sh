@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The three holders of a disk get a notice of 24 h, as for a scheduled maintenance. Three other hosts stay, but have no space for the disk.
 # Expected: the guest's I/O continues, because all three replicas are complete and reachable. CONTROL=1 omits the other hosts.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 for index in 1 2 3; do start_host $index; done

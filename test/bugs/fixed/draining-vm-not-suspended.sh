@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A VM drains with a connected client when its host gets a notice, and no other host has free memory. Expected: it is suspended like any
 # other VM, and has its memory when a host has capacity again. CONTROL=1 leaves the drain out.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 get_field() { run_dev_evac vm show lobby -o json | jq -r ".vm.$1"; }
 has_state() { [ "$(get_field state)" = "VM_STATE_$1" ]; }

@@ -2,7 +2,7 @@
 # A server on the internet answers nothing while a guest with outbound NAT makes 1,500 attempts to connect, 50 at a time, and closes
 # each after 0.3 s. The server then recovers. Expected: 30 s later the guest can open 50 connections.
 # CONTROL=1 makes the server refuse with a RST instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_qemu_image
 create_routed_cluster

@@ -2,7 +2,7 @@
 # A QEMU guest is suspended. A new host joins whose --qemu-image-dir is still empty, and receives the files 20 s later.
 # Expected: the saved state is intact and its timeout has not passed, so the guest resumes with its memory.
 # CONTROL=1 copies the files before the agent starts.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_qemu_image
 run_python <<'PYTHON'

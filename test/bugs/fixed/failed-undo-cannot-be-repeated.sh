@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The object store is down for 80 s while evac rollout undo reverts its first VM. The command is repeated afterwards.
 # Expected: every VM gets its former image and disk back. CONTROL=1 has no outage.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A second gateway joins a zone whose two pools work. A firewall on its machine drops the overlay's UDP port, so it can exchange
 # no packet with any guest. Expected: it takes no pool, or the players have service again within 60 s. CONTROL=1 has no firewall.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 

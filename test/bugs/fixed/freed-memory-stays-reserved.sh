@@ -2,7 +2,7 @@
 # Two VMs of a revoked host each have a VM of a lower priority suspended, on two full hosts. The VM with the higher priority
 # then takes the memory that becomes free first. Expected: the other VM moves live into the memory that becomes free second.
 # CONTROL=1 gives both the same priority, so that neither takes the other's memory.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 default_agent_flags=(--memory 1GiB --disk 20GiB --allow-overcommit)
 create_vm_on_host() { # NAME HOST_INDEX FLAG...

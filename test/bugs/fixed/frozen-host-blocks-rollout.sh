@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The agent that copies the new image over a VM's disk freezes (SIGSTOP), and the cluster declares its host failed.
 # Expected: the VM runs again within 120 s, with either image. CONTROL=1 kills that agent instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The raft volumes of all three hosts fill up before the first disk write, for which the files with the marks must grow.
 # Expected: the write succeeds, because the ballast has space. CONTROL=1 leaves the volumes unfilled.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 for index in 1 2 3; do

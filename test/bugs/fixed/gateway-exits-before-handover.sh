@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Gateway 1 is restarted twice with SIGTERM, and the pool hook takes 4 s. Gateway 2 has served the pool during the first restart.
 # Expected: gateway 1 forwards until the route has changed, also the second time. CONTROL=1 measures the first restart instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 # Sends PING on one connection every 20 ms, and prints the longest time without a reply in milliseconds.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two gateways are restarted in turn with SIGTERM, ten times. As the manual says, each restart follows when /readyz of the other and
 # evac status --check pass. The hook takes 3 s. Expected: no gateway exits while the pool is routed to it. CONTROL=1 waits 4 s longer.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One of five agents has no free file descriptor, so its kernel completes connections that it never accepts. The CLI uses the gateway.
 # Expected: 30 s later, each of 25 commands succeeds through one of the other four agents. CONTROL=1 omits the limit.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a b
 create_vm db

@@ -2,7 +2,7 @@
 # Three gateways are restarted or crashed twenty times, in an order that follows from SEED. The hook takes 1 s. As the manual says, each step
 # waits for /readyz and evac status --check. Expected: each pool is then routed to a gateway that serves it, no connection breaks, and a
 # planned restart causes no gap over 200 ms. CONTROL=1 only waits in each step.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 source "$harness_directory/gateways.sh"
 
 list_wrong_routes() {

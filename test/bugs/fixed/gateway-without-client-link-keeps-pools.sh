@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A gateway has one interface for the cluster and one for the clients, as in evac dev. The second goes down. Expected: within 60 s another
 # gateway serves its address pools, or evac status reports a problem. CONTROL=1 takes the first interface down instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 interface=mgmt0
 is_control && interface=eth0

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A Linux guest is suspended for a minute. Expected: its clock jumps to the current time when it resumes, as
 # docs/suspension.md says. CONTROL=1 waits for a minute without a suspension.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_qemu_image
 

@@ -2,7 +2,7 @@
 # An admitted disk has 70% of the copy limit, on links that tc limits to the rate of --link. Its three holders get their notice beside one empty
 # host, on which its guest runs. LOAD selects what competes with the copy: upload (eight clients send to the guest), read (READER_COUNT readers) or write.
 # Expected: the disk survives. CONTROL=1 leaves the guest idle.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 block_count=$((56 * 256)) load=${LOAD:-upload}
 is_control && load=none

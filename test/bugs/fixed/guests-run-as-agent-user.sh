@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three agents lack CAP_SETUID and CAP_SETGID, so they cannot run their guests as another user.
 # Expected: they refuse to start or to run a guest, or evac status --check fails. CONTROL=1 keeps the capabilities.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 is_control || node_prefix=(setpriv --bounding-set -setuid,-setgid)

@@ -4,7 +4,7 @@
 #   DEFECT=link           both have a second uplink, and the first has been taken down after the routes had moved to the second
 # The pool's gateway then loses its contact with all agents, but not with the other gateway.
 # Expected: the other gateway takes the pool, and the clients reach the VM again within 60 s. CONTROL=1 omits the defect.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 defect=${DEFECT:-dns}
 is_control && defect=none

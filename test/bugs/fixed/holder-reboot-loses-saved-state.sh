@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A VM is suspended, and the host with its saved state reboots. A host with free memory then joins.
 # Expected: the guest resumes with its memory. CONTROL=1 omits the reboot.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # Host a-1 of three is cut off, and its backup starts on a new machine and is verified. The network then separates {copy, b-2} from
 # {a-1, c-3}, and the agent of c-3 crashes once. Expected: at most one instance of a VM serves.
 # CONTROL=1 does not kill the agent. REBOOT=1 instead reboots c-3 before the partition.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 query_second() { run_in host-9 timeout "$2" redis-cli -h "${vm_addresses[$1]}" "${@:3}" 2>/dev/null; } # VM TIMEOUT_SECONDS COMMAND...
 

@@ -2,7 +2,7 @@
 # The agent of a-4 starts while its wall clock is 10 minutes ahead, and the clock is then corrected. The host is off for a minute,
 # and starts again with the correct time. Expected: the other hosts list it as ready. CONTROL=1 never sets the clock ahead.
 # It needs x86-64. The offset applies to that one agent process.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 shift_wall_clock() { # PID SECONDS; redirects clock_gettime in the private vDSO copy of that one process
 	python3 - "$@" <<'PYTHON' || abort_setup "shift the wall clock of process $1"

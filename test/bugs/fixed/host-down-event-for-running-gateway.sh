@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A gateway gets SIGTERM and starts again at once, as in an upgrade.
 # Expected: no host_down event names it after it serves again. CONTROL=1 omits the restart.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 default_agent_flags=(--memory 1GiB --disk 20GiB --allow-overcommit)
 start_second_gateway() {

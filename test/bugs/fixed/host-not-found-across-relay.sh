@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Zones a and b, with seven hosts each, are cut off from each other, and c-15 relays between them. All hosts keep running.
 # Expected: for 5 minutes, the agents of each zone find the hosts of the other by name. CONTROL=1 leaves the partition out.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a a a a a a a b b b b b b b c
 if ! is_control; then

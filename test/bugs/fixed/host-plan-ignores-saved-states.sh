@@ -2,7 +2,7 @@
 # A host stores the saved state of a suspended VM, which needs 11 s of its link. evac host plan is asked about a notice of 5 s for
 # that host, which then gets this notice.
 # Expected: the plan exits with 8 if the VM then loses its memory. CONTROL=1 uses a notice of 40 s.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A recovery reports a VM as missing, and the operator removes the three hosts with its replicas.
 # Expected: host remove needs --accept-data-loss. CONTROL=1 removes no host.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The path from a published port to a player has an MTU of 1,280. The router that reports this has a private address.
 # Expected: the guest gets the ICMP error, and a reply of 20 kB arrives. CONTROL=1 gives the router a public address.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_qemu_image
 get_public_port() { evac vm show "$1" | grep -oE '203\.0\.113\.7:[0-9]+' | head -n 1 | cut -d : -f 2; } # NAME

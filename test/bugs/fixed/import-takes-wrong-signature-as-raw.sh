@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A failed download has left an HTML page in debian.qcow2, which evac vm disk import then reads.
 # Expected: status 2 and an unchanged disk. CONTROL=1 imports a download that ends after the qcow2 signature instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_cluster_with_store 3
 head -c 16M /dev/urandom >data.raw

@@ -2,7 +2,7 @@
 # Two gateways with hooks each have an uplink to the players, and a default route into the internal network, from which a monitor queries
 # the VM five times a second. The uplink of the pool's gateway then goes down.
 # Expected: the other gateway takes the pool, and the players reach the VM again within 30 s. CONTROL=1 omits the monitor.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 add_namespace monitor 60

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # For one command, the connections to the object store break inside the block objects. The operator repeats evac vm snapshot create
 # with the name of an intact snapshot. Expected: no advice to delete it. CONTROL=1 breaks no connection.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The provider lists one instance without a zone. An instance of the pool then ends.
 # Expected: within 90 s the pool has three hosts again, and no longer shows the ended instance. CONTROL=1 lists no invalid instance.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

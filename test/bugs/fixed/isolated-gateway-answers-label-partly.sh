@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Twelve VMs with one label keep running while a gateway is cut off from the agents. Expected: that gateway answers
 # the label with all twelve addresses or with SERVFAIL. CONTROL=1 omits the cut.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 cat >poll.py <<'PYTHON'
 import socket, struct, time

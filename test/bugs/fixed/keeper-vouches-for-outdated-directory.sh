@@ -3,7 +3,7 @@
 # b-2. That machine is then turned off and the original agent starts beside its keeper, while b-2 is cut off and the agent of c-3 has crashed
 # once. The two agents of a-1 never run at once. Expected: the acknowledged write is served, or nothing.
 # CONTROL=1 does not kill the agent of c-3.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 get_init_pid() { pgrep -P "${node_pids[host-$1]}"; } # INDEX
 start_zone_cluster a b c

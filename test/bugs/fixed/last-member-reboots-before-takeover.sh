@@ -2,7 +2,7 @@
 # One holder is revoked, and no other host has space, so the log has two members. 20 s later the VM's host crashes, and the last holder
 # reboots at the same time. An empty host then joins. The last holder has every block.
 # Expected: the VM restarts by itself with its last write. CONTROL=1 omits the reboot.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 for index in 1 2 3; do start_host $index; done

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # All agents restart, but two replica hosts of a disk and a third voter do not return. The last replica host then gets a notice of 30 s.
 # Expected: it saves the replica, although the disk's group has no majority. CONTROL=1 starts the two hosts with erased disks volumes.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # The three hosts of a cluster get a notice of 40 s, a-1 last, and three replacements join. a-1 cannot open TCP connections to
 # the replacements, but b-2 and c-3 reach every host. Expected: the votes and the disks move to the replacements,
 # and every acknowledged write can be read after the deadline. CONTROL=1 drops every packet on those paths, UDP too.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c
 for index in 1 2 3 4; do create_vm_with_value "vm-$index"; done

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One of three agents loses LOSS_PERCENT (12) of the overlay packets that it receives, from all gateways alike. The three gateways are healthy,
 # and each has the pool of its own zone. Expected: within 120 s no gateway is degraded, and no pool leaves its zone. CONTROL=1 injects no loss.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 zones=(- a b c)

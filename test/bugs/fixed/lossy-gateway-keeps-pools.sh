@@ -3,7 +3,7 @@
 # direction; FAULT=late stops its process for 300 of every 320 ms. The other two gateways are idle, and their hooks work.
 # Expected: within 90 s the players of its pool have good service for 20 s in a row, and a connection from before the fault
 # still works. Service is good if 95% of the requests, each on a new connection, end within 100 ms. CONTROL=1 injects no fault.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The three hosts with the replicas of vm-1 are lost one after another, and the other hosts have no space for a copy. The network
 # then fails for 2.5 s in every 20 s. Expected: vm-1 is reported as disk_lost within 2 minutes. CONTROL=1 keeps the network working.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c
 create_vm_with_value vm-1

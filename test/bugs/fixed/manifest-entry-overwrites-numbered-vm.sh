@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The VM postgres-16 exists. A new manifest entry "postgres" with count 2 and the key update is applied without any flag.
 # Expected: postgres-1 and postgres-2 are created, and postgres-16 is unchanged. CONTROL=1 names the existing VM postgres-v16.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_cluster_with_store 3
 bystander=postgres-16

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three spot agents, whose firmware is that of an EC2 instance, start without --notice-source, so that every revocation would be a crash.
 # Expected: they refuse to start, or evac status --check fails. CONTROL=1 chooses --notice-source none.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 mount -t tmpfs tmpfs /sys/class && mkdir -p /sys/class/dmi/id && echo 'Amazon EC2' >/sys/class/dmi/id/sys_vendor || abort_setup "replace the firmware's strings"

@@ -2,7 +2,7 @@
 # EC2 throttles CreateFleet for 10 s longer than join_timeout, and then works again.
 # Expected: the pool launches its missing hosts within a minute of that. CONTROL=1 ends the throttling after 10 s.
 # JOIN_TIMEOUT_SECONDS=300 uses the default of join_timeout.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 join_timeout_seconds=${JOIN_TIMEOUT_SECONDS:-30}
 throttle_seconds=$((join_timeout_seconds + 10))

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two gateways share 64 pools, and the hook takes 10 s of its permitted 30 s. Gateway 2 crashes, returns, and crashes again.
 # Expected: within 150 s all pools are routed to gateway 1; all 64 hooks would take 80 s. CONTROL=1 leaves out the first crash.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 

@@ -2,7 +2,7 @@
 # Zones a and b cannot open TCP connections to each other, as behind a firewall rule that lacks TCP. Both reach zone c. Host c-3
 # then crashes, while c-6 still reaches everybody. Expected: c-6 relays, and the VMs of c-3 restart elsewhere.
 # CONTROL=1 drops every packet between the two zones, UDP too.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a b
 for index in 1 2 3 4; do

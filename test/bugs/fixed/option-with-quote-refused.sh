@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac vm create --option append=... gets kernel command lines with a comma or a double quote.
 # Expected: the spec has each command line unchanged. CONTROL=1 uses command lines without those characters.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 get_command_line() { evac vm list -o json | python3 -c 'import json, sys; print(json.load(sys.stdin)["vms"][0]["spec"]["driver_options"]["append"])'; }
 

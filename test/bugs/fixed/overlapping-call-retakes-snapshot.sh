@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three downloads of one object break while evac vm snapshot create verifies a snapshot. During the third, the operator repeats the command,
 # which exits with 0, and the guest overwrites a block. Expected: the snapshot keeps the earlier value. CONTROL=1 lets the third download succeed.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

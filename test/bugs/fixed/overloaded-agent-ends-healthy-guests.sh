@@ -3,7 +3,7 @@
 # The agents are confined to one CPU for 40 s. No host fails or gets a notice. CONTROL=1 omits the confinement.
 # Expected: no agent ends a guest as unresponsive. The guests keep all 4 CPUs, and nothing stops them.
 # HOST_COUNT, VM_COUNT, STOPPED_VM_COUNT, CPU_COUNT, OVERLOAD_SECONDS and RECOVERY_SECONDS override the defaults. It needs 8 GB of memory.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from overload import *

@@ -2,7 +2,7 @@
 # The two hosts of zone a lose their TCP connections to the other agents, but UDP passes. vm-1 runs in zone a, and two of its
 # three disk replicas and three of its five voters are outside it. Expected: the VM serves again within 90 s, here or elsewhere.
 # CONTROL=1 drops every packet between zone a and the other agents, UDP too.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a b c
 create_vm_with_value vm-1

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A gateway is cut off from the agents, but not from its clients. One VM is then stopped, and another is created.
 # Expected: 20 s later its DNS answers correctly, with SERVFAIL, or not at all. CONTROL=1 omits the partition.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 default_agent_flags=(--memory 1GiB --disk 20GiB --allow-overcommit)
 query_dns() { # NAME; prints the response code and the number of answers, or "timeout"

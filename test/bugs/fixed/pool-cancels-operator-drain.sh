@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The pool drains a surplus host, an operator runs evac host drain for the same host, and the pool then needs a host again.
 # Expected: the operator's drain continues, and the pool launches another host. CONTROL=1 has no drain by the pool.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac vm create --publish and evac address-pool delete run at the same time, in 30 rounds with a pool each. No fault is injected.
 # Expected: in no round do both succeed and leave a VM with a published port but no endpoint. CONTROL=1 runs them one after the other.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 

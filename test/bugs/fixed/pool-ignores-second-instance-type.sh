@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A pool has the instance types small (128 MiB) and large (512 MiB), and three small hosts. The creation of a VM of 300 MiB is repeated.
 # Expected: the pool launches a large host, and the creation succeeds within 150 s. CONTROL=1 prefers the type large.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The hosts of a pool have 1 GiB, of which new VMs may use 870 MiB. The creation of a VM of 900 MiB is repeated every 10 s.
 # Expected: the pool launches no host for a VM that it cannot place. CONTROL=1 asks for 1100 MiB.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # A pool has the instance types large (512 MiB) and small (128 MiB), like the example of the manual. Spot instances of large run out, and
 # the hosts of a VM with 300 MiB get notices. Expected: the pool launches large on demand, and the VM runs. CONTROL=1 lets spot
 # instances of small run out too.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 cp "$harness_directory/provider.py" provider
 echo "{\"link\": \"1Gbit\", \"types\": {\"small\": [$((128 << 20)), $((10 << 30))], \"large\": [$((512 << 20)), $((10 << 30))]}}" >provider.json

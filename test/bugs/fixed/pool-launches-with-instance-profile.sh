@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A running pool is changed to a version of its launch template that has an instance profile, and then needs more hosts.
 # Expected: no instance is launched from that version. CONTROL=1 creates the pool with that version from the start.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_aws_controllers
 if ! is_control; then

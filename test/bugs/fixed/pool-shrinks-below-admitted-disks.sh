@@ -2,7 +2,7 @@
 # A pool of 18 hosts admits eight disks, and evac status --check passes. Its min_hosts returns to the
 # default. Two zones then get their expected notice, and one host of the third zone crashes 2 s after the deadline.
 # Expected: the pool keeps the hosts that the admitted disks need, so every disk survives. CONTROL=1 keeps min_hosts.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A pool's host fails, and the operator restores its volume on a new instance that has the tags of the old one.
 # Its agent runs and holds a disk replica. Expected: the controller does not terminate it. CONTROL=1 omits the tag evac-launch.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_instance() { # NAME INDEX ZONE
 	start_node agent "$1" "$2" --zone "$3" --token-file "$1.token" --notice-source none --memory 7GiB --disk 97GiB --link 10Gbit --allow-overcommit

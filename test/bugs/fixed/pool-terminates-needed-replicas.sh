@@ -2,7 +2,7 @@
 # A pool with 15 hosts of 1 GiB holds five disks of 520 MiB, so each host has one replica. Its min_hosts returns to the default.
 # One host is revoked, and a minute later one crashes. The cluster has no object store.
 # Expected: each disk keeps three replicas, and none is lost. CONTROL=1 has disks of 320 MiB, of which a host holds three.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

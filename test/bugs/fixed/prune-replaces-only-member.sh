@@ -2,7 +2,7 @@
 # One evac apply lowers count and changes the image. The update is undone, and the manifest's image is reverted, as the manual says.
 # Expected: that apply changes nothing. CONTROL=1 lowers count in an apply of its own.
 # TRIGGER=delete instead deletes db-1 by hand before it lowers count.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

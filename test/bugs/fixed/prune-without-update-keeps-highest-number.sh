@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # An entry with the key update is scaled from 3 to 2, which keeps db-2 and db-3. The operator then removes the key update, and lowers the count to 1.
 # Expected: the highest number is deleted, so db-2 and its writes stay. CONTROL=1 lets the first step keep db-1 and db-3, and expects db-1.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # An entry with the key update is scaled from 2 to 1, which keeps db-2 with the label evac-member-of. The operator then removes the key
 # update, keeps the count, and applies with the same --prune.
 # Expected: db-2 and its writes stay, or the command is refused. CONTROL=1 keeps the key update.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # A VM is suspended. Its holder has begun the second copy, which needs about 13 s, when its raft volume starts to fail its writes. The
 # holder's network and standby volume work.
 # Expected: the agent stays while that copy advances, and the guest resumes with its memory. CONTROL=1 sends the agent SIGTERM instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 for index in 2 3 4 5 6; do
 	mkdir -p host-$index/raft && truncate --size 512M $index.img && mkfs.ext4 -q -m 0 $index.img &&

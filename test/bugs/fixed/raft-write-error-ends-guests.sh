@@ -2,7 +2,7 @@
 # The raft volume of a VM's host starts to fail its writes (ext4 shuts down, as after a device error). The host's network, memory and
 # disks volume work, and five other hosts are healthy.
 # Expected: the host reports storage_failed and is drained, so the guest keeps its memory. CONTROL=1 fills the volume instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 mkdir -p host-2/raft && truncate --size 512M volume.img && mkfs.ext4 -q -m 0 volume.img && mount -o loop volume.img host-2/raft &&
 	rmdir host-2/raft/lost+found || abort_setup "mount the raft volume"

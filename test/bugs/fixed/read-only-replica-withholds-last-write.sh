@@ -2,7 +2,7 @@
 # The disks volumes of a disk's three holders become full during a sequential write, which then continues on new replicas. The holders
 # get a notice of 120 s, so the VM migrates while the new replicas are rebuilding. The copy needs about 40 s.
 # Expected: the disk survives. CONTROL=1 migrates the VM before the volumes become full.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 old_block_count=$((96 * 256)) new_block_count=$((16 * 256))
 create_cluster

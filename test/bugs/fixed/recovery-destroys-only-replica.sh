@@ -2,7 +2,7 @@
 # The operator deletes the bucket's objects of a missing VM. One of its hosts then returns with a current replica, and evac recover runs.
 # Expected: the replica stays, evac vm recover ID refuses that unproven replica, and brings the VM back with --source.
 # CONTROL=1 keeps the objects.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

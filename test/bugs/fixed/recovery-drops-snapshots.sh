@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # All voters of a disk are lost, and the operator recovers the VM from its checkpoint.
 # Expected: its snapshots survive, or the recovery reports their loss. CONTROL=1 keeps one voter running.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

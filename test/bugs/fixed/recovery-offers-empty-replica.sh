@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A power loss erases the disks volumes of two replica hosts, and the third host stays down.
 # Expected: the failed recovery offers no empty replica as a copy. CONTROL=1 keeps the volume of one replica host.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One replica host crashes, the guest writes, the other two crash 1.5 s later, and only the first returns.
 # Expected: evac recover needs --source. CONTROL=1 crashes all three after the write. Status 2 if no surviving catalog replica has seen the first crash.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # A replica host crashes and is replaced. Later all current hosts of the VM are lost, and the former one is started again.
 # Expected: evac recover requires --source, because the catalog shows that copy to be outdated. CONTROL=1 keeps one current replica.
 # STORE=1 adds an object store, whose outdated checkpoint is then taken without --source.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

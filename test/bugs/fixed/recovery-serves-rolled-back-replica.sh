@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The VM's host and those of all three replicas crash, and one returns from a backup of its data directory that lacks 10 s of writes.
 # Expected: evac recover requires --source or reports the missing writes. CONTROL=1 restarts that host with its current directory.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac vm snapshot restore names an inherited snapshot that is larger than the disk, which the cluster refuses.
 # Expected: the refusal leaves the VM running. CONTROL=1 gives the new disk the size of the snapshot.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

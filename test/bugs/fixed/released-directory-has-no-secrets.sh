@@ -2,7 +2,7 @@
 # A spot host runs a VM, stores disk replicas and standby copies, and votes on a VM with user data. It gets a notice, and is turned off
 # at the moment of its release. Expected: its data directory has no user data, disk block, memory page or private key.
 # CONTROL=1 searches before the notice, and expects the user data, the disk block and the key.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_marker() { echo "$1-$(head -c 24 /dev/urandom | base64 | tr -dc A-Za-z0-9)"; } # PREFIX
 user_data=$(create_marker user-data) block=$(create_marker block) page=$(create_marker page)

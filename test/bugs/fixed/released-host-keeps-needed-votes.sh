@@ -2,7 +2,7 @@
 # In a cluster of three hosts, a-1 is drained until it is released, and is then turned off. At that moment the agent of b-2 is
 # killed and starts again. A fourth host joins 10 s later. Expected: a released host can be turned off without loss, so
 # all VMs serve. CONTROL=1 releases a-1 by a notice instead of a drain.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c
 for index in 1 2 3; do create_vm_with_value "vm-$index"; done

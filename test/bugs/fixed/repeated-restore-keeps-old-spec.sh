@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A first evac cluster restore fails because the old cluster still runs. The VM's spec and disk then change there, the old cluster
 # is turned off, and the restore is repeated. Expected: the latest spec, or a failure. CONTROL=1 omits the first restore.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac cluster restore --stopped copies a VM. The operator changes the copy's settings, and repeats the command, as it advises. The bucket's spec is unchanged.
 # Expected: the settings stay, or the command reports them. CONTROL=1 changes nothing.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

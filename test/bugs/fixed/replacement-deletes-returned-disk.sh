@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac apply replaces two VMs of one entry. The disk of db-1 is lost when the command begins, and returns while db-2 drains.
 # Expected: the disk of db-1 stays, is in a snapshot or is retained. CONTROL=1 lets the disk return before the command.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A recovery leaves three forked copies of a disk, and evac apply --allow-replace then replaces the VM.
 # Expected: the replacement needs --accept-data-loss, or keeps the copies. CONTROL=1 applies the unchanged manifest.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac apply --allow-replace changes the address of a VM with an image, while a client writes to the VM's disk.
 # Expected: the snapshot replaced-TIME has every acknowledged write. CONTROL=1 stops the client before the command.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

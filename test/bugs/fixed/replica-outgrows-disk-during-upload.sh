@@ -2,7 +2,7 @@
 # Each of three hosts has --disk 320MiB on a disks volume of 360 MiB, and one replica of a disk of 256 MiB.
 # That disk is imported repeatedly, faster than the object store accepts its checkpoint (5 MB/s per connection).
 # Expected: the replicas stay within the volume, and the imports complete. CONTROL=1 has no object store.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_slow_store 5e6
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The forward chain of a gateway gets the policy drop, and its pool fails over. The gateway is then restarted.
 # Expected: it leaves the pool to the other gateway, or gives it back within 60 s. CONTROL=1 removes the firewall before the restart.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 for index in 1 2 3; do start_routed_agent $index a; done

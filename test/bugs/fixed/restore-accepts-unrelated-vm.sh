@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The new cluster already has an unrelated VM with the name and spec of a lost one, and an imported disk.
 # Expected: evac cluster restore fails for that VM, or restores it under another name. CONTROL=1 omits the unrelated VM.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

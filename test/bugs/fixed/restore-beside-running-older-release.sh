@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A cluster with format version 3 runs a VM, and a second cluster restores from its bucket.
 # Expected: the restore fails, because the source still runs. CONTROL=1 runs the source with this release.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_previous_release
 run_python <<'PYTHON'

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A rolling update has shut db down, and uploads its disk to a slow store. The cluster is lost, and another restores from the bucket.
 # Expected: db runs, as it did before its rollout, or the command fails. CONTROL=1 omits the update.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_slow_store 200000
 run_python <<'PYTHON'

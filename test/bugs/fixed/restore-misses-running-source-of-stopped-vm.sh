@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A VM is stopped in a running cluster, and another cluster restores it before its next checkpoint.
 # Expected: the restore reports the running source and fails. CONTROL=1 leaves the VM running.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

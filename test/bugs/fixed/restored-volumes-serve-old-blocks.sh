@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The disks volumes of all three hosts are backed up. The guest overwrites a block, the hosts crash at once, and only those volumes are restored.
 # Expected: the guest reads the new value, or the VM stays down. CONTROL=1 lets 5 s pass before the crash.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 for index in 1 2 3; do start_host $index; done

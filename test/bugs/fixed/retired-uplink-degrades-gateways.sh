@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two gateways return packets to the clients through an uplink. The operator moves that route to another link, and then takes the uplink down.
 # Expected: /readyz passes and evac status reports no problem, because the gateways forward every packet. CONTROL=1 leaves the uplink up.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 for index in 1 2; do

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # host-4 crashes, and a replacement with the same name joins. The former host returns while the replacement's agent is paused for 3 s.
 # Expected: the name always leads to the replacement. CONTROL=1 omits the pause.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_cluster
 for index in 1 2 3 4; do start_host $index; done

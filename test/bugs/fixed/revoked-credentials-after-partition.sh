@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two hosts are cut off from the other nodes for 4 s. After they have reconnected, credentials are revoked. Expected: every
 # node refuses them within 5 s. CONTROL=1 leaves the partition out.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a b c
 for round in 1 2 3 4 5; do

@@ -2,7 +2,7 @@
 # A VM is suspended. The standby volume of one other host, which has the second copy if there is one, starts to return I/O errors. The first
 # holder, whose copy is intact, then gets a notice of 30 s, and is powered off at its deadline. Three healthy hosts have disk space.
 # Expected: the intact copy reaches a healthy host, and the guest resumes with its memory. CONTROL=1 omits the I/O errors.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 for index in 2 3 4 5 6; do
 	mkdir -p host-$index/standby && truncate --size 256M $index.img && mkfs.ext4 -q -m 0 $index.img &&

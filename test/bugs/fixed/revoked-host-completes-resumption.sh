@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A busy VM is suspended. A new host begins to load its saved state, which takes about 10 s, and gets a notice of 15 s one second later.
 # Expected: the VM has its memory once another host has joined. CONTROL=1 uses a notice of 5 s, which ends the load.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

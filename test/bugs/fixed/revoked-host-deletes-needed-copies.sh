@@ -2,7 +2,7 @@
 # Four admitted disks share three holders, and three empty hosts have just joined. host-1 gets a notice. 4 s later host-2 gets one, and
 # host-3 crashes. Both revoked hosts run until their deadlines, and their links together carry all the data in 81% of the notice.
 # Expected: every disk survives. CONTROL=1 revokes host-1 together with host-2. NOTICE_SECONDS=120 uses the default notice.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 notice_seconds=${NOTICE_SECONDS:-30}
 agent_flags=(--link "$((1200 / notice_seconds))Mbit" --expected-notice "${notice_seconds}s") # The copy limit is 128 MiB.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A VM has a pending change of its memory. A rollout of a bad image is rolled back.
 # Expected: the VM's spec is the one from before the rollout, with that change. CONTROL=1 has no rollout.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

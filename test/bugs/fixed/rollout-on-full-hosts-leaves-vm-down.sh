@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # After a revocation, the VMs of four hosts run on three and use their evacuation reserve. A rolling update then changes only the image.
 # Expected: all VMs run afterwards, whether the update succeeds or is refused. CONTROL=1 leaves the revocation out.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 count_running_vms() { run_dev_evac vm list --state running -o json | jq '.vms | length'; }
 are_all_running() { [ "$(count_running_vms)" -eq 12 ]; }

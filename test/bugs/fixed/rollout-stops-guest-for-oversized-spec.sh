@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A manifest with the key update raises memory above that of every host. Expected: the guest keeps running, as it does when
 # evac vm restart refuses that change. CONTROL=1 leaves the key out, and runs evac vm restart --changed.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 get_field() { run_dev_evac vm show lobby -o json | jq -r ".vm.$1"; }
 is_running() { [ "$(get_field state)" = VM_STATE_RUNNING ]; }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The only replica of a disk has format version 3, and is quarantined after the manual's step for a damaged manifest.
 # Expected: evac vm recover salvages it, and the guest reads its data. CONTROL=1 creates the replica with this release.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_previous_release
 run_python <<'PYTHON'

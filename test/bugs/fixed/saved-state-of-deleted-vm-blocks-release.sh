@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A VM is suspended on a host that is no voter of its groups. The VM is deleted while that host's agent restarts. The host is then drained.
 # Expected: the host frees the saved state of the deleted VM, and is released. CONTROL=1 deletes the VM after the restart.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac apply -f db.yaml -f chat.yaml --prune env=prod, as users of kubectl type it. No fault is injected.
 # Expected: both files apply, or the command is refused; no VM of either file is deleted. CONTROL=1 gives both entries in one file.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_cluster_with_store 3
 format_entry() { echo "  - {name: $1, count: 2, memory: 16MiB, disk: 16MiB, labels: {env: prod}}"; }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two agents pause for seconds beside 14 writers, four other hosts are then lost, and the two resume. evac recover runs twice, without --source.
 # Expected: each VM is current or down. CONTROL=1 runs it once. Placement is random, so a run can miss the bug; SEED selects the timing.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

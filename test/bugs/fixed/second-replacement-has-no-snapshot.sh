@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac apply --allow-replace replaces a stopped VM twice within one second of the clock, and data is written in between.
 # Expected: a snapshot replaced-TIME has that data. CONTROL=1 waits for a second before the second replacement.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_cluster_with_store 3
 head -c 64K /dev/urandom >image.raw && head -c 64K /dev/urandom >data.raw

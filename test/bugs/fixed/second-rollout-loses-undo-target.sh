@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # An update gives web the image v2, and fails for the image v3 of db. The operator repairs the entry of db, raises the memory of web, and repeats the command,
 # which continues the update. Expected: its undo returns web to v1 and its former disk, or fails. CONTROL=1 keeps the memory of web.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

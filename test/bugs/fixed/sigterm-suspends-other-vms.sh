@@ -3,7 +3,7 @@
 # Expected: a drain never suspends another VM, so "low", whose host has no notice, keeps running.
 # CONTROL=1 drains with evac host drain. TRIGGER=restart revokes the host instead, while "high" can neither arrive in time
 # nor be suspended, so "low" yields to a restart.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # The disks volume of a VM's host performs IOPS (3000, as gp3) requests per second. The guest writes WRITE_COUNT random blocks and becomes idle.
 # The agent is then killed, as in the documented upgrade, and the next one starts after 0.5 s.
 # Expected: the guest keeps its memory. CONTROL=1 writes only 100 blocks.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 # A FUSE file system with one file, which backs the loop device. Contiguous requests count as one per 256 KiB.
 cat >device.py <<'PYTHON'

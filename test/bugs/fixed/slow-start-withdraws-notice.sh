@@ -2,7 +2,7 @@
 # A VM with a failover timeout of 10 minutes migrates from a host with a notice of 15 s. The agent is killed, and the next one
 # needs over 20 s to open its disks volume. The host ends at its deadline.
 # Expected: the wait ends at the deadline, and the VM restarts elsewhere. CONTROL=1 starts no next agent.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

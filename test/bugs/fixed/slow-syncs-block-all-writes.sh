@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Every sync of the replica journals takes 2.2 s on all three hosts, as on throttled volumes. Nothing fails, and the raft volumes are fast.
 # Expected: writes wait, and complete after a few syncs. CONTROL=1 delays each sync by 0.8 s.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 delay_microseconds=${DELAY_MICROSECONDS:-2200000}
 is_control && delay_microseconds=800000

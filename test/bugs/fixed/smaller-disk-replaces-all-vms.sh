@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # An entry with update gets a bad image and a smaller disk, as when a release that grew the disk is reverted.
 # Expected: the command is refused, or only the canary gets the image and is rolled back. CONTROL=1 keeps the disk's size.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One bit of a checkpoint's object is damaged. The operator takes a snapshot, and the guest writes before the verification.
 # Expected: the snapshot is refused or can be restored. CONTROL=1 damages nothing.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The image of a rollout, and the snapshot of an undo, are deleted while their VMs drain.
 # Expected: the deletion is refused, or the rollout still finishes. CONTROL=1 deletes nothing.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

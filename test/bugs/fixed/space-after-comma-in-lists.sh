@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Lists are typed with a space after the comma: join in a configuration file, and --label.
 # Expected: the space is ignored, or refused with status 2. CONTROL=1 omits the spaces.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_cluster_with_store 3
 separator=", "

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A host joins with a --spot-only token, and is restarted with --lifecycle on-demand. Expected: that token admits no on-demand
 # agent. CONTROL=1 passes --lifecycle on-demand at the first start.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c
 evac token create --spot-only --name fleet >spot-token && mv spot-token join-token || abort_setup "evac token create"

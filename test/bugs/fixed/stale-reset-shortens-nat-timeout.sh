@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A guest's outbound connection gets one RST outside its window, which the guest ignores, and then carries more data.
 # After 260 s without a packet the remote end sends. Expected: the guest answers. CONTROL=1 sends no RST.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_qemu_image
 

@@ -2,7 +2,7 @@
 # Two replica hosts of a disk and a third voter are lost, so its group has no majority. The last replica host gets a notice of 40 s, and
 # sends its copy, which needs about 6 s, to another host. That host's disks volume stalls (fsfreeze). Two further hosts have space.
 # Expected: another host has the whole copy at the deadline. CONTROL=1 omits the stall.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 trap '[ ! -e frozen-volume ] || fsfreeze --unfreeze "$(cat frozen-volume)"; save_logs' EXIT
 
 for index in 6 7 8; do

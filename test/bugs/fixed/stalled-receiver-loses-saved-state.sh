@@ -2,7 +2,7 @@
 # Both holders of a saved state get a notice of 40 s. One copies the state to another host, whose volume stalls (fsfreeze) during the copy.
 # Two other hosts have space, and the copy needs about 2 s.
 # Expected: the holder chooses another host, and the guest resumes with its memory. CONTROL=1 omits the stall.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 trap '[ ! -e frozen-volume ] || fsfreeze --unfreeze "$(cat frozen-volume)"; save_logs' EXIT
 
 for index in 3 4 5 6 7; do

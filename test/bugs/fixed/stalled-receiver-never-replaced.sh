@@ -2,7 +2,7 @@
 # A replica host of an idle disk crashes. The disks volume of the host that receives the new copy stalls (fsfreeze) during the copy, which needs
 # about 6 s. Two other hosts have space. VOLUME=. stalls the whole data directory instead.
 # Expected: the disk has three complete copies within 90 s of the stall. CONTROL=1 omits the stall.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 trap '[ ! -e frozen-volume ] || fsfreeze --unfreeze "$(cat frozen-volume)"; save_logs' EXIT
 
 export VOLUME=${VOLUME:-disks}

@@ -3,7 +3,7 @@
 # continue on two other replicas. The operator then announces a notice of 30 s. The stall must begin while a write is being applied,
 # so it is tried up to 25 times.
 # Expected: the notice is accepted, and the VMs leave with their memory. CONTROL=1 omits the stall.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 names="vm-1 vm-2 vm-3 vm-4"
 declare -A addresses

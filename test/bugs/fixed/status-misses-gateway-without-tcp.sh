@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The gateway loses TCP to zones a and b; UDP passes. Expected: evac status, asked in zone c, reports it and fails --check.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a b c
 for index in 1 2 3 4 5 6; do create_vm_with_value "vm-$index"; done

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The object store answers 412 to every put with If-Match, also if the entity tag is current. Expected: evac init refuses it,
 # or snapshots work. CONTROL=1 uses a store that compares the tags correctly.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

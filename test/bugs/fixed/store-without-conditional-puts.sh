@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The object store answers conditional puts with status 501, and delays one put of a VM's head during the VM's replacement.
 # Expected: evac refuses that store, or the replacement keeps the snapshots. CONTROL=1 delays the same put on a store with conditions.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the example of docs/suspension.md: evac vm update web --suspend-timeout 10m.
 # Expected: the VM's suspend timeout changes. CONTROL=1 also passes --priority 0, which changes nothing.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

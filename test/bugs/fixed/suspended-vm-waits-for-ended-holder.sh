@@ -3,7 +3,7 @@
 # state on, and ends at its deadline. A host with free memory then joins.
 # Expected: no wait outlasts a notice's deadline, so the VM restarts with saved_state_lost within a minute.
 # CONTROL=1 keeps the default failover timeout.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

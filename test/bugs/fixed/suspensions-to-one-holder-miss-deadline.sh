@@ -2,7 +2,7 @@
 # Five hosts run one busy VM each, and get a notice of 120 s. No other host has memory for a VM, and one stores standby copies.
 # All links carry 40 Mbit/s, so each suspension needs about 5 s, and all five need about 25 s of that host's link.
 # Expected: every VM is suspended, as evac host plan predicts. CONTROL=1 spreads the deadlines from 40 to 120 s.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # host-5 stores the saved state of a suspended VM. host-4 is drained. It has one of three replicas of a disk,
 # which fits only on host-5, and there only without that state. The other two replicas are complete and stay.
 # Expected: a saved state yields only to a disk with fewer than two replicas. CONTROL=1 gives host-5 space for both.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

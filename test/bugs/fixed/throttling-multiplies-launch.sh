@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A pool in one zone lacks three hosts. EC2 throttles CreateFleet for 40 s, and then works again.
 # Expected: three instances are launched. CONTROL=1 ends the throttling after 5 s.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 touch throttled
 start_aws_controllers

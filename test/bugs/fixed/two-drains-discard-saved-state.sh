@@ -2,7 +2,7 @@
 # host-5 stores the saved state of a suspended VM. Two hosts are drained, without a notice. Each has one of the three complete replicas of
 # a disk, which fits only on host-5, and there only without that state.
 # Expected: the drains wait, because the disk has three replicas and no deadline. CONTROL=1 drains one host.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

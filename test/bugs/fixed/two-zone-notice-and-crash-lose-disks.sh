@@ -2,7 +2,7 @@
 # Nine hosts in three zones have eight admitted disks, and evac status --check passes. Two zones get a notice of 120 s. One host of the
 # third zone crashes 2 s after the deadline.
 # Expected: every admitted disk survives. CONTROL=1 omits the crash.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 block_count=$((48 * 256))
 declare -A addresses hashes

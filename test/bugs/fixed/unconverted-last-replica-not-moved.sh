@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two replica hosts of a disk do not return from the upgrade, and the third is then revoked with a notice of 30 s.
 # Expected: it moves the unconverted replica, as docs/upgrades.md says. CONTROL=1 starts the two hosts with erased disks volumes.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_previous_release
 run_python <<'PYTHON'

@@ -2,7 +2,7 @@
 # An update from v1 to v2 has finished. The update to v3 fails in its surge VM, before any member's rollout, and is undone.
 # Expected: the members keep v2 and their writes. CONTROL=1 has no surge VM, so the canary fails.
 # TRIGGER=delete has no surge VM either, and deletes the failed canary before the undo.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

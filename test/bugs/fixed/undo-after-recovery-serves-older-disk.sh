@@ -2,7 +2,7 @@
 # db gets the image v2. host-3 is then off while db gets v3. The other two hosts are lost, host-3 returns, and a recovery takes the spec
 # and the disk of v3 from the object store. The operator undoes the latest update.
 # Expected: db gets v2 and the disk that it had under v2, or the undo fails. CONTROL=1 turns host-3 off after the update to v3.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

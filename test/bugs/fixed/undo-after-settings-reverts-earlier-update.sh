@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One evac apply gives web the image v2, and its guest writes. The next evac apply changes only settings that need no rollout, and the operator undoes it.
 # Expected: the undo does not revert the update before the latest, so web keeps v2 and its writes. CONTROL=1 also changes the memory, which needs a rollout.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # web has a pending memory size that fits on no host. An evac apply gives it the image v2 with the size that it runs with, and the operator undoes that.
 # Expected: web returns to v1 and its former disk. CONTROL=1 omits the pending size.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One evac apply gives web a new image, and gives db an ingress rule that locks its clients out. The operator undoes that update.
 # Expected: db admits its clients again, or the undo does not exit with 0. CONTROL=1 also changes the memory of db, which needs a rollout.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One update gives web-1 and web-2 the image v2. A later update resizes db. The operator reverts web-1 by name, and then undoes the latest update by label.
 # Expected: db is reverted, and web-2 keeps v2 and its writes. CONTROL=1 omits the undo of web-1.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # All VMs get the image v2, and then new data. Later one VM is resized by hand, and evac apply rolls that VM back to the
 # manifest's memory. Expected: evac rollout undo reverts only that update. CONTROL=1 gives the manifest a new label for it.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The number of scheduled snapshots to keep is raised after a rollout, and the rollout is then undone.
 # Expected: the undo deletes no snapshot. CONTROL=1 keeps 28 from the start.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

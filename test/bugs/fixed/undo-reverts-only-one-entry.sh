@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One evac apply gives a new image to two manifest entries that share the label app=lobby. evac rollout undo -l app=lobby follows.
 # Expected: every VM has the former image again, or the command fails. CONTROL=1 puts all VMs into one entry.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 write_manifest() { # IMAGE
 	local settings="driver: process, image: $1, memory: 32MiB, disk: 16MiB, probe: {port: 6379}, update: {drain_timeout: 0s}"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # EC2 does not list new instances for 40 s. The operator terminates one of them in that time.
 # Expected: EC2 gets a TerminateInstances call once it knows the instance, or the command fails. CONTROL=1 lists at once.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 export LISTING_DELAY_SECONDS=40
 is_control && LISTING_DELAY_SECONDS=0

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A local mock of the notice endpoint announces an interruption with an unreadable time. No other host has memory for the VM.
 # Expected: the VM is suspended within the 120 s that such a notice lasts. CONTROL=1 announces a readable time.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -2,7 +2,7 @@
 # A suspended VM has two copies of its saved state. The standby volume of the first holder starts to return I/O errors (ext4 shuts down,
 # as after a device error), and a host with free memory joins.
 # Expected: the guest resumes from the intact second copy. CONTROL=1 powers the first holder off instead.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 for index in 1 2 3 4 5 6; do
 	mkdir -p host-$index/standby && truncate --size 256M $index.img && mkfs.ext4 -q -m 0 $index.img || abort_setup "create volume $index"

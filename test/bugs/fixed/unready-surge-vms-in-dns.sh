@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A rolling update with max_surge has a spec whose guests never pass their probe. Expected: the DNS name of the group's label
 # lists no VM that has that spec. CONTROL=1 uses max_unavailable instead of max_surge.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 cat >resolve.py <<'PYTHON'
 import socket, struct, sys

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One update gives web a new image, and fails for db. The operator gives up db's change, and that apply exits with 0. A later update changes only db, and is undone.
 # Expected: web keeps v2 and its writes. CONTROL=1 omits the failed change of db.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A spot host that has voted on a VM with user data gets a notice, is released and is turned off. Expected: only
 # the directory of a host that was not released reveals user data. CONTROL=1 creates the VM without user data.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_zone_cluster a b c a
 user_data="password: $(head -c 12 /dev/urandom | base64 | tr -dc A-Za-z0-9)"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The gateway's --dns-upstream is a resolver that runs in a VM without ingress rules, and answers by UDP and TCP.
 # Expected: another guest resolves an outside name, or the gateway refuses the flag. CONTROL=1 runs the same resolver on the router.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_qemu_image
 create_routed_cluster

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three hosts have --disk 320MiB on disks volumes of 324 MiB, which the start accepts. The largest admitted disk of up to 270 MiB is overwritten.
 # Expected: the volume suffices. CONTROL=1 uses 520 MiB. RESERVE=0 lets the disk take the whole capacity.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 volume_mib=324
 is_control && volume_mib=520

@@ -2,7 +2,7 @@
 # The disks volumes of all three hosts are backed up. After a crash they are restored, the disk is reported lost, and the operator recovers it.
 # The guest then overwrites a block. Ten seconds later the hosts crash again, and the same backups are restored.
 # Expected: the guest reads the new value, or the VM stays down. CONTROL=1 restores backups that were made after the recovery.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 back_up_volumes() {
 	sleep 5 # The disk is idle, so the copies are consistent.

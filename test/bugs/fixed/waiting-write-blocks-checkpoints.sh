@@ -3,7 +3,7 @@
 # The guest writes five blocks per second. Hosts with space join after the deadline.
 # Expected: the checkpoint has every acknowledged write. CONTROL=1 ends the writes before the notice, so that none waits.
 # SEQUENTIAL=1 revokes two holders first, and then the last one.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_store
 create_cluster "${store_flags[@]}"

@@ -2,7 +2,7 @@
 # A QEMU guest gets restart_expected, because no host can take it or store its memory, and begins a shutdown that takes 35 s.
 # A host with disk space then joins, so the guest is suspended in that shutdown. It resumes 80 s after the deadline, and powers off.
 # Expected: a power-off that answers the warning restarts the VM. CONTROL=1 lets it resume 5 s after the deadline.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 require_qemu_image
 run_python <<'PYTHON'

@@ -3,7 +3,7 @@
 # Only the path between zones a and b fails: FAULT=lossy (default) drops LOSS_PERCENT (20) of its packets, FAULT=partition all of them.
 # Expected: the VM's clients keep their service, because their gateway, the VM's host and the path between those are intact.
 # CONTROL=1 injects no fault.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 create_routed_cluster
 cat >requests.py <<'END'
