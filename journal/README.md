@@ -160,6 +160,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Notices in two zones and one crash lost admitted disks](disks/admission-for-two-zones.md)
 - [Notices discarded every answer on a slow link](disks/answers-lost-to-notices.md)
 - [A takeover forgot that it had found the end of the log](disks/answers-of-a-failed-takeover.md)
+- [Four first copies missed their deadline by one extent](disks/answers-of-a-whole-extent.md)
 - [Answers that outlast a member](disks/answers-that-outlast-a-member.md)
 - [A disk protocol that applies after the commit and merges by stamp](disks/apply-after-commit.md)
 - [A resync from a backed source](disks/backed-resync.md)
@@ -172,6 +173,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Converting the disks of the first protocol](disks/conversion.md)
 - [A disk was lost beside running, empty hosts](disks/copies-on-released-hosts.md)
 - [A copy freed the content that a discard had replaced](disks/copy-over-partial-discard.md)
+- [A replica without a tracker was never deleted](disks/copy-without-a-tracker.md)
 - [A cordoned former host withheld the only value of a block](disks/cordoned-former-host.md)
 - [A removal on the confirmation of a crashed host](disks/crashed-confirmation.md)
 - [Deleting a replica beside a block that every copy has lost](disks/deletion-beside-a-lost-block.md)
@@ -235,6 +237,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Disks while many hosts are slow at once](disks/many-slow-hosts.md)
 - [Volumes that are restored to before a recovery](disks/marks-across-branches.md)
 - [One stalled replica blocked the status of every disk of its host](disks/marks-locked-during-io.md)
+- [A full `raft` volume refused all disk writes](disks/marks-on-a-full-volume.md)
 - [Members that prove nothing about the end of a log](disks/members-that-prove-nothing.md)
 - [A merge that waited until its source had ended](disks/merge-before-source-deadline.md)
 - [Intact copies that a merge could not use](disks/merge-sources.md)
@@ -300,7 +303,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A disk group kept a voter that had no replica](disks/voter-without-replica.md)
 - [One restarted holder beside a rebuild that had no batch](disks/waiting-rebuild-confirmation.md)
 - [Tests of copies that had been weakened](disks/weakened-tests-of-copies.md)
-- [Suspected losses that no rule of the log can remove](disks/what-the-survivors-cannot-prove.md)
+- [Suspected losses, and what the survivors can prove](disks/what-the-survivors-cannot-prove.md)
 - [A full volume under large writes](disks/whole-extent-enospc.md)
 - [A bad sector in an entry page blocked a disk](disks/write-beside-bad-entry-page.md)
 - [Replicas that the writer cannot reach](disks/writer-reachability.md)
@@ -466,6 +469,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Resident standby copies](migration/resident-standby.md)
 - [A zone preference that prevented making room](migration/room-across-zones.md)
 - [A host kept the saved state of a deleted VM](migration/saved-state-of-a-deleted-vm.md)
+- [A failed Raft store ended the transfer of a saved state](migration/saved-state-on-a-failed-raft-store.md)
 - [One reboot lost a saved state](migration/second-copy-of-a-saved-state.md)
 - [A second host without room stopped a fleet of one](migration/second-host-without-room.md)
 - [A stop that warned the other guests of a restart](migration/shortage-during-a-backoff.md)
@@ -487,6 +491,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Suspensions that shared a holder all missed the deadline](migration/suspensions-on-one-holder.md)
 - [The order of transfers when targets are slower](migration/transfer-order.md)
 - [Two coordinators for one group's turns](migration/turn-coordinator.md)
+- [An unreadable copy of a saved state counted as a copy](migration/unreadable-copy-of-a-saved-state.md)
 - [VMs were suspended for nothing](migration/victims-without-benefit.md)
 - [A suspended VM waited for a holder whose deadline had passed](migration/wait-for-an-ended-holder.md)
 - [A guest that obeyed a restart warning stayed stopped](migration/warning-across-agent-restart.md)
@@ -553,10 +558,12 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 - [An agent's CPU time follows its guests' wake-ups](packets/agent-wake-ups.md)
 - [Moving a pool on AWS](packets/aws-hook.md)
+- [A gateway exceeded its datagram budget, and connections were reset](packets/datagram-budget-under-bursts.md)
 - [Packets of the old owner after the cutover](packets/delayed-packets.md)
 - [A ready gateway without DNS](packets/dns-address.md)
 - [One DNS name for two VMs](packets/dns-name-case.md)
 - [A client stayed on a partitioned agent behind its gateway](packets/failover-behind-gateway.md)
+- [One VM or client could take a gateway's shared resources](packets/fair-shares.md)
 - [Gateways that stop or cannot forward, and the overlay's MTU](packets/gateway-availability.md)
 - [400 hosts with version 2](packets/gateway-congestion.md)
 - [What a gateway sends and receives in a wave](packets/gateway-datagrams.md)
@@ -568,6 +575,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Overlay data path: packed records and acknowledged redirects](packets/overlay-data-path.md)
 - [Packing by host pair](packets/packing.md)
 - [Permits expired in transit, and a late tick voided every lease](packets/permits-and-late-ticks.md)
+- [A pool was deleted under a new VM](packets/pool-deletion-race.md)
 - [Failover of an address pool](packets/pool-failover.md)
 - [Pools follow the service of a gateway](packets/pools-follow-service.md)
 - [Pools of an overloaded gateway](packets/pools-under-overload.md)
