@@ -29,12 +29,20 @@ var ErrNoLeader = errors.New("no replica that answers knows a leader")
 // leadersMethod describes the called host's replicas of the given groups or, without any, those that it leads.
 var leadersMethod = transport.Method[[]ids.GroupID, []replicaReport]{Name: "clusterstate.leaders", Class: linksched.ClassControl}
 
-// replicaReport is sent only by a replica that knows a leader or expects one soon.
+// replicaReport describes the leader of a replica, or its voters if it neither knows a leader nor expects one soon.
 type replicaReport struct {
 	Group ids.GroupID `cbor:"1,keyasint"`
-	// Leader is zero on the leader itself and if IsElecting is set.
-	Leader     ids.HostID `cbor:"2,keyasint,omitempty"`
-	IsElecting bool       `cbor:"3,keyasint,omitempty"`
+	// Leader is zero on the leader itself, and if IsElecting or Leaderless is set.
+	Leader     ids.HostID          `cbor:"2,keyasint,omitempty"`
+	IsElecting bool                `cbor:"3,keyasint,omitempty"`
+	Leaderless *voterConfiguration `cbor:"4,keyasint,omitempty"`
+}
+
+// voterConfiguration holds the fields of multiraft.GroupInfo that determine a quorum.
+type voterConfiguration struct {
+	ConfigIndex    uint64       `cbor:"1,keyasint,omitempty"`
+	Voters         []ids.HostID `cbor:"2,keyasint,omitempty"`
+	OutgoingVoters []ids.HostID `cbor:"3,keyasint,omitempty"`
 }
 
 func (c *Collector) describeLeaders(_ context.Context, _ ids.HostID, groups []ids.GroupID) (reports []replicaReport, _ error) {
@@ -53,6 +61,8 @@ func (c *Collector) describeLeaders(_ context.Context, _ ids.HostID, groups []id
 			reports = append(reports, replicaReport{Group: group, Leader: info.Leader})
 		case c.elections.isElecting(group):
 			reports = append(reports, replicaReport{Group: group, IsElecting: true})
+		case len(info.Voters) > 0:
+			reports = append(reports, replicaReport{Group: group, Leaderless: &voterConfiguration{info.ConfigIndex, info.Voters, info.OutgoingVoters}})
 		}
 	}
 	return reports, nil
@@ -73,6 +83,8 @@ type leaderSurvey struct {
 	// leaders holds the reports of leaders about themselves, and indirect those of other replicas.
 	leaders  map[ids.GroupID]ids.HostID
 	indirect map[ids.GroupID][]replicaReport
+	// configurations holds the newest configuration that a replica without a leader has reported.
+	configurations map[ids.GroupID]voterConfiguration
 	// unsettled holds the candidates of the groups that are not in leaders.
 	unsettled map[ids.GroupID][]ids.HostID
 }
@@ -120,6 +132,7 @@ func (c *Collector) startListing(ctx context.Context, hosts []ids.HostID) *Leade
 func (c *Collector) surveyLeaders(ctx context.Context, candidates map[ids.GroupID][]ids.HostID, listing *LeaderListing) *leaderSurvey {
 	s := &leaderSurvey{
 		hasAnswered: map[ids.HostID]bool{}, leaders: make(map[ids.GroupID]ids.HostID, len(candidates)), indirect: map[ids.GroupID][]replicaReport{}, unsettled: candidates,
+		configurations: map[ids.GroupID]voterConfiguration{},
 	}
 	if listing == nil && len(candidates) > maxDirectGroupCount {
 		listing = c.startListing(ctx, slices.Concat(slices.Collect(maps.Values(candidates))...))
@@ -216,7 +229,11 @@ func (s *leaderSurvey) collectReports(calls leaderCalls) {
 
 func (s *leaderSurvey) addReports(host ids.HostID, reports []replicaReport) {
 	for _, report := range reports {
-		if report.Leader != 0 || report.IsElecting {
+		if report.Leaderless != nil {
+			if report.Leaderless.ConfigIndex >= s.configurations[report.Group].ConfigIndex {
+				s.configurations[report.Group] = *report.Leaderless
+			}
+		} else if report.Leader != 0 || report.IsElecting {
 			s.indirect[report.Group] = append(s.indirect[report.Group], report)
 		} else {
 			s.leaders[report.Group] = host

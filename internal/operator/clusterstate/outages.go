@@ -87,9 +87,34 @@ func (c *Collector) describeOutage(vm *catalog.Summary, survey *leaderSurvey, wi
 		})
 		outage.Reason = "no host with a current disk copy answers (" + FormatHostNames(c.Members, holders) + ")"
 	} else {
-		outage.Reason = fmt.Sprintf("its %s group has no leader: %s", outage.LeaderlessGroups[0], DescribeMissingLeader(c.Members, vm.Voters, survey.selectSilent(vm.Voters)))
+		kind := outage.LeaderlessGroups[0]
+		voters, silent := c.selectBlockingVoters(survey, vm.Record.ID.GetGroup(kind), vm.Voters)
+		outage.Reason = fmt.Sprintf("its %s group has no leader: %s", kind, DescribeMissingLeader(c.Members, voters, silent))
 	}
 	return outage
+}
+
+// selectBlockingVoters returns the voters of a leaderless group, and those of them that do not answer. A VM's groups change their
+// voters separately, so catalogVoters applies only if no replica has reported. A joint configuration needs a majority of both of
+// its voter sets, and the result is the one with the larger silent fraction.
+func (c *Collector) selectBlockingVoters(survey *leaderSurvey, group ids.GroupID, catalogVoters []ids.HostID) (voters, silent []ids.HostID) {
+	config, isReported := survey.configurations[group]
+	if !isReported {
+		return catalogVoters, survey.selectSilent(catalogVoters)
+	}
+	selectSilent := func(hosts []ids.HostID) []ids.HostID {
+		// Gossip decides for a voter that the survey has not called.
+		return slices.DeleteFunc(survey.selectSilent(hosts), func(host ids.HostID) bool {
+			_, isCalled := survey.hasAnswered[host]
+			member, _ := c.Members.GetMember(host)
+			return !isCalled && member.Alive
+		})
+	}
+	silent, silentOutgoing := selectSilent(config.Voters), selectSilent(config.OutgoingVoters)
+	if len(silentOutgoing)*len(config.Voters) > len(silent)*len(config.OutgoingVoters) {
+		return config.OutgoingVoters, silentOutgoing
+	}
+	return config.Voters, silent
 }
 
 // DescribeMissingLeader says why a group of voters, of which silent do not answer, has no leader.
