@@ -124,6 +124,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An owner without TCP to its disk and most voters was never evicted](consensus/heartbeats-without-connections.md)
 - [A revoked leader that cannot connect to the replacements lost every group](consensus/leader-without-connections.md)
 - [DNS goes back to an old catalog](consensus/listing-of-isolated-voter.md)
+- [The status claimed that every voter of a lost group answers](consensus/outage-names-wrong-voters.md)
 - [An agent beside a frozen keeper left an outdated proof](consensus/outdated-keeper-proof.md)
 - [Overload control: why a zone loss did not end](consensus/overload-control.md)
 - [A VM that was cut from its disk was never evicted](consensus/owner-cut-from-its-disk.md)
