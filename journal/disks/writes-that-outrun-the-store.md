@@ -18,6 +18,6 @@ to between 50 ms and 5 s, so that an upload takes about 5 s.
 
 **Cost.** In that state the guest above got 135 writes instead of 874. With a fast store it got all 874. While the store is down, writes wait for up to 3 minutes.
 
-**What remains.** If fewer than two hosts stay, writes also continue in the last 30 s, and the last window can miss the deadline.
+**What remains.** If fewer than two hosts stay, writes also continue in the last 30 s, and the last window can miss the deadline. The windows had no bound in bytes, and [a limit of the backlog](write-burst-that-outran-the-store.md) has replaced them.
 
 **Test.** `TestWritesUnderANoticeDoNotOutrunTheStoreThatAloneKeepsThem`.

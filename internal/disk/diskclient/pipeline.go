@@ -35,8 +35,9 @@ type pipeline struct {
 	rounds  []*round
 	window  window
 	pause   writePause
-	gate    checkpointGate
 	writer  diskrecord.Writer
+	// gate is nil unless the writes depend on the checkpoints.
+	gate *checkpointGate
 	// issued is the stamp of the last entry, which is the commit point while none is in flight.
 	committed, issued diskrecord.Stamp
 	// unannouncedBlockCount counts the blocks that were committed after the last round began.
@@ -131,6 +132,7 @@ func (p *pipeline) advanceRounds() error {
 	if err := p.members.applyLatestRecord(); err != nil {
 		return err
 	}
+	p.updateCheckpointGate()
 	for len(p.rounds) > 0 && p.canCommit(p.rounds[0]) && (p.rounds[0].isProbe() || p.device.advanceCommitPoint(p.rounds[0].stamp)) {
 		p.commitOldestRound()
 	}
@@ -139,6 +141,9 @@ func (p *pipeline) advanceRounds() error {
 	}
 	if p.members.isLimited {
 		p.limit.raiseLimit(p.ctx, p.findLastStoredEntry(), p.committed, p.rounds)
+	}
+	if p.gate != nil { // An entry commits as a whole.
+		p.window.blockCount = min(p.window.blockCount, p.gate.limitBytes/blockSize)
 	}
 	for len(p.rounds) < diskprotocol.MaxInFlightEntryCount && p.startRound() {
 		p.sendRequests(p.rounds[len(p.rounds)-1]) // It travels while the next one is encoded.
@@ -160,7 +165,7 @@ func (p *pipeline) getOldestRound() *round {
 func (p *pipeline) canCommit(r *round) bool {
 	isWithinLimit := !p.members.isLimited || !p.limit.accepted.IsBefore(r.stamp)
 	isRedundant := p.members.record.HasEnoughMembers() && isWithinLimit
-	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isRedundant && p.mayCommitUnderNotices())
+	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isRedundant && p.mayCommitUnderNotices(r))
 }
 
 // findLastStoredEntry returns the stamp up to which all members have the entries in flight, or zero. A higher commit
@@ -183,6 +188,9 @@ func (p *pipeline) commitOldestRound() {
 		p.unannouncedBlockCount += r.changeCount
 		p.members.recordLatencies(r)
 		p.window.recordCommit(r.weight, d.queue.getWeight(depthDivisor*minWindowBlockCount), time.Since(r.startTime), d.client.node.Transport.GetScheduler().GetRate())
+		if p.gate != nil {
+			p.gate.recordCommit(time.Now(), r.stamp, r.writes, r.estimateBytesPerBlock())
+		}
 	}
 	r.acknowledgeWrites()
 	for _, reader := range r.readers {

@@ -36,12 +36,17 @@ type round struct {
 	deliveries map[diskrecord.Member]*delivery
 }
 
-// selectRequest compresses the payload at most once, and only for a member in another zone.
-func (r *round) selectRequest(isInOtherZone bool) (transport.RawMethod, *bufferpool.Buffer) {
-	if isInOtherZone && !r.isCompressionTried {
+// compressPayload compresses the payload at most once. It returns nil if that is incompressible.
+func (r *round) compressPayload() *bufferpool.Buffer {
+	if !r.isCompressionTried {
 		r.compressedPayload, r.isCompressionTried = diskprotocol.CompressAppends(r.payload.Bytes), true
 	}
-	if isInOtherZone && r.compressedPayload != nil {
+	return r.compressedPayload
+}
+
+// selectRequest compresses the payload only for a member in another zone.
+func (r *round) selectRequest(isInOtherZone bool) (transport.RawMethod, *bufferpool.Buffer) {
+	if isInOtherZone && r.compressPayload() != nil {
 		return diskprotocol.CompressedAppendMethod, r.compressedPayload
 	}
 	return diskprotocol.AppendMethod, r.payload
