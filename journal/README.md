@@ -307,6 +307,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Suspected losses, and what the survivors can prove](disks/what-the-survivors-cannot-prove.md)
 - [A full volume under large writes](disks/whole-extent-enospc.md)
 - [A bad sector in an entry page blocked a disk](disks/write-beside-bad-entry-page.md)
+- [One burst of writes outran the store that alone would keep it](disks/write-burst-that-outran-the-store.md)
 - [Replicas that the writer cannot reach](disks/writer-reachability.md)
 - [The writes after the start of an open log](disks/writes-after-the-log-start.md)
 - [Writes outran the store that alone would keep them](disks/writes-that-outrun-the-store.md)

@@ -49,7 +49,7 @@ func TestGroupIsResizedAndRestarted(t *testing.T) {
 	}
 
 	c.runEvac(0, "vm", "update", "db-1", "--memory", "1TiB")
-	c.expectOutput(5, "keeps running", "vm", "restart", "db-1")
+	c.expectOutput(5, "keeps its guest", "vm", "restart", "db-1")
 	c.runEvac(0, "vm", "update", "db-1", "--memory", "32MiB")
 	// A VM that fails its probe is restarted first, and ends the command.
 	c.runEvac(0, "vm", "update", "db-3", "--probe-port", "1", "--probe-start-timeout", "5s")
