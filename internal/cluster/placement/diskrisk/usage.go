@@ -123,7 +123,8 @@ func (f Fleet) limitToWave(wave Wave) Fleet {
 }
 
 // findDisksWithoutSpace returns those of disks whose missing copies do not fit on the hosts that stay after wave, alone or all together.
-// It takes a result of limitToWave. As for the links, a copy for which no host is large enough is left to the replacements of the revoked ones.
+// It takes a result of limitToWave. A disk is left to the replacements of the revoked hosts unless wave.CopyCount spot hosts stay that are
+// large enough for it, as in a fleet of two zones. An on-demand host thus adds space, but never subjects a disk to this check.
 func (f Fleet) findDisksWithoutSpace(wave Wave, disks []Disk) map[ids.VMID]bool {
 	if f.usage == nil {
 		return nil
@@ -136,16 +137,21 @@ func (f Fleet) findDisksWithoutSpace(wave Wave, disks []Disk) map[ids.VMID]bool 
 	lacksSpace := map[ids.VMID]bool{}
 	for _, disk := range disks {
 		holders := f.usage.selectLastingHosts(wave, f.usage.replicas[disk.ID].Hosts)
-		missingCount, largeCount, fittingCount := wave.CopyCount-len(holders), 0, 0
-		for index := 0; index < len(lasting) && fittingCount < missingCount; index++ {
-			if host := lasting[index]; f.usage.spaces[host].CapacityBytes >= disk.Bytes && !slices.Contains(holders, host) {
-				if largeCount++; f.hosts[host].CapacityBytes >= disk.Bytes {
-					fittingCount++
-				}
+		missingCount, largeSpotCount, fittingCount := wave.CopyCount-len(holders), 0, 0
+		if missingCount <= 0 {
+			continue
+		}
+		for index := 0; index < len(lasting) && (fittingCount < missingCount || largeSpotCount < wave.CopyCount); index++ {
+			host := lasting[index]
+			if !f.hosts[host].IsOnDemand && f.usage.spaces[host].CapacityBytes >= disk.Bytes {
+				largeSpotCount++
+			}
+			if f.hosts[host].CapacityBytes >= disk.Bytes && !slices.Contains(holders, host) {
+				fittingCount++
 			}
 		}
-		if copyCount := min(missingCount, largeCount); copyCount > 0 {
-			lacksSpace[disk.ID], neededBytes = fittingCount < copyCount, neededBytes+int64(copyCount)*disk.Bytes
+		if largeSpotCount >= wave.CopyCount {
+			lacksSpace[disk.ID], neededBytes = fittingCount < missingCount, neededBytes+int64(missingCount)*disk.Bytes
 		}
 	}
 	for disk := range lacksSpace {

@@ -1,6 +1,7 @@
 package diskrisk
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,32 @@ func TestSecondCopiesNeedSpaceAfterNoticesInTwoZones(t *testing.T) {
 		fleet := buildFleet(9, func(id ids.HostID, host *Host) { host.CapacityBytes, host.Zone = 100, string(rune('a'+id%3)) }).AddReplicas(disks)
 		if short := fleet.FindDisksShortOfSecondCopy(disks); short[1].LacksSpace != test.lacksSpace || len(fleet.FindDisksShortOfSpace(disks)) > 0 && !test.lacksSpace {
 			t.Errorf("%s: the first disk has %+v, expected LacksSpace %t", name, short[1], test.lacksSpace)
+		}
+	}
+}
+
+// Hosts 1 to 8 are spot hosts in two zones with space for all disks. Each further host has space for two of the twelve.
+func TestSmallHostsBesideTwoZonesLimitSpaceOnlyAsThirdZone(t *testing.T) {
+	for name, test := range map[string]struct {
+		spotCount, onDemandCount int
+		lacksSpace               bool
+	}{
+		"two zones":                     {0, 0, false},
+		"one on-demand host":            {0, 1, false},
+		"three on-demand hosts":         {0, 3, false},
+		"one spot host":                 {1, 0, false},
+		"one host of each lifecycle":    {1, 1, false},
+		"two spot hosts":                {2, 0, true},
+		"on-demand hosts add the space": {2, 10, false},
+	} {
+		disks := buildDisks(firstHosts, slices.Repeat([]int64{1}, 12)...)
+		fleet := buildFleet(8+test.spotCount+test.onDemandCount, func(id ids.HostID, host *Host) {
+			if host.CapacityBytes, host.Zone = 100*bytesPerSecond, string(rune('a'+id%2)); id > 8 {
+				host.CapacityBytes, host.Zone, host.IsOnDemand = 2*bytesPerSecond, "c", int(id) > 8+test.spotCount
+			}
+		}).AddReplicas(disks)
+		if actual := fleet.FindDisksShortOfSecondCopy(disks)[1]; actual.IsAtRisk() != test.lacksSpace || actual.LacksSpace != test.lacksSpace {
+			t.Errorf("%s: the first disk has %+v, expected LacksSpace %t", name, actual, test.lacksSpace)
 		}
 	}
 }
