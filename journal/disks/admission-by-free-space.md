@@ -22,6 +22,8 @@ The planner adds empty hosts to its layout until no more disks leave the risk, u
 | Leave the space after two zones to the replacements of the revoked hosts | Rejected. Nothing guarantees them, and the rule does not count on their links either. |
 | Require that three hosts can copy their disks twice | Not built. It lowers their limit from 2 to 1.5 copy limits, and refuses the disks of the [reproduction](retention-until-full-strength.md) of another bug. |
 
+That caused two regressions: [launches in the wrong zones](pool-launches-in-zones-that-end-no-risk.md), and [a limit by one small host](small-host-limits-two-zones.md).
+
 ## Cost
 
 Without an object store, three equal zones of two or more spot hosts can be filled to 50%, where they took 75% or 85%. A catalog shard that does not answer hides its disks from the space check too.

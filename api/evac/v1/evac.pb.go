@@ -11144,7 +11144,7 @@ type PoolLaunch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// "deficit", "recommendation", "platform", "return_to_spot" or "empty_zone".
+	// "deficit", "recommendation", "platform", "return_to_spot", "empty_zone" or "disk_risk".
 	Reason         string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Zone           string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Lifecycle      string `protobuf:"bytes,5,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`

@@ -51,6 +51,7 @@ const (
 	ReasonReturnToSpot   Reason = "return_to_spot"
 	ReasonPlatform       Reason = "platform"
 	ReasonEmptyZone      Reason = "empty_zone"
+	ReasonDiskRisk       Reason = "disk_risk"
 	ReasonUnhealthy      Reason = "unhealthy"
 	ReasonSurplus        Reason = "surplus"
 	ReasonDeletion       Reason = "deletion"

@@ -28,7 +28,7 @@ type diskLayout struct {
 	holders [][]int
 	// hosts counts each copy as a third one.
 	hosts []diskrisk.Space
-	// hostIDs and zones describe the joined hosts, which are the first of hosts. A zone is empty unless Input.RiskHosts has it.
+	// hostIDs has the joined hosts, which are the first of hosts. zones may cover further ones, and has "" for a host that Input.RiskHosts lacks.
 	hostIDs []ids.HostID
 	zones   []string
 }
@@ -124,21 +124,18 @@ func (b *balance) buildLayout(excluded []hostpool.Instance) *diskLayout {
 }
 
 // countHostsForCopies returns how many hosts the pool must add to its launches, so that the disks are at full strength
-// and meet the invariants of admission without the hosts in excluded.
+// without the hosts in excluded.
 func (p *pool) countHostsForCopies(excluded []hostpool.Instance) int {
 	layout := p.buildLayout(excluded)
-	for _, capacityBytes := range p.pendingDiskBytes {
-		layout.addHost(capacityBytes, capacityBytes)
+	for _, host := range p.pendingHosts {
+		layout.addHost(host.diskBytes, host.diskBytes)
 	}
 	hostCount, _ := layout.placeMissingCopies(p.unitDiskBytes)
-	if hostCount == 0 {
-		return p.countHostsForDiskRisk(layout)
-	}
 	return hostCount
 }
 
 // canMoveCopies reports whether the joined hosts can take the copies of instance, and all that they can take now. A mere
-// surplus must also leave the space and the links that the admission of each disk requires.
+// surplus must also leave the space and the links that the admission of each disk requires, and a return to spot waits for the hosts that restore them.
 func (p *pool) canMoveCopies(instance hostpool.Instance) bool {
 	layout := p.buildLayout([]hostpool.Instance{instance})
 	if _, unplacedCount := layout.placeMissingCopies(0); unplacedCount > 0 {
@@ -146,5 +143,12 @@ func (p *pool) canMoveCopies(instance hostpool.Instance) bool {
 			return false
 		}
 	}
-	return p.spec.IsDeleting || p.getReplacementReason(instance) != "" || !layout.hasDiskShortOfSpace() && !p.increasesDiskRisk(layout)
+	switch reason := p.getReplacementReason(instance); {
+	case p.spec.IsDeleting:
+		return true
+	case reason == hostpool.ReasonReturnToSpot:
+		return !p.increasesDiskRisk(layout) || p.pendingCount == 0 && p.countHostsForDiskRisk([]hostpool.Instance{instance}) == 0
+	default:
+		return reason != "" || !layout.hasDiskShortOfSpace() && !p.increasesDiskRisk(layout)
+	}
 }

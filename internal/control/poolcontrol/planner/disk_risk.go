@@ -84,60 +84,19 @@ func (b *balance) increasesDiskRisk(layout *diskLayout) bool {
 	return false
 }
 
-// countHostsForDiskRisk returns the fewest empty hosts that, added to layout, leave as few disks at risk as twice its hosts would. It assumes
-// that each is like a host of the pool, and goes to the pool's zone with the fewest, as launches do. It adds them to layout.
-func (p *pool) countHostsForDiskRisk(layout *diskLayout) (hostCount int) {
-	template, zoneCounts := diskrisk.Host{}, map[string]int{}
-	for _, instance := range p.staying {
-		id := p.hostsByInstance[instance.ID].ID
-		if host, isKnown := p.RiskHosts[id]; isKnown {
-			if template = host; slices.Contains(layout.hostIDs, id) {
-				zoneCounts[host.Zone]++
-			} else {
-				zoneCounts[host.Zone] += 0 // The zone of an excluded host can take a new one.
-			}
-		}
-	}
-	if len(zoneCounts) == 0 {
-		return 0
-	}
-	template.HasFailedVolume = false
-	zones, initialCount := slices.Sorted(maps.Keys(zoneCounts)), len(layout.hosts)
-	var newHosts []diskrisk.Host
-	for range 2*initialCount - len(layout.hostIDs) {
-		template.Zone = slices.MinFunc(zones, func(a, b string) int { return zoneCounts[a] - zoneCounts[b] })
-		zoneCounts[template.Zone]++
-		newHosts = append(newHosts, template)
-	}
-	for range initialCount {
-		layout.addHost(p.unitDiskBytes, p.unitDiskBytes)
-	}
-	countDisksAtRisk := func(addedCount int) int {
-		extended := *layout
-		extended.hosts = layout.hosts[:initialCount+addedCount]
-		return len(extended.computeExcessTimes(p.RiskHosts, newHosts))
-	}
-	if countDisksAtRisk(0) == 0 {
-		return 0
-	}
-	// The count need not fall with each host, because one that is alone in its zone makes that zone's copies due.
-	for lowestCount := countDisksAtRisk(initialCount); countDisksAtRisk(hostCount) > lowestCount; {
-		hostCount = min(hostCount+1+hostCount/8, initialCount)
-	}
-	return hostCount
-}
-
-// limitSurplus takes a result of countMissingHosts, and returns it without the surplus hosts whose links or space the disks require.
-// Like drains, it takes each from the zone with the most.
+// limitSurplus takes a result of countMissingHosts, and returns it with the hosts whose links or space the disks require.
+// Like drains, it takes each surplus host from the zone with the most.
 func (p *pool) limitSurplus(missingCount int) int {
 	if len(p.RiskHosts) == 0 {
 		return missingCount
+	} else if riskHostCount := p.countHostsForDiskRisk(nil); riskHostCount > 0 {
+		return max(missingCount, riskHostCount)
 	}
 	remaining, zoneCounts := slices.Clone(p.staying), maps.Clone(p.zoneCounts)
 	var excluded []hostpool.Instance
 	for len(excluded) < -missingCount && len(remaining) > 0 {
 		next := slices.MaxFunc(remaining, func(a, b hostpool.Instance) int { return zoneCounts[a.Offering.Zone] - zoneCounts[b.Offering.Zone] })
-		if p.countHostsForCopies(append(excluded, next)) > 0 {
+		if extended := append(excluded, next); p.countHostsForCopies(extended) > 0 || p.countHostsForDiskRisk(extended) > 0 {
 			return -len(excluded)
 		}
 		zoneCounts[next.Offering.Zone]--

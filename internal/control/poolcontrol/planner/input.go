@@ -8,7 +8,8 @@
 //
 // Beside the sums, each disk needs three copies on the hosts that stay. Those that fit on none are launched for, and no
 // host is drained whose copies do not fit on the others (copies.go). A VM without a host needs one of a type that holds it
-// (large_vms.go), and each VM of an anti-affinity group a host of its own, also after a wave.
+// (large_vms.go), and each VM of an anti-affinity group a host of its own, also after a wave. A disk at risk gets hosts only in the
+// zones in which they reduce that risk (risk_launches.go).
 //
 // A deficit is launched at once: as spot in the zones with the fewest hosts, and otherwise on demand. A host that should
 // go, because of a recommendation or because it is an old on-demand one, is replaced by spot only. No drain starts

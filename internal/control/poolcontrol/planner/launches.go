@@ -148,8 +148,15 @@ func (p *pool) launchDeficit() {
 	p.launchMissingHosts(func(hostpool.Offering) bool { return false }, func() int { return p.countMissingHosts(nil) })
 }
 
-// launchMissingHosts tries spot and then on-demand offerings until countMissing reaches zero, and reports the rest as a shortage.
+// launchMissingHosts launches hosts that may be in any zone.
 func (p *pool) launchMissingHosts(isExcluded func(hostpool.Offering) bool, countMissing func() int) {
+	p.launchWithFallback(isExcluded, countMissing, func(offerings []hostpool.Offering) string {
+		return p.addLaunches(offerings, hostpool.ReasonDeficit, countMissing)
+	})
+}
+
+// launchWithFallback passes spot and then on-demand offerings to launchFrom until countMissing reaches zero, and reports the rest as a shortage.
+func (p *pool) launchWithFallback(isExcluded func(hostpool.Offering) bool, countMissing func() int, launchFrom func([]hostpool.Offering) (limit string)) {
 	if countMissing() <= 0 {
 		return
 	}
@@ -160,7 +167,7 @@ func (p *pool) launchMissingHosts(isExcluded func(hostpool.Offering) bool, count
 			offerings := p.listOfferings(lifecycle, func(offering hostpool.Offering) bool {
 				return isExcluded(offering) || p.failedWithin(skipDuration)(offering) || p.isIncompatible(offering) && !acceptsAnyPlatform
 			})
-			limit = cmp.Or(p.addLaunches(offerings, hostpool.ReasonDeficit, countMissing), limit)
+			limit = cmp.Or(launchFrom(offerings), limit)
 		}
 	}
 	skipDuration := p.spec.Timing.SkipFailedFor
@@ -192,7 +199,7 @@ func (p *pool) describeLastFailure() string {
 // getReplacementReason returns "" unless a spot host should replace the staying instance.
 func (p *pool) getReplacementReason(instance hostpool.Instance) hostpool.Reason {
 	age := p.Now.Sub(instance.LaunchTime)
-	isRecentReplacement := slices.Contains([]hostpool.Reason{hostpool.ReasonRecommendation, hostpool.ReasonEmptyZone}, instance.LaunchReason) && age < minReplacementLifetime
+	isRecentReplacement := slices.Contains([]hostpool.Reason{hostpool.ReasonRecommendation, hostpool.ReasonEmptyZone, hostpool.ReasonDiskRisk}, instance.LaunchReason) && age < minReplacementLifetime
 	switch {
 	case !p.spec.Allows(hostpool.Spot) || p.hasDrainTimedOut(instance):
 	// A guest that has booted there could not leave in a drain.
@@ -232,6 +239,9 @@ func (p *pool) launchReplacements() {
 	p.addLaunches(offerings, hostpool.ReasonReturnToSpot, func() int { return p.countMissingHosts(leaving) })
 	for _, instance := range leaving {
 		p.zoneCounts[instance.Offering.Zone]++
+	}
+	if len(leaving) > 0 {
+		p.addRiskLaunches(leaving, offerings)
 	}
 	p.fillEmptyZones(offerings)
 }

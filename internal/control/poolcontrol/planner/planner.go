@@ -42,13 +42,20 @@ type balance struct {
 	openCount int
 	// holderCount and pendingHolderCount count the hosts and the launched instances that have room for a replica of any disk.
 	holderCount, pendingHolderCount int
-	// pendingDiskBytes has the disk capacity of each instance to come.
-	pendingDiskBytes []int64
+	// pendingHosts has each instance to come.
+	pendingHosts []pendingHost
 	// isDrained has the instances that a pool drains.
 	isDrained map[string]bool
 	// diskIndexes locates each element of Disks, whose sizes add up to totalDiskBytes.
 	diskIndexes    map[ids.VMID]int
 	totalDiskBytes int64
+}
+
+// pendingHost is an instance that has not joined yet.
+type pendingHost struct {
+	pool      *pool
+	zone      string
+	diskBytes int64
 }
 
 // pool is one pool's part of a balance.
@@ -85,7 +92,9 @@ func MakePlan(input Input) Plan {
 	}
 	b.addHosts()
 	b.computeRequirement(pools)
-	for _, step := range []func(*pool){(*pool).addInstances, (*pool).reviewDrains, (*pool).launchForLargeVMs, (*pool).launchDeficit, (*pool).launchReplacements, (*pool).startDrains} {
+	for _, step := range []func(*pool){
+		(*pool).addInstances, (*pool).reviewDrains, (*pool).launchForLargeVMs, (*pool).launchDeficit, (*pool).launchReplacements, (*pool).launchForDiskRisk, (*pool).startDrains,
+	} {
 		for _, p := range pools {
 			step(p)
 		}
@@ -201,7 +210,7 @@ func (p *pool) countHostsForGroups() int {
 func (p *pool) addPending(offering hostpool.Offering, count int) {
 	capacity := p.getOfferedCapacity(offering)
 	supply := p.getUsable(capacity)
-	p.pendingDiskBytes = append(p.pendingDiskBytes, slices.Repeat([]int64{capacity.DiskBytes}, count)...)
+	p.pendingHosts = append(p.pendingHosts, slices.Repeat([]pendingHost{{p, offering.Zone, capacity.DiskBytes}}, count)...)
 	p.pending, p.recent = p.pending.Add(supply, count), p.recent.Add(supply, count)
 	p.pendingCount, p.pendingHolderCount = p.pendingCount+count, p.pendingHolderCount+count*p.countHolders(supply)
 	p.zoneCounts[offering.Zone] += count
