@@ -248,6 +248,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [One damaged sector hid 64 MiB of intact blocks](disks/parity-of-the-table.md)
 - [Pending entries on the existing engine](disks/pending-entries.md)
 - [A plan that omitted the copy of a disk](disks/plan-with-last-copy.md)
+- [A pool launched hosts that ended no risk, up to its limits](disks/pool-launches-in-zones-that-end-no-risk.md)
 - [A pool consolidated below the hosts that its disks needed](disks/pool-shrinks-below-admitted-disks.md)
 - [A promotion and an attachment that waited for each other](disks/promotion-during-attachment.md)
 - [One interface in front of both disk protocols](disks/protocol-switch.md)
@@ -274,6 +275,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A confirmation that outlived a rollback](disks/rollback-during-write.md)
 - [A second independent check of the disk protocol](disks/second-check-of-the-gate.md)
 - [A copied tail that could not leave its host](disks/second-tail-copy.md)
+- [One small on-demand host limited a fleet in two zones to its size](disks/small-host-limits-two-zones.md)
 - [The only copy after a displacement was not trusted after a restart](disks/sole-survivor-of-a-log.md)
 - [A displacement and one crash lost a disk](disks/space-for-second-copies.md)
 - [An upload let a replica outgrow its disk](disks/space-of-pinned-slots.md)

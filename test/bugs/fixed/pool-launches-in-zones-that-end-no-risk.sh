@@ -2,7 +2,7 @@
 # A pool without an object store has nine spot hosts in three zones, which are 37% full, and may grow to 20. The cloud then has no capacity
 # in zone c, and one host there is drained and terminated. Only a host in zone c can end the resulting disk_at_risk.
 # Expected: the pool launches about one replacement. CONTROL=1 leaves zone c its capacity.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 run_python <<'PYTHON'
 from harness import *
 

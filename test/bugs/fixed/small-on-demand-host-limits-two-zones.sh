@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Eight spot hosts with 4 GiB of disk each are in two zones, without an object store. One more host is on demand, and offers 128 MiB.
 # Expected: twelve disks of 32 MiB, which take 4% of the fleet, are admitted, as they are without that host. CONTROL=1 omits that host.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 run_python <<'PYTHON'
 from harness import *
 

@@ -3,7 +3,7 @@
 # on another host, writes one block five times a second, and 48 MiB at once 10 s after the notice. New hosts join after the deadline.
 # Expected: the disk survives with every acknowledged write, because the guest writes nothing in the last 30 s.
 # CONTROL=1 omits the 48 MiB.
-source "$(dirname "$0")/../harness/harness.sh"
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 sed 's|^            time.sleep(length / bytes_per_second)|            with put_lock: time.sleep(length / bytes_per_second)|; s|^objects, lock = .*|&; put_lock = threading.Lock()|' "$harness_directory/s3_mock.py" >s3_mock.py
 python3 s3_mock.py "$store_address" "524288" >/dev/null 2>&1 &
 wait_for_store
