@@ -1,0 +1,11 @@
+# The wave on 400 hosts after the fixes of overload and gateways
+
+This continues [the runs 12 to 17](four-drills-on-400-hosts.md), and counts its tables in the same way.
+
+## The questions
+
+On one idle machine `slow-wave` no longer collapses, but its warm-up takes 26 of the 32 cores, so its pauses measure the shared CPUs. It also has a tenth of the gateways' load.
+These questions therefore need the 93 machines of eight cores again, which is the smallest fleet that carries 400 hosts:
+
+1. Since run 17, agents limit their unfinished work, late gateways give up pools, and each disk write has a second sync. What does `ferrowood` wait for now: in its pauses, its slowest writes and its release?
+2. Which VMs does `zone-reclaim` lose now, and can every disk and memory be checked?
