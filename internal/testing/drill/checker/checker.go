@@ -46,8 +46,9 @@ type checker struct {
 	result            *Result
 	violations        map[string][]string
 	avoidableRestarts []string
+	pauses            []pauseSample
 	// Samples in milliseconds.
-	pauses, diskWrites        []float64
+	diskWrites                []float64
 	stationaryDiskWrites      []float64
 	evacuationLoad, quietLoad loadMeasures
 	pairCounts, liveCounts    map[string]int // by VM group

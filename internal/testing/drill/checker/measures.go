@@ -69,7 +69,7 @@ func (c *checker) summarizeMeasures() {
 		r.LiveFraction = new(float64(r.Counts.LiveVMs) / float64(r.Counts.EvacuatedVMs))
 		r.MemoryKeptFraction = new(float64(r.Counts.MemoryKeptVMs) / float64(r.Counts.EvacuatedVMs))
 	}
-	r.PauseMS, r.DiskWriteMS = summarizeSamples(c.pauses), summarizeSamples(c.diskWrites)
+	r.PauseMS, r.DiskWriteMS = summarizeSamples(mapToSamples(c.pauses, pauseSample.getMilliseconds)), summarizeSamples(c.diskWrites)
 	r.StationaryDiskWriteMS = summarizeSamples(c.stationaryDiskWrites)
 	r.LatencyP99MS, r.GuestWriteFraction = c.evacuationLoad.summarizeLoad()
 	r.QuietLatencyP99MS, r.QuietWriteFraction = c.quietLoad.summarizeLoad()

@@ -127,6 +127,20 @@ type probeGap struct {
 	epochBefore, epochAfter uint64
 }
 
+func (g probeGap) getMilliseconds() float64 { return convertToMilliseconds(g.end.Sub(g.start)) }
+
+func (g probeGap) containsCutover(m *migration) bool {
+	return g.epochBefore != 0 && g.epochBefore < m.epoch && m.epoch <= g.epochAfter
+}
+
+// pauseSample is the longest gap of a migration. cutover is zero if the migration was aborted.
+type pauseSample struct {
+	probeGap
+	cutover   probeGap
+	vm        *vmHistory
+	migration *migration
+}
+
 // listProbeGaps leaves out the periods in which the probe was off: each time that a probe is
 // switched on, it opens a new connection.
 func listProbeGaps(requests []history.Request) []probeGap {
@@ -170,16 +184,19 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 			StartAtSeconds: c.convertToSeconds(m.start), EndAtSeconds: c.convertToSeconds(m.end), SentBytes: m.sentBytes,
 		}
 		var cutoverProbed bool
+		sample := pauseSample{vm: vm, migration: m}
 		for _, gap := range gaps {
 			// A retry starts as the guest resumes, so its window touches the failed attempt's pause.
 			// A gap that outlasts the window of the failed attempt is not explained by it.
 			isEarlierPause := failedAttempt != nil && gap.overlaps(failedAttempt.interval) && gap.start < m.start &&
 				gap.end <= failedAttempt.end.Add(pauseWindowExtension) && gap.epochAfter != 0 && gap.epochAfter < m.epoch
 			if gap.overlaps(window) && !isEarlierPause {
-				if !vm.wasSuspendedDuring(gap.interval) {
-					raiseMaximum(&result.PauseMS, convertToMilliseconds(gap.end.Sub(gap.start)))
+				if !vm.wasSuspendedDuring(gap.interval) && (result.PauseMS == nil || gap.getMilliseconds() > *result.PauseMS) {
+					result.PauseMS, sample.probeGap = new(gap.getMilliseconds()), gap
 				}
-				cutoverProbed = cutoverProbed || gap.epochBefore != 0 && gap.epochBefore < m.epoch && m.epoch <= gap.epochAfter
+				if gap.containsCutover(m) {
+					cutoverProbed, sample.cutover = true, gap
+				}
 			}
 		}
 		switch fault := c.findMigrationFault(vm, m, window); {
@@ -189,7 +206,7 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 			c.addViolation(PromiseEvidence, "VM %s: no probe has replies on both sides of the cutover from %s to %s (epoch %d, %s to %s)",
 				vm.name, m.source, m.target, m.epoch, c.formatTime(m.start), c.formatTime(m.end))
 		case result.PauseMS != nil:
-			c.pauses = append(c.pauses, *result.PauseMS)
+			c.pauses = append(c.pauses, sample)
 		}
 		if failedAttempt = nil; result.Fault != "" && !m.completed {
 			failedAttempt = m

@@ -17,6 +17,10 @@ type Profile struct {
 	Phases         []Spread `json:"phases"`
 	MigrationSteps []Spread `json:"migration_steps"`
 	Latencies      []Spread `json:"latencies"`
+	// UndisturbedPause covers the samples of Result.PauseMS with PauseProfile.IsUndisturbed.
+	UndisturbedPause Spread `json:"undisturbed_pause"`
+	// Pauses has one element for each sample of Result.PauseMS, the longest first.
+	Pauses []PauseProfile `json:"pauses"`
 	// FailedCallCount counts the timed API calls that failed, which Latencies omits.
 	FailedCallCount int `json:"failed_call_count"`
 	// The window of Machines and Gateways lasts from the wave's first notice until 90% of its hosts were released. Without
@@ -140,10 +144,11 @@ func (c *checker) buildProfile() {
 	p.Latencies = []Spread{
 		summarizeSpread("Request, late warm-up", c.quietLoad.latencies), summarizeSpread("Request to an evacuating VM", c.evacuationLoad.latencies),
 		summarizeSpread("Disk write", c.diskWrites), summarizeSpread("Disk write of a stationary VM, from time 0", c.stationaryDiskWrites),
-		summarizeSpread("Pause", c.pauses),
+		summarizeSpread("Pause", mapToSamples(c.pauses, pauseSample.getMilliseconds)),
 		summarizeSpread("CreateVM", mapToSamples(c.history.Creates, func(create history.Create) float64 { return convertToMilliseconds(create.End.Sub(create.Start)) })),
 		summarizeSpread("GetStatus (evac status)", c.listCallTimes(history.CallGetStatus)), summarizeSpread("ListVMs (evac vm list)", c.listCallTimes(history.CallListVMs)),
 	}
+	c.profilePauses(machines)
 	for _, call := range c.history.Calls {
 		if call.Failed {
 			p.FailedCallCount++

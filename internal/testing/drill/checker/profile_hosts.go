@@ -150,11 +150,8 @@ func (c *checker) profileHost(r *revocation, window interval, machines []*machin
 			profile.FirstTransferSeconds = new(part.start.Sub(r.notice).Seconds())
 		}
 	})
-	for _, machine := range machines {
-		if len(machines) == 1 || slices.Contains(machine.Nodes, host.Name) {
-			profile.MachineIndex, profile.MachineLoad = machine.Index, machine.measureLoad(period)
-		}
-	}
+	machine := findNodeMachine(machines, host.Name)
+	profile.MachineIndex, profile.MachineLoad = machine.Index, machine.measureLoad(period)
 	return profile
 }
 

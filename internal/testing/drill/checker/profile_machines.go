@@ -84,6 +84,16 @@ func (c *checker) indexMachines() (machines []*machineHistory) {
 	return machines
 }
 
+// findNodeMachine returns a machine without samples for an unknown node.
+func findNodeMachine(machines []*machineHistory, node string) *machineHistory {
+	for _, machine := range machines {
+		if len(machines) == 1 || slices.Contains(machine.Nodes, node) {
+			return machine
+		}
+	}
+	return &machineHistory{}
+}
+
 // selectSamples returns the samples in period and the nearest one on each side.
 func (m *machineHistory) selectSamples(period interval) []history.MachineSample {
 	first := sort.Search(len(m.samples), func(index int) bool { return m.samples[index].Time > period.start })

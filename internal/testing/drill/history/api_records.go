@@ -27,6 +27,7 @@ type HostStatus struct {
 	VMsEvacuated       bool        `json:"vms_evacuated,omitempty"`
 	Released           bool        `json:"released,omitempty"`
 	Migrations         []Migration `json:"migrations,omitempty"`
+	AnnouncedMoves     []string    `json:"announced_moves,omitempty"`
 	Instances          []Instance  `json:"instances,omitempty"`
 	DiskReplicas       []string    `json:"disk_replicas,omitempty"`
 	StandbyCopies      []string    `json:"standby_copies,omitempty"`
@@ -92,7 +93,7 @@ func NewHostStatus(replyTime Time, response *evacv1.GetHostResponse) HostStatus 
 		DiskBytes:          host.GetDiskBytes(), DiskUsedBytes: host.GetDiskUsedBytes(),
 		RaftReplicaCount: int(host.GetRaftReplicaCount()),
 		UnderNotice:      host.GetTimeToDeadline() != nil,
-		VMsEvacuated:     host.GetVmsEvacuated(), Released: host.GetReleased(),
+		VMsEvacuated:     host.GetVmsEvacuated(), Released: host.GetReleased(), AnnouncedMoves: host.GetAnnouncedMoves(),
 		DiskReplicas: detail.GetDiskReplicas(), StandbyCopies: detail.GetStandbyCopies(),
 		Counters: Counters{
 			MigrationBytes: detail.GetMigrationBytes(), StandbyBytes: detail.GetStandbyBytes(),

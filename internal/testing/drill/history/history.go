@@ -88,6 +88,7 @@ type History struct {
 
 	Machines       []Machine
 	MachineSamples []MachineSample
+	PoolRoutes     []PoolRoute
 	LogMessages    []LogMessage
 
 	PoolLaunches     []PoolLaunch

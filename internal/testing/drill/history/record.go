@@ -28,6 +28,7 @@ var decoders = map[string]func(data []byte) (Record, error){
 	PoolFinalState{}.getType():  decodeRecord[PoolFinalState],
 	Machine{}.getType():         decodeRecord[Machine],
 	MachineSample{}.getType():   decodeRecord[MachineSample],
+	PoolRoute{}.getType():       decodeRecord[PoolRoute],
 	LogMessage{}.getType():      decodeRecord[LogMessage],
 	Untested{}.getType():        decodeRecord[Untested],
 	FinalState{}.getType():      decodeRecord[FinalState],

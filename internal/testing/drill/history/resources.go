@@ -1,6 +1,9 @@
 package history
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Roles by which MachineSample divides the CPU time of the drill's processes.
 const (
@@ -79,10 +82,19 @@ type Machine struct {
 	Nodes []string `json:"nodes,omitempty"`
 }
 
+// PoolRoute records that the clients' packets for Destination go to Gateway from Time on. A drill on one machine has none.
+type PoolRoute struct {
+	Time        Time         `json:"time"`
+	Destination netip.Prefix `json:"destination"`
+	Gateway     string       `json:"gateway"`
+}
+
+func (PoolRoute) getType() string     { return "pool_route" }
 func (Machine) getType() string       { return "machine" }
 func (MachineSample) getType() string { return "machine_sample" }
 func (LogMessage) getType() string    { return "log_message" }
 
+func (r PoolRoute) addTo(h *History)     { h.PoolRoutes = append(h.PoolRoutes, r) }
 func (r Machine) addTo(h *History)       { h.Machines = append(h.Machines, r) }
 func (r MachineSample) addTo(h *History) { h.MachineSamples = append(h.MachineSamples, r) }
 func (r LogMessage) addTo(h *History)    { h.LogMessages = append(h.LogMessages, r) }

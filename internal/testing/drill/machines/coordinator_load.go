@@ -89,6 +89,7 @@ func (d *distributedLoad) StopProbes(names ...string) {
 
 // Finish ends the clients first, so that the captures see the packets of their final checks.
 func (d *distributedLoad) Finish(ctx context.Context) error {
+	d.pools.writeRecords(d.history)
 	finishMachine := func(index int) error {
 		return errors.Join(d.sendMessage(ctx, index, "FinishLoad", Empty{}), d.mergeHistory(ctx, index))
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/testbed"
 )
 
@@ -47,6 +48,8 @@ type poolRoutes struct {
 	// mu is held while claims are sent, so that all machines apply them in one order.
 	mu       sync.Mutex
 	gateways map[netip.Prefix]string
+	// records has every claim so far.
+	records []history.PoolRoute
 }
 
 // findGateway returns "" for an address outside the claimed destinations.
@@ -59,6 +62,14 @@ func (p *poolRoutes) findGateway(address netip.Addr) string {
 		}
 	}
 	return ""
+}
+
+func (p *poolRoutes) writeRecords(writer *history.Writer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, record := range p.records {
+		writer.Append(record)
+	}
 }
 
 // relayPoolClaims passes the claims of one machine to all that have gateways or clients, until it fails.
@@ -79,6 +90,7 @@ func (c *Coordinator) routePools(claims []testbed.PoolClaim) error {
 	defer c.pools.mu.Unlock()
 	for _, claim := range claims {
 		c.pools.gateways[claim.Destination] = claim.Gateway
+		c.pools.records = append(c.pools.records, history.PoolRoute{Time: history.Now(), Destination: claim.Destination, Gateway: claim.Gateway})
 	}
 	return workqueue.RunForEach(c.layout.listLoadMachines(), func(index int) error { return c.sendMessage(c.ctx, index, "RoutePools", claims) })
 }

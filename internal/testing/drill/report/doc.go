@@ -30,7 +30,7 @@
 //   - control_plane has the time of the initial creates, of GetStatus and of ListVMs; the Raft replicas left on revoked
 //     hosts; the worst revoked host's control traffic as a share of its link; the commit latency from the first notice to
 //     the last release; and the elections from time 0.
-//   - profile and logs have the tables of report.md for every host, machine and message.
+//   - profile and logs have the tables of report.md for every host, machine, pause and message.
 //
 // max_release_time fails if a host was gone before its release. The restart time of a missed deadline runs from the stop.
 //

@@ -17,6 +17,7 @@ import (
 const (
 	maxLastHosts     = 5
 	maxMachineRows   = 5
+	maxPauseRows     = 20
 	maxLogRows       = 40
 	maxFaultsPerHost = 3
 )
@@ -63,6 +64,7 @@ func WriteMarkdown(output io.Writer, r *checker.Result) error {
 	w.writeSpreads("Phases", "Seconds. A host's phases count from its own notice.", p.Phases)
 	w.writeSpreads("Steps of a migration", "Milliseconds, from polls of the source every 10 to 50 ms. For a shorter step only the mean is right.", p.MigrationSteps)
 	w.writeSpreads("Single operations", fmt.Sprintf("Milliseconds. Failed calls of GetStatus and ListVMs, which are omitted: %d.", p.FailedCallCount), p.Latencies)
+	w.writePauses(p)
 	if p.Wave != nil {
 		w.writeShares(p.Wave.Hosts)
 		w.writeLastHosts(p.Wave.Hosts)
@@ -95,6 +97,27 @@ func (w markdownWriter) writeSpreads(title, description string, spreads []checke
 	for _, s := range spreads {
 		if s.Count > 0 {
 			w.writeRow(s.Name, fmt.Sprint(s.Count), formatNumber(s.P50), formatNumber(s.P90), formatNumber(s.P99), formatNumber(s.Max), formatNumber(s.Mean))
+		}
+	}
+}
+
+func (w markdownWriter) writePauses(p checker.Profile) {
+	w.writeSpreads("Undisturbed pauses", fmt.Sprintf("Milliseconds, of the moves during which the machines of the source, the target and the gateway each lost under %s "+
+		"of their CPU time to the hypervisor.", formatPercent(checker.MaxUndisturbedStolenFraction)), []checker.Spread{p.UndisturbedPause})
+	w.startTable("The longest pauses", "Milliseconds. In parentheses are a node's machine, and its stolen CPU time during the move and during the gap.",
+		"VM", "At, s", "Pause", "Step", "Cutover", "Kind of move", "Source", "Target", "Gateway", "Clients", "Undisturbed")
+	describeNode := func(node checker.PauseNode) string {
+		return strings.TrimSpace(fmt.Sprintf("%s (%d: %s, %s)", node.Name, node.MachineIndex, formatPercent(node.Stolen), formatPercent(node.StolenInGap)))
+	}
+	// The longest undisturbed pauses follow the longest of all.
+	undisturbedCount := 0
+	for index, pause := range p.Pauses {
+		if pause.IsUndisturbed {
+			undisturbedCount++
+		}
+		if index < maxPauseRows || pause.IsUndisturbed && undisturbedCount <= maxPauseRows {
+			w.writeRow(pause.VM, fmt.Sprintf("%.2f", pause.GapStartAtSeconds), formatNumber(pause.PauseMS), pause.Step, formatNumber(pause.CutoverMS), pause.Kind,
+				describeNode(pause.Source), describeNode(pause.Target), describeNode(pause.Gateway), describeNode(pause.Clients), fmt.Sprint(pause.IsUndisturbed))
 		}
 	}
 }

@@ -28,6 +28,17 @@ func describeDistribution(name string, distribution checker.Distribution, sample
 	return measure{name, fmt.Sprintf("%.1f ms", distribution.P99), fmt.Sprintf("p50 %.1f ms, max %.1f ms, %d %s", distribution.P50, distribution.Max, distribution.Count, samples)}
 }
 
+// describeUndisturbedPause is not measured if it has the same samples as the pause.
+func describeUndisturbedPause(r *checker.Result) measure {
+	const name = "Undisturbed pause p99"
+	spread := r.Profile.UndisturbedPause
+	if spread.Count == r.PauseMS.Count {
+		return measure{Name: name, Value: notMeasured}
+	}
+	return describeDistribution(name, spread.Distribution,
+		fmt.Sprintf("migrations whose machines lost under %s of their CPU time, p90 %.1f ms", formatPercent(checker.MaxUndisturbedStolenFraction), spread.P90))
+}
+
 func describeRun(r *checker.Result) string {
 	standby := "off"
 	if r.Standby {
@@ -55,6 +66,7 @@ func listMeasures(r *checker.Result) []measure {
 		{"Evacuation ratio", formatOptional("%.3f", r.EvacuationRatio), "1 is a full copy at line rate"},
 		{"Release time", formatOptional("%.2f s", r.ReleaseSeconds), "until no VM, disk or group needs the host"},
 		describeDistribution("Pause p99", r.PauseMS, "migrations"),
+		describeUndisturbedPause(r),
 		{"Request latency p99", formatOptional("%.1f ms", r.LatencyP99MS), "while evacuating"},
 		describeDistribution("Disk write p99", r.DiskWriteMS, "writes"),
 		{"Restart time", formatOptional("%.2f s", r.RestartSeconds), fmt.Sprintf("worst of %d restarts", len(r.Restarts))},
