@@ -319,6 +319,7 @@ func (n *Node) startComponents(config NodeConfig, member membership.Member, loca
 		Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer, Images: &image.Registry{Catalog: catalogClient, Objects: n.Objects},
 		InitialGroupSize: settings.GroupSize, InitiallyAcceptsDiskRisk: settings.AcceptsDiskRisk,
 	}
+	provisioner.ServeAdmissions()
 	evacuator := evacuation.Start(evacuation.Config{
 		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Catalog: catalogClient, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
 		IsRebalancingPaused: provisioner.IsRebalancingPaused, WakeSignal: instancesChanged, Logger: logger,

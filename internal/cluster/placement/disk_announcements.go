@@ -16,8 +16,6 @@ const announcementLifetime = 10 * time.Second
 type announcement struct {
 	SharedDisk
 	expiry time.Time
-	// isFleetWide means that the disk has reached its turn among the admissions of the whole fleet.
-	isFleetWide bool
 }
 
 // DiskAnnouncements lets the concurrent admissions that ask one host see each other. The zero value is ready for use, and
@@ -37,10 +35,6 @@ func (a *DiskAnnouncements) RemoveDisk(disk ids.VMID) {
 // AnswerRequest is the handler of SharedDisksMethod. listRecorded returns the disks whose records list the local host.
 func (a *DiskAnnouncements) AnswerRequest(request SharedDisksRequest, listRecorded func() []SharedDisk) []SharedDisk {
 	subject, disks := request.Subject, a.exchangeAnnouncements(request)
-	if request.IsFleetWide {
-		delete(disks, subject.ID)
-		return slices.Collect(maps.Values(disks))
-	}
 	for _, recorded := range listRecorded() {
 		if announced, isAnnounced := disks[recorded.ID]; isAnnounced {
 			recorded.Bytes, recorded.IsEmpty = max(recorded.Bytes, announced.Bytes), recorded.IsEmpty && announced.IsEmpty
@@ -59,9 +53,7 @@ func (a *DiskAnnouncements) exchangeAnnouncements(request SharedDisksRequest) ma
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.disks, func(_ ids.VMID, announced announcement) bool { return time.Now().After(announced.expiry) })
 	for id, announced := range a.disks {
-		if announced.isFleetWide || !request.IsFleetWide {
-			earlier[id] = announced.SharedDisk
-		}
+		earlier[id] = announced.SharedDisk
 	}
 	if request.IsAnnouncement && subject.Bytes == 0 {
 		delete(a.disks, subject.ID)
@@ -69,7 +61,7 @@ func (a *DiskAnnouncements) exchangeAnnouncements(request SharedDisksRequest) ma
 		if a.disks == nil {
 			a.disks = map[ids.VMID]announcement{}
 		}
-		a.disks[subject.ID] = announcement{subject, time.Now().Add(announcementLifetime), request.IsFleetWide}
+		a.disks[subject.ID] = announcement{subject, time.Now().Add(announcementLifetime)}
 	}
 	return earlier
 }

@@ -13,9 +13,6 @@ import (
 	"evac/internal/cluster/placement/diskrisk"
 )
 
-// diskListTimeout is within the lifetime of an announcement.
-const diskListTimeout = 3 * time.Second
-
 // diskRiskSetting overrides Provisioner.InitiallyAcceptsDiskRisk once an operator has set it.
 var diskRiskSetting = catalog.Setting[*bool]{Name: "accept-disk-risk"}
 
@@ -66,7 +63,7 @@ func (p *Provisioner) admitDisk(ctx context.Context, disk diskrisk.Disk) error {
 
 // findDiskRisk describes the invariant of package diskrisk that disk would violate, with its first remedies. It returns "" for none.
 func (p *Provisioner) findDiskRisk(ctx context.Context, disk diskrisk.Disk) (risk string, err error) {
-	found, err := p.Placer.AdmitDisk(ctx, disk, func() placement.RecordedDisks { return p.listRecordedDisks(ctx) })
+	found, err := p.Placer.AdmitDisk(ctx, disk)
 	switch {
 	case found.FirstCopy.IsAtRisk():
 		risk = describeFirstCopyRisk(disk, found.FirstCopy)
@@ -84,10 +81,13 @@ func (p *Provisioner) findDiskRisk(ctx context.Context, disk diskrisk.Disk) (ris
 	return risk, err
 }
 
+// ServeAdmissions lets the local agent admit the disks of all others.
+func (p *Provisioner) ServeAdmissions() {
+	placement.ServeAdmissions(p.Placer.Transport, p.Placer.Members, p.listRecordedDisks)
+}
+
 // listRecordedDisks omits the shards that do not answer, so that their outage stops no other creation. evac status reports both.
 func (p *Provisioner) listRecordedDisks(ctx context.Context) (disks placement.RecordedDisks) {
-	ctx, cancel := context.WithTimeout(ctx, diskListTimeout)
-	defer cancel()
 	entries, _ := p.Catalog.ListEntries(ctx)
 	for index := range entries {
 		disks.AddVM(&entries[index].Summary)

@@ -14,13 +14,13 @@ import (
 // Assessment is the projection for one set of replica hosts. The zero value is that of hosts that are never revoked together.
 type Assessment struct {
 	// Notice is the shortest that one of the hosts expects.
-	Notice time.Duration
+	Notice time.Duration `cbor:"1,keyasint,omitempty"`
 	// DiskCount disks of Bytes in all have no copy elsewhere. The last of them gets one after NeededTime.
-	DiskCount  int
-	Bytes      int64
-	NeededTime time.Duration
+	DiskCount  int           `cbor:"2,keyasint,omitempty"`
+	Bytes      int64         `cbor:"3,keyasint,omitempty"`
+	NeededTime time.Duration `cbor:"4,keyasint,omitempty"`
 	// LacksSpace is true if the copy has no host with space. Only the second invariant sets it.
-	LacksSpace bool
+	LacksSpace bool `cbor:"5,keyasint,omitempty"`
 }
 
 // IsAtRisk reports whether the hosts violate the invariant.

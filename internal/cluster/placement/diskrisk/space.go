@@ -15,8 +15,8 @@ type Space struct {
 
 // SpaceAssessment says whether the hosts that stay have space for RequiredCopyCount copies of a disk, and of the others that leave with it.
 type SpaceAssessment struct {
-	RequiredCopyCount int
-	IsShort           bool
+	RequiredCopyCount int  `cbor:"1,keyasint,omitempty"`
+	IsShort           bool `cbor:"2,keyasint,omitempty"`
 }
 
 // IsFinal reports whether further hosts cannot change the result.

@@ -39,7 +39,7 @@ func (f Fleet) FindDisksShortOfSecondCopy(disks []Disk) map[ids.VMID]Assessment 
 	short := map[ids.VMID]Assessment{}
 	for _, pair := range slices.SortedFunc(maps.Keys(pairs), func(a, b zonePair) int { return slices.Compare(a[:], b[:]) }) {
 		affected := slices.DeleteFunc(slices.Clone(disksByZone[pair[0]]), func(disk Disk) bool { return slices.Contains(f.listZones(disk.Hosts), pair[1]) })
-		for disk, assessment := range f.assessSecondCopies(slices.Concat(spotHosts[pair[0]], spotHosts[pair[1]]), append(affected, disksByZone[pair[1]]...)) {
+		for disk, assessment := range f.assessZoneWave(slices.Concat(spotHosts[pair[0]], spotHosts[pair[1]]), append(affected, disksByZone[pair[1]]...)) {
 			if assessment.IsAtRisk() && assessment.NeededTime >= short[disk].NeededTime {
 				short[disk] = assessment
 			}
@@ -48,8 +48,8 @@ func (f Fleet) FindDisksShortOfSecondCopy(disks []Disk) map[ids.VMID]Assessment 
 	return short
 }
 
-// assessSecondCopies returns the assessments of the disks that the revocation of hosts leaves with fewer than two copies.
-func (f Fleet) assessSecondCopies(hosts []ids.HostID, disks []Disk) map[ids.VMID]Assessment {
+// assessZoneWave returns the assessments of the disks that the revocation of hosts leaves with fewer than two copies.
+func (f Fleet) assessZoneWave(hosts []ids.HostID, disks []Disk) map[ids.VMID]Assessment {
 	total, wave := Assessment{Notice: f.GetNotice(hosts)}, Wave{Revoked: map[ids.HostID]bool{}, CopyCount: 2}
 	if total.Notice == 0 {
 		return nil
@@ -73,15 +73,15 @@ func (f Fleet) assessSecondCopies(hosts []ids.HostID, disks []Disk) map[ids.VMID
 	return assessments
 }
 
-// AssessSecondCopy returns the violation of the second invariant that disk adds to others, or the zero value. others may include
-// an earlier state of disk. previousFleet lacks the replicas of disk.
-func (f Fleet) AssessSecondCopy(disk Disk, others []Disk, previousFleet Fleet) (worst Assessment) {
-	others = slices.DeleteFunc(slices.Clone(others), func(other Disk) bool { return other.ID == disk.ID })
-	short := f.FindDisksShortOfSecondCopy(append(others, disk))
+// AssessSecondCopies returns the violation of the second invariant that disks add to others, or the zero value. others may include
+// earlier states of disks. The result of buildPreviousFleet lacks the replicas of disks.
+func (f Fleet) AssessSecondCopies(disks, others []Disk, buildPreviousFleet func() Fleet) (worst Assessment) {
+	others = ExcludeDisks(others, disks)
+	short := f.FindDisksShortOfSecondCopy(append(others, disks...))
 	if len(short) == 0 {
 		return Assessment{}
 	}
-	previous := previousFleet.FindDisksShortOfSecondCopy(others)
+	previous := buildPreviousFleet().FindDisksShortOfSecondCopy(others)
 	for id, assessment := range short {
 		if !previous[id].IsAtRisk() && assessment.NeededTime >= worst.NeededTime {
 			worst = assessment
@@ -107,4 +107,13 @@ func (f Fleet) ExpectsNotices() bool {
 		}
 	}
 	return false
+}
+
+// ExcludeDisks returns those of disks whose IDs excluded lacks.
+func ExcludeDisks(disks, excluded []Disk) []Disk {
+	isExcluded := make(map[ids.VMID]bool, len(excluded))
+	for _, disk := range excluded {
+		isExcluded[disk.ID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(disks), func(disk Disk) bool { return isExcluded[disk.ID] })
 }
