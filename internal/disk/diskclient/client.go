@@ -21,6 +21,7 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/base/retry"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
@@ -48,7 +49,8 @@ type Client struct {
 	removals  replicalag.Removals
 	outliers  replicalag.Outliers
 	// limitRaises paces the commit limits of all devices.
-	limitRaises *rate.Limiter
+	limitRaises     *rate.Limiter
+	slowRequestLogs retry.Budget
 
 	// mu guards devices, and orders the start of goroutines before the wait in Close.
 	mu      sync.Mutex
@@ -65,6 +67,7 @@ type Stall struct {
 // New returns a client without devices. failpoints may be nil. The caller must call Close.
 func New(node diskpeers.Node, failpoints *failpoint.Set, hasObjectStore func() bool) *Client {
 	c := &Client{node: node, failpoints: failpoints, hasObjectStore: hasObjectStore, limitRaises: rate.NewLimiter(maxLimitRaiseRate, maxLimitRaiseRate/10), devices: make(map[*Device]struct{})}
+	c.slowRequestLogs = retry.NewBudget(slowRequestLogRate, slowRequestLogBurstCount)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.unsubscribe = node.Hosts.Liveness.Subscribe(c.handleHostChange)
 	diskprotocol.WriterMethod.Handle(node.Transport, c.handleWriterQuery)

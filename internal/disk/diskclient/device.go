@@ -42,6 +42,7 @@ type Device struct {
 	watches diskpeers.Watches
 	// waitStartTime is when the device last completed a round or ceased to be idle. It is nil while idle.
 	waitStartTime atomic.Pointer[time.Time]
+	waits         waitMeter
 	readOrder     readOrder
 	// refusedReadSlot is held by the one read that repeats its request after diskprotocol.ErrLinkBusy.
 	refusedReadSlot chan struct{}
@@ -65,6 +66,7 @@ func newDevice(c *Client, disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Devi
 		ready: make(chan struct{}), failed: make(chan struct{}), stopped: make(chan struct{}),
 		queue: requestQueue{submitted: workqueue.NewSignal()}, changed: workqueue.NewSignal(), refusedReadSlot: make(chan struct{}, 1),
 	}
+	d.waits.cause, d.waits.totals.sampleTime = waitForAttachment, time.Now()
 	d.ctx, d.cancel = context.WithCancelCause(c.ctx)
 	d.readContext, d.cancelReads = context.WithCancelCause(d.ctx)
 	return d
@@ -93,6 +95,7 @@ func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	if err := d.validateRange(offset, int64(len(data))); err != nil {
 		return err
 	}
+	defer d.logSlowRequest("write", d.waits.getTotals())
 	share, err := d.client.node.Transport.GetScheduler().WaitForDiskShare(ctx, linksched.Egress, d.disk, d.countRemoteMembers()*len(data))
 	if err != nil {
 		return err

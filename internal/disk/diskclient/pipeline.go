@@ -84,6 +84,7 @@ func (p *pipeline) serveRequests() error {
 	d := p.device
 	ctx, cancel := context.WithCancel(d.ctx)
 	defer cancel()
+	defer d.waits.setCause(waitForAttachment, 0)
 	p.ctx, p.members = ctx, newMemberManager(ctx, d, &p.events, p.writer)
 	p.limit = commitLimit{device: d, events: &p.events}
 	d.setWaiting(false)
@@ -152,6 +153,7 @@ func (p *pipeline) advanceRounds() error {
 	for _, r := range p.rounds {
 		p.sendRequests(r)
 	}
+	p.device.waits.setCause(p.classifyWait())
 	return nil
 }
 
@@ -163,9 +165,12 @@ func (p *pipeline) getOldestRound() *round {
 }
 
 func (p *pipeline) canCommit(r *round) bool {
-	isWithinLimit := !p.members.isLimited || !p.limit.accepted.IsBefore(r.stamp)
-	isRedundant := p.members.record.HasEnoughMembers() && isWithinLimit
+	isRedundant := p.members.record.HasEnoughMembers() && p.isWithinLimit(r)
 	return r.isAcknowledgedBy(p.members.required) && (r.isProbe() || isRedundant && p.mayCommitUnderNotices(r))
+}
+
+func (p *pipeline) isWithinLimit(r *round) bool {
+	return !p.members.isLimited || !p.limit.accepted.IsBefore(r.stamp)
 }
 
 // findLastStoredEntry returns the stamp up to which all members have the entries in flight, or zero. A higher commit

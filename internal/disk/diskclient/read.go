@@ -37,6 +37,7 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 	if err := d.validateRange(offset, int64(len(data))); err != nil {
 		return err
 	}
+	defer d.logSlowRequest("read", d.waits.getTotals())
 	if err := d.WaitUntilReady(ctx); err != nil {
 		return err
 	}

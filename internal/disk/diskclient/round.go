@@ -2,6 +2,7 @@ package diskclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"evac/internal/base/bufferpool"
@@ -73,12 +74,12 @@ func (r *round) hasWaited(duration time.Duration) bool {
 
 // isAcknowledgedBy is the commit rule.
 func (r *round) isAcknowledgedBy(members []diskrecord.Member) bool {
-	for _, member := range members {
-		if state := r.deliveries[member]; state == nil || !state.isAcknowledged {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(members, r.isMissingOn)
+}
+
+func (r *round) isMissingOn(member diskrecord.Member) bool {
+	state := r.deliveries[member]
+	return state == nil || !state.isAcknowledged
 }
 
 func (r *round) acknowledgeWrites() {
