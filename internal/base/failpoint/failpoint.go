@@ -45,6 +45,13 @@ func (r Rule) matchesMigration(vm, targetHost string) bool {
 	return matchesVM && (len(r.TargetHosts) == 0 || slices.Contains(r.TargetHosts, targetHost))
 }
 
+func (r Rule) getMaxHold() time.Duration {
+	if r.MaxHold <= 0 {
+		return defaultMaxHold
+	}
+	return r.MaxHold
+}
+
 type armedPoint struct {
 	rule     Rule
 	used     bool
@@ -84,15 +91,11 @@ func (s *Set) Hold(ctx context.Context, name Name, vm, targetHost string, setHel
 	if point == nil {
 		return
 	}
-	maxHold := point.rule.MaxHold
-	if maxHold <= 0 {
-		maxHold = defaultMaxHold
-	}
 	setHeld(true)
 	defer setHeld(false)
 	select {
 	case <-point.released:
-	case <-time.After(maxHold):
+	case <-time.After(point.rule.getMaxHold()):
 	case <-ctx.Done():
 	}
 }
@@ -103,6 +106,14 @@ func (s *Set) IsHoldingStaleInstances() bool { return s.IsArmed(StaleInstance, "
 // IsArmed reports whether Hold would block.
 func (s *Set) IsArmed(name Name, vm, targetHost string) bool {
 	return s.findPoint(name, vm, targetHost, false) != nil
+}
+
+// GetMaxHold returns the longest time for which Hold would block, or zero.
+func (s *Set) GetMaxHold(name Name, vm, targetHost string) time.Duration {
+	if point := s.findPoint(name, vm, targetHost, false); point != nil {
+		return point.rule.getMaxHold()
+	}
+	return 0
 }
 
 func (s *Set) findPoint(name Name, vm, targetHost string, isUsed bool) *armedPoint {

@@ -10,18 +10,28 @@ import (
 
 const (
 	probeCheckInterval = 100 * time.Millisecond
-	// maxProbeDelay exceeds the time in which a drill polls the host and starts a probe.
-	maxProbeDelay = 5 * time.Second
+	// maxUrgentProbeDelay bounds the failpoint for a migration with a deadline.
+	maxUrgentProbeDelay = 5 * time.Second
 )
 
 // precopyUntilProbed repeats the pre-copy while failpoint.Unprobed applies, so that the wait does not lengthen the pause.
 func (o *outgoingMigration) precopyUntilProbed() error {
 	err := o.runPrecopyUntilFailpoint()
-	for deadline := time.Now().Add(maxProbeDelay); err == nil && time.Now().Before(deadline) && o.Failpoints.IsArmed(failpoint.Unprobed, o.name, o.request.Target.Name); {
+	for startTime := time.Now(); err == nil && time.Since(startTime) < o.getMaxProbeDelay(); {
 		if workqueue.Sleep(o.handoffCtx, probeCheckInterval) != nil {
 			return context.Cause(o.handoffCtx)
 		}
 		err = o.runPrecopyUntilFailpoint()
 	}
 	return err
+}
+
+func (o *outgoingMigration) getMaxProbeDelay() time.Duration {
+	maxDelay := o.Failpoints.GetMaxHold(failpoint.Unprobed, o.name, o.request.Target.Name)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.options.Deadline.IsZero() {
+		return maxDelay
+	}
+	return min(maxDelay, maxUrgentProbeDelay)
 }

@@ -95,7 +95,9 @@ type runner struct {
 	waiters    []*phaseWaiter
 	vms        map[string]*vmState
 	// probedVMs holds the VMs whose probes updateProbes has started.
-	probedVMs map[string]bool
+	probedVMs map[string]*probeState
+	// isHoldingCutovers is true from the final checks on, during which no probe runs.
+	isHoldingCutovers bool
 }
 
 // Run runs the plan and writes its history. It must be called inside a sandbox of package testbed.
@@ -218,6 +220,7 @@ func (r *runner) runWarmup(ctx context.Context) error {
 func (r *runner) runFinalChecks(ctx context.Context) error {
 	r.progress.printLine("checking every connection, all memory and every written block")
 	r.progress.setPhase("final checks", time.Time{})
+	r.holdCutovers(ctx)
 	if err := r.runUncapped(func() error { return r.generator.Finish(ctx) }); err != nil {
 		return fmt.Errorf("final checks: %w", err)
 	}

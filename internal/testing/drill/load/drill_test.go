@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"regexp"
 	"slices"
@@ -209,4 +210,21 @@ func TestWorkerExitFailsTheRun(t *testing.T) {
 	if len(h.LoadErrors) == 0 {
 		t.Error("the history does not show that a worker ended")
 	}
+}
+
+func TestProbeReachesAGuestWhoseRoundTripExceedsTheDialTimeout(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 16<<20, getTestLoad())
+	if err := f.generator.WaitForProbeReply(t.Context(), testVMName); err == nil {
+		t.Error("WaitForProbeReply succeeded before StartProbes")
+	}
+	f.setOutputFilter(func(packet []byte, _ bool) bool {
+		packet = bytes.Clone(packet)
+		time.AfterFunc(2*dialTimeout, func() { _, _ = f.tun.Write(packet) })
+		return false
+	})
+	requireNoError(t, f.generator.StartProbes(t.Context(), testVMName))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requireNoError(t, f.generator.WaitForProbeReply(ctx, testVMName))
 }

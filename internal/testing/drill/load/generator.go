@@ -29,6 +29,7 @@ type Driver interface {
 	AddVM(ctx context.Context, vm VM) error
 	SetLoad(ctx context.Context, name string, load Load) error
 	StartProbes(ctx context.Context, names ...string) error
+	WaitForProbeReply(ctx context.Context, name string) error
 	StopProbes(names ...string)
 	Finish(ctx context.Context) error
 	Close()
@@ -192,6 +193,11 @@ func (g *Generator) StartProbes(ctx context.Context, names ...string) error {
 		return fmt.Errorf("start probes: %w", err)
 	}
 	return nil
+}
+
+// WaitForProbeReply returns nil when the probe of the named VM has had a reply since its start. It fails if the probe is off.
+func (g *Generator) WaitForProbeReply(ctx context.Context, name string) error {
+	return waitForReplies(ctx, g.probes.sendCommand(command{Operation: operationAwaitProbe, Session: sessionSpec{VM: VM{Name: name}}}))
 }
 
 // StopProbes stops the probes of the named VMs after 1.5 s, which covers the second that a pause

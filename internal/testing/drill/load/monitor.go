@@ -91,7 +91,7 @@ func (s *session) sampleGuest() {
 }
 
 func (s *session) sampleOnNewConnection(ctx context.Context) (answered bool) {
-	socket, err := s.dialGuest(ctx)
+	socket, err := s.dialGuest(ctx, dialTimeout)
 	if err != nil {
 		return false
 	}

@@ -16,9 +16,11 @@ const (
 	replyPrefix     = 'R'
 
 	// operationUpdate creates or changes a session. The reply waits until the session is ready.
-	operationUpdate  = "update"
-	operationCapture = "capture"
-	operationFinish  = "finish"
+	operationUpdate = "update"
+	// operationAwaitProbe replies when the probe of Session has had a reply since its start, or with an error when it stops.
+	operationAwaitProbe = "await-probe"
+	operationCapture    = "capture"
+	operationFinish     = "finish"
 )
 
 type command struct {

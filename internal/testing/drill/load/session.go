@@ -18,12 +18,16 @@ import (
 const (
 	// dialTimeout ends a dial before the kernel's first SYN retransmission, whose backoff would
 	// delay reconnection.
-	dialTimeout       = 900 * time.Millisecond
+	dialTimeout = 900 * time.Millisecond
+	// probeDialTimeout lets a probe reach a guest whose round trip exceeds dialTimeout.
+	probeDialTimeout  = 8 * time.Second
 	probeStartTimeout = time.Second
 	requestBatchSize  = 512
 	// sessionIndexBits is the width of the session's index in a connection ID.
 	sessionIndexBits = 12
 )
+
+var errProbeStopped = errors.New("the probe has stopped without a reply")
 
 // guestState is what a session knows about the latest instance of its VM.
 type guestState struct {
@@ -64,13 +68,13 @@ type session struct {
 	mu   sync.Mutex
 	spec sessionSpec
 	// specChanged is closed and replaced when spec changes.
-	specChanged      chan struct{}
-	probingEnded     history.Time
-	guest            guestState
-	connections      map[*connection]struct{}
-	connectionCount  uint64
-	requests         []history.Request
-	reportedMessages map[string]bool
+	specChanged                  chan struct{}
+	probingStarted, probingEnded history.Time
+	guest                        guestState
+	connections                  map[*connection]struct{}
+	connectionCount              uint64
+	requests                     []history.Request
+	reportedMessages             map[string]bool
 }
 
 func startSession(ctx context.Context, w *worker, spec sessionSpec) *session {
@@ -140,10 +144,24 @@ func (s *session) waitUntilReady() error {
 	if spec, _ := s.getSpec(); s.role == roleProbe && spec.Probing {
 		ctx, cancel := context.WithTimeout(s.loadContext, probeStartTimeout)
 		defer cancel()
-		start := history.Now()
-		waitUntil(ctx, func() bool { return s.getGuest().lastProbe > start })
+		_ = s.waitForProbeReply(ctx) // A probe without a reply keeps running.
 	}
 	return s.setupError
+}
+
+// waitForProbeReply returns errProbeStopped if the probe is switched off or ctx ends before a reply.
+func (s *session) waitForProbeReply(ctx context.Context) error {
+	var hasReply bool
+	waitUntil(ctx, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		hasReply = s.spec.Probing && s.guest.lastProbe > s.probingStarted
+		return hasReply || !s.spec.Probing
+	})
+	if !hasReply {
+		return errProbeStopped
+	}
+	return nil
 }
 
 func (s *session) updateSpec(spec sessionSpec) {
@@ -151,6 +169,8 @@ func (s *session) updateSpec(spec sessionSpec) {
 	defer s.mu.Unlock()
 	if s.spec.Probing && !spec.Probing {
 		s.probingEnded = history.Now()
+	} else if !s.spec.Probing && spec.Probing {
+		s.probingStarted = history.Now()
 	}
 	s.spec = spec
 	close(s.specChanged)
@@ -188,9 +208,9 @@ func (s *session) getCheckPayload() []byte {
 	return s.worker.payloadBytes[offset : offset+8]
 }
 
-func (s *session) dialGuest(ctx context.Context) (*net.TCPConn, error) {
+func (s *session) dialGuest(ctx context.Context, timeout time.Duration) (*net.TCPConn, error) {
 	// Keep-alives are off, so that an idle connection carries no packets.
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
 	socket, err := dialer.DialContext(ctx, "tcp4", s.vm.Address.String())
 	if err != nil {
 		if isLocalResourceError(err) {
@@ -203,8 +223,11 @@ func (s *session) dialGuest(ctx context.Context) (*net.TCPConn, error) {
 
 // openConnection returns nil if the dial fails.
 func (s *session) openConnection() *connection {
-	opened := history.Now()
-	socket, err := s.dialGuest(s.dialContext)
+	opened, timeout := history.Now(), dialTimeout
+	if s.role == roleProbe {
+		timeout = probeDialTimeout
+	}
+	socket, err := s.dialGuest(s.dialContext, timeout)
 	if err != nil {
 		return nil
 	}

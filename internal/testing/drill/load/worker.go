@@ -115,6 +115,11 @@ func (w *worker) executeCommand(ctx context.Context, next command) {
 	switch next.Operation {
 	case operationUpdate:
 		wait = w.updateSession(ctx, next.Session)
+	case operationAwaitProbe:
+		wait = func() error { return errProbeStopped }
+		if s := w.sessions[sessionKey{next.Session.VM.Name, next.Session.Index}]; s != nil {
+			wait = func() error { return s.waitForProbeReply(s.loadContext) }
+		}
 	case operationCapture:
 		var err error
 		if w.capture, err = openCapture(next.IgnoredInterface); err == nil {

@@ -82,6 +82,10 @@ func (d *distributedLoad) StartProbes(ctx context.Context, names ...string) erro
 	return forEachOwner(names, d.getClientMachine, func(index int, names []string) error { return d.sendMessage(ctx, index, "StartProbes", names) })
 }
 
+func (d *distributedLoad) WaitForProbeReply(ctx context.Context, name string) error {
+	return d.sendMessage(ctx, d.getClientMachine(name), "WaitForProbeReply", name)
+}
+
 func (d *distributedLoad) StopProbes(names ...string) {
 	// The only failure is the loss of a machine, which aborts the drill.
 	_ = forEachOwner(names, d.getClientMachine, func(index int, names []string) error { return d.sendMessage(d.ctx, index, "StopProbes", names) })

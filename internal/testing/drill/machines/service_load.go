@@ -95,6 +95,11 @@ func (s *Service) StartProbes(names []string, _ *Empty) error {
 	return s.useGenerator(func(g *load.Generator) error { return g.StartProbes(s.ctx, names...) })
 }
 
+// WaitForProbeReply returns when the probe of the named VM has had a reply.
+func (s *Service) WaitForProbeReply(name string, _ *Empty) error {
+	return s.useGenerator(func(g *load.Generator) error { return g.WaitForProbeReply(s.ctx, name) })
+}
+
 // StopProbes stops the probes of the named VMs.
 func (s *Service) StopProbes(names []string, _ *Empty) error {
 	return s.useGenerator(func(g *load.Generator) error {
