@@ -109,7 +109,7 @@ func TestNoAdmittedDiskIsReportedAtRisk(t *testing.T) {
 		})
 		var admitted []Disk
 		for id := range ids.VMID(20) {
-			hosts := rapid.SliceOfNDistinct(rapid.SampledFrom(slices.Sorted(maps.Keys(fleet.hosts))), 3, 3, rapid.ID).Draw(t, "hosts")
+			hosts := rapid.SliceOfNDistinct(rapid.SampledFrom(fleet.hostIDs), 3, 3, rapid.ID).Draw(t, "hosts")
 			disk := Disk{ID: id, Hosts: hosts, Bytes: rapid.Int64Range(1, 150).Draw(t, "linkSeconds") * bytesPerSecond}
 			_, isReported := fleet.FindDisksAtRisk(append(admitted, disk))[id]
 			if isRefused := fleet.AssessDisk(disk, admitted).IsAtRisk(); isRefused != isReported {
@@ -147,8 +147,10 @@ func BenchmarkStatusOfLargeFleet(b *testing.B) {
 			disks[index].Hosts = append(disks[index].Hosts, ids.HostID(1+zone+3*random.IntN(hostCount/3)))
 		}
 	}
-	for _, zoneCount := range []ids.HostID{3, hostCount} {
-		fleet := buildFleet(hostCount, func(id ids.HostID, host *Host) { host.Zone = fmt.Sprint(id % zoneCount) })
+	for _, zoneCount := range []ids.HostID{3, 9} {
+		fleet := buildFleet(hostCount, func(id ids.HostID, host *Host) {
+			host.Zone, host.CapacityBytes = fmt.Sprint(id%zoneCount), 200*disks[0].Bytes
+		}).AddReplicas(disks)
 		b.Run(fmt.Sprintf("zones=%d/invariant", uint64(zoneCount)), func(b *testing.B) {
 			for b.Loop() {
 				fleet.FindDisksAtRisk(disks)

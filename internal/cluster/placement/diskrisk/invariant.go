@@ -1,11 +1,11 @@
 package diskrisk
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/placement/copyrank"
 )
 
 // The first invariant: if the replica hosts of any one disk get their expected notice together, and one of them crashes, then every disk that
@@ -32,9 +32,14 @@ func (a Assessment) HasSlack() bool {
 }
 
 // GetNotice returns the shortest notice that hosts expect. It is zero if they are never revoked together, or state no notice.
-func (f Fleet) GetNotice(hosts []ids.HostID) (notice time.Duration) {
-	for _, id := range hosts {
-		host := f.hosts[id]
+func (f Fleet) GetNotice(hosts []ids.HostID) time.Duration {
+	var buffer [copyrank.FullStrengthCount]int
+	return f.findShortestNotice(f.appendIndexes(buffer[:0], hosts))
+}
+
+func (f *Fleet) findShortestNotice(hosts []int) (notice time.Duration) {
+	for _, index := range hosts {
+		host := &f.hosts[index]
 		if host.IsOnDemand && !host.IsLeaving {
 			return 0
 		}
@@ -46,49 +51,40 @@ func (f Fleet) GetNotice(hosts []ids.HostID) (notice time.Duration) {
 // AssessDisk projects the revocation of the hosts of disk. others may include disk itself, and disks that have copies elsewhere.
 // It leaves out the disks that are at risk even alone, whose copies yield to those that can end.
 func (f Fleet) AssessDisk(disk Disk, others []Disk) Assessment {
-	shared := slices.DeleteFunc(f.selectConfinedDisks(disk.Hosts, others), func(other Disk) bool {
-		return other.ID == disk.ID || f.isTooLarge(other)
+	wave, subject := f.newWave(1), f.indexDisks([]Disk{disk})[0]
+	shared := slices.DeleteFunc(f.indexDisks(others), func(other indexedDisk) bool {
+		return other.id == disk.ID || !other.isConfinedTo(subject.hosts) || f.assessHosts(wave, other.hosts, []indexedDisk{other}).IsAtRisk()
 	})
-	return f.assessHosts(disk.Hosts, append(shared, disk))
+	return f.assessHosts(wave, subject.hosts, append(shared, subject))
 }
 
-func (f Fleet) isTooLarge(disk Disk) bool { return f.assessHosts(disk.Hosts, []Disk{disk}).IsAtRisk() }
-
-// selectConfinedDisks returns the disks that have a copy on hosts, and none on any other running host.
-func (f Fleet) selectConfinedDisks(hosts []ids.HostID, disks []Disk) (confined []Disk) {
-	isInside := func(id ids.HostID) bool { return slices.Contains(hosts, id) }
-	isOutside := func(id ids.HostID) bool {
-		if isInside(id) {
+// isConfinedTo reports whether the disk has a copy on hosts, and none on any other running host.
+func (d indexedDisk) isConfinedTo(hosts []int) bool {
+	for _, host := range d.hosts {
+		if !slices.Contains(hosts, host) {
 			return false
 		}
-		_, isRunning := f.hosts[id]
-		return isRunning
 	}
-	for _, disk := range disks {
-		if !slices.ContainsFunc(disk.Hosts, isOutside) && slices.ContainsFunc(disk.Hosts, isInside) {
-			confined = append(confined, disk)
-		}
-	}
-	return confined
+	return len(d.hosts) > 0
 }
 
-// assessHosts takes the result of selectConfinedDisks. The host with the fastest link is the one that crashes.
-func (f Fleet) assessHosts(hosts []ids.HostID, disks []Disk) Assessment {
-	assessment := Assessment{Notice: f.GetNotice(hosts), DiskCount: len(disks)}
+// assessHosts takes the disks that are confined to hosts, and overwrites wave. The host with the fastest link is the one that crashes.
+func (f *Fleet) assessHosts(wave *indexedWave, hosts []int, disks []indexedDisk) Assessment {
+	assessment := Assessment{Notice: f.findShortestNotice(hosts), DiskCount: len(disks)}
 	if assessment.Notice == 0 {
 		return Assessment{}
 	}
-	wave := Wave{Revoked: map[ids.HostID]bool{}, CopyCount: 1}
+	wave.setRevoked(hosts)
+	wave.crashed = hosts[0]
 	for _, host := range hosts {
-		wave.Revoked[host] = true
+		if f.hosts[host].LinkBytesPerSecond >= f.hosts[wave.crashed].LinkBytesPerSecond {
+			wave.crashed = host
+		}
 	}
-	wave.Crashed = slices.MaxFunc(hosts, func(a, b ids.HostID) int {
-		return cmp.Or(cmp.Compare(f.hosts[a].LinkBytesPerSecond, f.hosts[b].LinkBytesPerSecond), cmp.Compare(a, b))
-	})
-	projection := f.ProjectWave(wave, disks)
-	for _, disk := range disks {
-		assessment.Bytes += disk.Bytes
-		assessment.NeededTime = max(assessment.NeededTime, projection.CompletionTimes[disk.ID])
+	f.projectWave(wave, disks)
+	for index, disk := range disks {
+		assessment.Bytes += disk.bytes
+		assessment.NeededTime = max(assessment.NeededTime, wave.completionTimes[index])
 	}
 	return assessment
 }
@@ -96,28 +92,38 @@ func (f Fleet) assessHosts(hosts []ids.HostID, disks []Disk) Assessment {
 // FindDisksAtRisk returns the disks that violate the invariant. Its cost is linear in the disks, times the disks per host.
 func (f Fleet) FindDisksAtRisk(disks []Disk) map[ids.VMID]Assessment {
 	// A disk is confined to a set only if the set has its lowest running host.
-	disksByLowestHost, atRisk := map[ids.HostID][]Disk{}, map[ids.VMID]Assessment{}
-	for _, disk := range disks {
-		disk.Hosts = slices.Sorted(slices.Values(f.selectRunningHosts(disk.Hosts)))
-		if alone := f.AssessDisk(disk, nil); alone.IsAtRisk() {
-			atRisk[disk.ID] = alone
-		} else if len(disk.Hosts) > 0 {
-			disksByLowestHost[disk.Hosts[0]] = append(disksByLowestHost[disk.Hosts[0]], disk)
+	disksByLowestHost, atRisk := make([][]indexedDisk, len(f.hosts)), map[ids.VMID]Assessment{}
+	wave, indexed := f.newWave(1), f.indexDisks(disks)
+	for index, disk := range indexed {
+		if alone := f.assessHosts(wave, disk.hosts, indexed[index:index+1]); alone.IsAtRisk() {
+			atRisk[disk.id] = alone
+		} else if len(disk.hosts) > 0 {
+			disksByLowestHost[disk.hosts[0]] = append(disksByLowestHost[disk.hosts[0]], disk)
 		}
 	}
 	for _, group := range disksByLowestHost {
-		slices.SortFunc(group, func(a, b Disk) int { return slices.Compare(a.Hosts, b.Hosts) })
+		slices.SortFunc(group, func(a, b indexedDisk) int { return slices.Compare(a.hosts, b.hosts) })
+	}
+	var confined []indexedDisk
+	for _, group := range disksByLowestHost {
 		for index, disk := range group {
-			if index > 0 && slices.Equal(disk.Hosts, group[index-1].Hosts) {
+			if index > 0 && slices.Equal(disk.hosts, group[index-1].hosts) {
 				continue
 			}
-			var confined []Disk
-			for _, host := range disk.Hosts {
-				confined = append(confined, f.selectConfinedDisks(disk.Hosts, disksByLowestHost[host])...)
+			confined = confined[:0]
+			for _, host := range disk.hosts {
+				for _, other := range disksByLowestHost[host] {
+					if other.isConfinedTo(disk.hosts) {
+						confined = append(confined, other)
+					}
+				}
 			}
-			if assessment := f.assessHosts(disk.Hosts, confined); assessment.IsAtRisk() {
+			if len(confined) == 1 { // It was assessed alone.
+				continue
+			}
+			if assessment := f.assessHosts(wave, disk.hosts, confined); assessment.IsAtRisk() {
 				for _, endangered := range confined {
-					atRisk[endangered.ID] = assessment
+					atRisk[endangered.id] = assessment
 				}
 			}
 		}

@@ -11,10 +11,12 @@
 package diskrisk
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/placement/copyrank"
 )
 
 // payloadFraction is the part of a link that carries the blocks of a copy. The rest is headers and pacing headroom.
@@ -46,13 +48,25 @@ type Disk struct {
 }
 
 // Fleet is an immutable set of hosts. A host that it lacks has ended.
+//
+// An assessment visits each replica of a fleet dozens of times, so the package refers to a host by its index in hosts.
 type Fleet struct {
-	hosts   map[ids.HostID]Host
+	// hosts is in the ascending order of hostIDs.
+	hosts   []Host
+	hostIDs []ids.HostID
+	indexes map[ids.HostID]int
 	staying receiverSet
 	// byCapacity and byFillTime have the staying hosts with a known capacity, in ascending order.
-	byCapacity, byFillTime []ids.HostID
+	byCapacity, byFillTime []int
 	// usage is set by AddReplicas.
 	usage *spaceUsage
+}
+
+// indexedDisk is a Disk with the indexes of its running hosts, in ascending order.
+type indexedDisk struct {
+	id    ids.VMID
+	hosts []int
+	bytes int64
 }
 
 // receiverSet sums the links of hosts that are not leaving.
@@ -62,17 +76,40 @@ type receiverSet struct {
 	totalRate                 int64
 }
 
-// NewFleet takes ownership of hosts.
+// NewFleet returns the fleet of hosts.
 func NewFleet(hosts map[ids.HostID]Host) Fleet {
-	fleet := Fleet{hosts: hosts}
-	for _, host := range hosts {
-		fleet.staying.countHost(host, 1)
+	fleet := Fleet{hosts: make([]Host, len(hosts)), hostIDs: slices.Sorted(maps.Keys(hosts)), indexes: make(map[ids.HostID]int, len(hosts))}
+	for index, id := range fleet.hostIDs {
+		fleet.hosts[index], fleet.indexes[id] = hosts[id], index
+		fleet.staying.countHost(&fleet.hosts[index], 1)
 	}
 	fleet.indexCapacities()
 	return fleet
 }
 
-func (r *receiverSet) countHost(host Host, sign int) {
+// appendIndexes appends the indexes of the running ones of hosts, in ascending order.
+func (f *Fleet) appendIndexes(indexes []int, hosts []ids.HostID) []int {
+	start := len(indexes)
+	for _, id := range hosts {
+		if index, isRunning := f.indexes[id]; isRunning {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes[start:])
+	return indexes
+}
+
+func (f *Fleet) indexDisks(disks []Disk) []indexedDisk {
+	indexed, indexes := make([]indexedDisk, len(disks)), make([]int, 0, copyrank.FullStrengthCount*len(disks))
+	for position, disk := range disks {
+		start := len(indexes)
+		indexes = f.appendIndexes(indexes, disk.Hosts)
+		indexed[position] = indexedDisk{disk.ID, slices.Clip(indexes[start:]), disk.Bytes}
+	}
+	return indexed
+}
+
+func (r *receiverSet) countHost(host *Host, sign int) {
 	if host.IsLeaving {
 		return
 	}
@@ -103,6 +140,42 @@ type Wave struct {
 	CopyCount int
 }
 
+// noHost is the index of a host that the fleet lacks.
+const noHost = -1
+
+// notCopied is the completion time of a disk that needs no copy.
+const notCopied time.Duration = -1
+
+// indexedWave is a Wave with the outcome of its latest projection. One serves many waves of a fleet in turn.
+type indexedWave struct {
+	revoked            []int
+	crashed, copyCount int
+	// isRevoked and uplinkTimes have an element for each host, and completionTimes for each projected disk.
+	isRevoked                    []bool
+	uplinkTimes, completionTimes []time.Duration
+}
+
+func (f *Fleet) newWave(copyCount int) *indexedWave {
+	return &indexedWave{crashed: noHost, copyCount: copyCount, isRevoked: make([]bool, len(f.hosts)), uplinkTimes: make([]time.Duration, len(f.hosts))}
+}
+
+func (w *indexedWave) setRevoked(hosts []int) {
+	for _, host := range w.revoked {
+		w.isRevoked[host] = false
+	}
+	w.revoked = w.revoked[:0]
+	for _, host := range hosts {
+		if !w.isRevoked[host] {
+			w.isRevoked[host], w.revoked = true, append(w.revoked, host)
+		}
+	}
+}
+
+// isSender ignores the crash of a disk's only host, which no link could remedy.
+func (w *indexedWave) isSender(host int, disk indexedDisk) bool {
+	return host != w.crashed || len(disk.hosts) == 1
+}
+
 // Projection is the outcome of a Wave. A copy outranks guest memory, so only the links limit it.
 type Projection struct {
 	// UplinkTimes has the time for which each host sends copies.
@@ -121,70 +194,86 @@ type Projection struct {
 //
 // The order of the copies is not known, so each is assumed to be the last.
 func (f Fleet) ProjectWave(wave Wave, disks []Disk) Projection {
+	indexed := f.newWave(wave.CopyCount)
+	for id, isRevoked := range wave.Revoked {
+		if host, isRunning := f.indexes[id]; isRunning && isRevoked {
+			indexed.isRevoked[host], indexed.revoked = true, append(indexed.revoked, host)
+		}
+	}
+	if host, isRunning := f.indexes[wave.Crashed]; isRunning {
+		indexed.crashed = host
+	}
+	f.projectWave(indexed, f.indexDisks(disks))
 	projection := Projection{UplinkTimes: map[ids.HostID]time.Duration{}, CompletionTimes: map[ids.VMID]time.Duration{}}
-	var totalBytes int64
-	copyCount, staying := 0, f.staying
-	for id := range wave.Revoked {
-		if host, isRunning := f.hosts[id]; isRunning {
-			staying.countHost(host, -1)
+	for host, uplinkTime := range indexed.uplinkTimes {
+		if uplinkTime > 0 {
+			projection.UplinkTimes[f.hostIDs[host]] = uplinkTime
 		}
 	}
-	for _, disk := range disks {
-		missingCount := f.countMissingCopies(wave, disk)
-		if missingCount <= 0 {
-			continue
-		}
-		senders, copyBytes := f.listSenders(wave, disk), int64(missingCount)*disk.Bytes
-		totalRate, lowestRate := f.sumLinkRates(senders)
-		for _, sender := range senders {
-			projection.UplinkTimes[sender] += computeLinkTime(copyBytes, totalRate)
-		}
-		projection.CompletionTimes[disk.ID] = computeLinkTime(disk.Bytes, lowestRate)
-		receivedCount := min(missingCount, f.selectReceivers(staying, wave, disk).hostCount)
-		copyCount, totalBytes = copyCount+receivedCount, totalBytes+int64(receivedCount)*disk.Bytes
-	}
-	for _, disk := range disks {
-		if completionTime, isCopied := projection.CompletionTimes[disk.ID]; isCopied {
-			for _, host := range disk.Hosts {
-				completionTime = max(completionTime, projection.UplinkTimes[host])
-			}
-			projection.CompletionTimes[disk.ID] = max(completionTime, f.computeReceiveTime(staying, wave, disk, copyCount, totalBytes))
+	for index, completionTime := range indexed.completionTimes {
+		if completionTime != notCopied {
+			projection.CompletionTimes[disks[index].ID] = completionTime
 		}
 	}
 	return projection
 }
 
-func (f Fleet) countMissingCopies(wave Wave, disk Disk) int {
-	missingCount := wave.CopyCount
-	for _, id := range disk.Hosts {
-		if host, isRunning := f.hosts[id]; isRunning && !host.IsLeaving && !wave.Revoked[id] {
+// projectWave sets the completionTimes of wave, and its uplinkTimes for the hosts of disks.
+func (f *Fleet) projectWave(wave *indexedWave, disks []indexedDisk) {
+	var totalBytes int64
+	copyCount, staying := 0, f.staying
+	for _, host := range wave.revoked {
+		staying.countHost(&f.hosts[host], -1)
+	}
+	wave.completionTimes = slices.Grow(wave.completionTimes[:0], len(disks))[:len(disks)]
+	for _, disk := range disks {
+		for _, host := range disk.hosts {
+			wave.uplinkTimes[host] = 0
+		}
+	}
+	for index, disk := range disks {
+		missingCount := f.countMissingCopies(wave, disk)
+		if missingCount <= 0 {
+			wave.completionTimes[index] = notCopied
+			continue
+		}
+		totalRate, lowestRate := f.sumSenderRates(wave, disk)
+		uplinkTime := computeLinkTime(int64(missingCount)*disk.bytes, totalRate)
+		for _, host := range disk.hosts {
+			if wave.isSender(host, disk) {
+				wave.uplinkTimes[host] += uplinkTime
+			}
+		}
+		wave.completionTimes[index] = computeLinkTime(disk.bytes, lowestRate)
+		receivedCount := min(missingCount, f.selectReceivers(staying, wave, disk).hostCount)
+		copyCount, totalBytes = copyCount+receivedCount, totalBytes+int64(receivedCount)*disk.bytes
+	}
+	for index, disk := range disks {
+		if completionTime := wave.completionTimes[index]; completionTime != notCopied {
+			for _, host := range disk.hosts {
+				completionTime = max(completionTime, wave.uplinkTimes[host])
+			}
+			wave.completionTimes[index] = max(completionTime, f.computeReceiveTime(staying, wave, disk, copyCount, totalBytes))
+		}
+	}
+}
+
+func (f *Fleet) countMissingCopies(wave *indexedWave, disk indexedDisk) int {
+	missingCount := wave.copyCount
+	for _, host := range disk.hosts {
+		if !f.hosts[host].IsLeaving && !wave.isRevoked[host] {
 			missingCount--
 		}
 	}
 	return missingCount
 }
 
-// listSenders ignores the crash of a disk's only host, which no link could remedy.
-func (f Fleet) listSenders(wave Wave, disk Disk) []ids.HostID {
-	running := f.selectRunningHosts(disk.Hosts)
-	if len(running) == 1 {
-		return running
-	}
-	return slices.DeleteFunc(running, func(host ids.HostID) bool { return host == wave.Crashed })
-}
-
-func (f Fleet) selectRunningHosts(hosts []ids.HostID) []ids.HostID {
-	return slices.DeleteFunc(slices.Clone(hosts), func(id ids.HostID) bool {
-		_, isRunning := f.hosts[id]
-		return !isRunning
-	})
-}
-
-// sumLinkRates ignores the links without a known limit.
-func (f Fleet) sumLinkRates(hosts []ids.HostID) (totalRate, lowestRate int64) {
-	for _, host := range hosts {
-		rate := f.hosts[host].LinkBytesPerSecond
-		totalRate, lowestRate = totalRate+rate, selectLowerLimit(lowestRate, rate)
+// sumSenderRates ignores the links without a known limit.
+func (f *Fleet) sumSenderRates(wave *indexedWave, disk indexedDisk) (totalRate, lowestRate int64) {
+	for _, host := range disk.hosts {
+		if rate := f.hosts[host].LinkBytesPerSecond; wave.isSender(host, disk) {
+			totalRate, lowestRate = totalRate+rate, selectLowerLimit(lowestRate, rate)
+		}
 	}
 	return totalRate, lowestRate
 }
