@@ -85,14 +85,24 @@ func (t RecordType[R, C]) Read(ctx context.Context, n *Node, id ids.VMID) (R, er
 }
 
 // GetLocal returns the possibly stale record of the local replica. All results are zero if there is
-// none, or if a snapshot has given it a record that this release cannot interpret.
+// none, or if a snapshot has given it a record that this release cannot interpret. The caller owns the record.
 func (t RecordType[R, C]) GetLocal(n *Node, id ids.VMID) (record R, info GroupInfo, found bool) {
-	n.ViewLocal(id.GetGroup(t.Kind), func(localInfo GroupInfo, state *State) {
-		if decoded, err := t.DecodeState(state); err == nil {
-			record, info, found = decoded, localInfo, true
+	v := n.views.getView(id.GetGroup(t.Kind))
+	if v == nil {
+		return record, info, false
+	}
+	if cached := v.record.Load(); cached != nil {
+		record, found = (*cached).(R)
+	}
+	if !found {
+		decoded, err := t.DecodeState(&State{tree: v.tree})
+		if err != nil {
+			return record, info, false
 		}
-	})
-	return record, info, found
+		record = decoded
+		v.record.Store(new(any(decoded)))
+	}
+	return wire.Clone(record), v.info.cloneInfo(), true
 }
 
 // DecodeState returns the record in a State that ViewLocal supplied.

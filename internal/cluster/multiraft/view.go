@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"evac/internal/base/ids"
 )
@@ -46,6 +47,8 @@ type view struct {
 	info     GroupInfo
 	tree     *itemTree
 	isHalted bool
+	// record caches the decoded record of tree for RecordType.GetLocal. Views with the same tree share it.
+	record *atomic.Pointer[any]
 }
 
 type subscription struct {
@@ -107,7 +110,11 @@ func (r *replica) publishView() {
 		return
 	}
 	if info := r.createInfo(); r.published == nil || r.published.tree != r.storage.tree || r.published.isHalted != r.halted || !r.published.info.isEqual(info) {
-		r.published = &view{info: info, tree: r.storage.tree, isHalted: r.halted}
+		record := &atomic.Pointer[any]{}
+		if r.published != nil && r.published.tree == r.storage.tree {
+			record = r.published.record
+		}
+		r.published = &view{info: info, tree: r.storage.tree, isHalted: r.halted, record: record}
 		r.node.views.replaceView(r.group, r.published)
 	}
 }
