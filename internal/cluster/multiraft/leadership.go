@@ -30,6 +30,8 @@ type leadership struct {
 	// answered holds the members that have sent a Raft message since the last change in the liveness
 	// of any member, or in target. A match index may describe a replica that a restart has lost.
 	answered map[uint64]bool
+	// contactTimes holds when each member was last sent a message that resets its election timeout.
+	contactTimes map[uint64]time.Time
 
 	target        membershipTarget
 	changePending bool
@@ -112,7 +114,7 @@ func (r *replica) followsVMGroup() bool {
 func newLeadership(term uint64) *leadership {
 	return &leadership{
 		term: term, inactiveSince: map[uint64]time.Time{}, answered: map[uint64]bool{}, transferFailures: map[uint64]time.Time{},
-		lagStartTimes: map[ids.HostID]time.Time{},
+		lagStartTimes: map[ids.HostID]time.Time{}, contactTimes: map[uint64]time.Time{},
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	// tickInterval is also the heartbeat interval of a group that is awake.
 	tickInterval  = 100 * time.Millisecond
 	electionTicks = 10
 	// auditInterval is the period at which quiesced followers probe their leaders. It bounds the

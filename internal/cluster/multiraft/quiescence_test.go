@@ -55,3 +55,18 @@ func TestFollowerThatHoldsARequestReplacesACrashedQuiescentLeader(t *testing.T) 
 		<-results
 	})
 }
+
+func TestSingleProposalCausesNoPeriodicHeartbeat(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 5, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2, 3, 4)
+		c.requireQuiescence()
+		leader, messageCount := c.findLeader(0, 1, 2, 3, 4), c.countMessages()
+		c.incrementRegister(leader, 0)
+		c.requireQuiescence()
+		// Each follower gets and answers the entry, its commit and the quiescence.
+		if count, expected := c.countMessages()-messageCount, int64(4*3*2); count > expected {
+			c.t.Errorf("one proposal caused %d messages, expected at most %d", count, expected)
+		}
+	})
+}

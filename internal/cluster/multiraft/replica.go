@@ -180,7 +180,7 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 	if isVoteRequest(m) && !r.canSupportCandidate(logPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
-	if host := r.getReplicaHost(m.GetTo()); r.isClearedBy(host) {
+	if host := r.getReplicaHost(m.GetTo()); r.isClearedBy(host) && r.admitLeaderMessage(m) {
 		r.sendEnvelope(member{ID: m.GetTo(), Host: host}, kindRaft, encodeProto(m))
 	}
 }
