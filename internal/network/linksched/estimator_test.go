@@ -53,3 +53,17 @@ func TestOnlyLossThatDependsOnTheRateKeepsItLow(t *testing.T) {
 		}
 	}
 }
+
+func TestLateTimersEnlargeTheQuantum(t *testing.T) {
+	const configuredRate = 12e6
+	for timerLateness, expectedDuration := range map[time.Duration]time.Duration{0: quantumDuration, 20 * time.Millisecond: windowDuration / 2} {
+		s := New(configuredRate)
+		for range 4 * schedulingDelaySampleCount {
+			s.estimator.recordTimerLateness(timerLateness)
+		}
+		expectedBytes := int(configuredRate*expectedDuration.Seconds()) / segmentBytes * segmentBytes
+		if actualBytes := s.NewFlow(Egress, 1, ClassStandby).GetLimits().QuantumBytes; actualBytes != expectedBytes {
+			t.Errorf("timers that are %v late give a quantum of %d bytes, expected %d", timerLateness, actualBytes, expectedBytes)
+		}
+	}
+}

@@ -77,7 +77,9 @@ func (f *Flow) GetLimits() Limits {
 		return Limits{QuantumBytes: maxQuantumBytes, WindowBytes: defaultWindowBytes}
 	}
 	rate, roundTrip := s.estimator.rate, s.paths.getBaseline(f.peer)
-	now, quantumTime, stallAllowance := time.Now(), quantumDuration, s.estimator.getStallAllowance()
+	now, stallAllowance := time.Now(), s.estimator.getStallAllowance()
+	// Packets already wait that long for a processor, which the wake-ups of shorter quanta would occupy further.
+	quantumTime := max(quantumDuration, stallAllowance/2)
 	isCritical := f.priority.class.isRepair() && s.isCriticalLocked(now)
 	if isCritical {
 		rate, roundTrip, stallAllowance = s.estimator.configuredRate, roundTrip+s.assumedLatency, s.getStallAllowanceLocked(now)
