@@ -37,8 +37,8 @@ func (c *Client) AreMostRoutesBlocked() bool {
 }
 
 func (t *Table) countBlockedRoutes(failing map[ids.HostID]bool) (routeCount, blockedCount int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	for _, route := range t.routes {
 		if route.Owner == 0 || len(route.vouches) == 0 {
 			continue

@@ -45,7 +45,7 @@ func (t *Table) getGrant(vm ids.VMID) *grant {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	route := t.routes[vm]
-	if t.recordPacketLocked(route); route == nil || route.Owner == 0 || t.routesByAddress[route.Address] != route || !t.isLeaseValidLocked(route) {
+	if t.recordPacketLocked(route); route == nil || route.Owner == 0 || !t.isLeaseValidLocked(route) || t.routesByAddress[route.Address] != route {
 		return nil
 	}
 	if now := time.Now(); !route.grant.isValid(now) {

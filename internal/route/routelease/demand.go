@@ -36,8 +36,8 @@ func isIdleHeartbeatDue(dueTime time.Time, agent ids.HostID, idleTickCount int) 
 
 // setPools ends the idleness of the hosts of the routes in pools, whose leases may have lapsed at a change.
 func (t *Table) setPools(pools addresspool.Ranges) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	if slices.Equal(pools, t.pools) {
 		return
 	}
@@ -52,8 +52,8 @@ func (t *Table) setPools(pools addresspool.Ranges) {
 // canSkipHeartbeat reports whether host, which has last answered at replyTime, needs no heartbeat at dueTime. It is false
 // for an agent that has never answered.
 func (t *Table) canSkipHeartbeat(host ids.HostID, dueTime, replyTime time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	tickCount := t.getIdleTickCountLocked()
 	return t.isIdleLocked(t.agents[host]) && time.Since(replyTime) < time.Duration(tickCount)*HeartbeatInterval && !isIdleHeartbeatDue(dueTime, host, tickCount)
 }

@@ -17,8 +17,9 @@ const (
 	routeRetention = time.Minute
 	// minFullRenewalInterval leaves room for the jitter of periodic heartbeats.
 	minFullRenewalInterval = HeartbeatInterval / 2
-	// ownerlessRenewalAge lets one reply per round renew the lease of a stopped VM, instead of that of every voter.
-	ownerlessRenewalAge = HeartbeatInterval * 3 / 2
+	// renewalAge is the age from which a lease is recomputed, at a reply or at a lookup. A change of its vouches recomputes it
+	// first, so it ends at the same time as if every reply had renewed it.
+	renewalAge = LeaseDuration / 2
 )
 
 // Route says where the packets of one VM go.
@@ -54,6 +55,8 @@ type routeState struct {
 	supersededLeaseStart time.Time
 	// addressGeneration is that of the vouches that granted the latest lease.
 	addressGeneration multiraft.Generation
+	// hasLostAddress is set while another route holds the address, so that each reply may reverse that.
+	hasLostAddress bool
 	// lastUse is the Table.lastTick of the latest vouch or observation.
 	lastUse time.Time
 	// packetTime is the Table.lastTick of the latest lookup for a packet.
@@ -81,6 +84,10 @@ type Table struct {
 	// onIdlenessEnd is called with mu held.
 	onIdlenessEnd func(agent ids.HostID)
 
+	// updateMu is acquired before mu by all callers but those with a packet. A packet thus waits for at most one of them, and not
+	// behind the heartbeats of all agents.
+	updateMu sync.Mutex
+
 	mu     sync.Mutex
 	agents map[ids.HostID]*agentState
 	routes map[ids.VMID]*routeState
@@ -106,12 +113,22 @@ func newTable() *Table {
 	}
 }
 
+func (t *Table) lockForUpdate() {
+	t.updateMu.Lock()
+	t.mu.Lock()
+}
+
+func (t *Table) unlockAfterUpdate() {
+	t.mu.Unlock()
+	t.updateMu.Unlock()
+}
+
 // GetRoute returns the route of address if it has an owner and a valid lease.
 func (t *Table) GetRoute(address netip.Addr) (Route, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	route := t.routesByAddress[address]
-	if t.recordPacketLocked(route); route != nil && route.Owner != 0 && t.isLeaseValidLocked(route) {
+	if t.recordPacketLocked(route); route != nil && route.Owner != 0 && t.isLeaseValidLocked(route) && t.routesByAddress[address] == route {
 		return route.Route, true
 	}
 	return Route{}, false
@@ -141,7 +158,7 @@ func (t *Table) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Ro
 	if route.Owner, route.Epoch = owner, epoch; t.isInUseLocked(route) {
 		t.recordUseLocked(owner)
 	}
-	if t.routesByAddress[route.Address] != route || !t.isLeaseValidLocked(route) {
+	if !t.isLeaseValidLocked(route) || t.routesByAddress[route.Address] != route {
 		return route.Route, VerdictNoLease
 	}
 	return route.Route, VerdictAccepted
@@ -149,11 +166,11 @@ func (t *Table) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Ro
 
 // CountValidRoutes returns the number of addresses for which GetRoute succeeds.
 func (t *Table) CountValidRoutes() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	count := 0
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
+	count, now := 0, time.Now()
 	for _, route := range t.routesByAddress {
-		if route.Owner != 0 && t.isLeaseValidLocked(route) {
+		if route.Owner != 0 && t.hasLeaseWithinLocked(route, LeaseDuration, now) {
 			count++
 		}
 	}
@@ -163,14 +180,14 @@ func (t *Table) CountValidRoutes() int {
 // AreMostLeasesRenewed reports whether over half of the routes have leases that began within maxAge. It ignores
 // the unused routes of a fleet in which those are seldom renewed.
 func (t *Table) AreMostLeasesRenewed(maxAge time.Duration) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	routeCount, renewedCount, minStart := 0, 0, time.Now().Add(-maxAge)
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
+	routeCount, renewedCount, now := 0, 0, time.Now()
 	for _, route := range t.routesByAddress {
 		if t.getIdleTickCountLocked() > minIdleTickCount && !t.isInUseLocked(route) {
 			continue
 		}
-		if routeCount++; route.leaseStart.After(minStart) {
+		if routeCount++; t.hasLeaseWithinLocked(route, maxAge, now) {
 			renewedCount++
 		}
 	}
@@ -179,10 +196,10 @@ func (t *Table) AreMostLeasesRenewed(maxAge time.Duration) bool {
 
 // CountSupersededRoutes returns the number of VMs for which only the majority of a superseded generation vouches.
 func (t *Table) CountSupersededRoutes() (count int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	for _, route := range t.routes {
-		if time.Since(route.supersededLeaseStart) < LeaseDuration && !t.isLeaseValidLocked(route) {
+		if !route.supersededLeaseStart.IsZero() && time.Since(route.supersededLeaseStart) < LeaseDuration && !t.isLeaseValidLocked(route) {
 			count++
 		}
 	}
@@ -197,7 +214,16 @@ func (t *Table) isSupersededLocked(route *routeState, generation multiraft.Gener
 }
 
 func (t *Table) isLeaseValidLocked(route *routeState) bool {
-	return getElapsed(route.leaseStart, time.Now()) < LeaseDuration
+	return t.hasLeaseWithinLocked(route, LeaseDuration, time.Now())
+}
+
+// hasLeaseWithinLocked reports whether the lease of route began less than maxAge before now.
+func (t *Table) hasLeaseWithinLocked(route *routeState, maxAge time.Duration, now time.Time) bool {
+	if getElapsed(route.leaseStart, now) < maxAge {
+		return true
+	}
+	t.refreshLeaseLocked(route)
+	return getElapsed(route.leaseStart, now) < maxAge
 }
 
 // getElapsed returns the larger of the monotonic and the wall-clock interval. The monotonic clock
@@ -219,8 +245,8 @@ func (t *Table) ensureRouteLocked(vm ids.VMID) *routeState {
 
 // recordTick must be called every HeartbeatInterval. A late call affects no lease.
 func (t *Table) recordTick() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	now := time.Now()
 	t.lastTick = now
 	for vm, route := range t.routes {
@@ -235,8 +261,8 @@ func (t *Table) recordTick() {
 }
 
 func (t *Table) buildRequest(host ids.HostID) (request heartbeatRequest) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	if agent := t.agents[host]; agent != nil {
 		request.Known = agent.known
 	}
@@ -249,8 +275,8 @@ func (t *Table) buildRequest(host ids.HostID) (request heartbeatRequest) {
 // applyReply applies the reply to the latest buildRequest for host. The heartbeats of one host must
 // not overlap.
 func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatReply) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	agent := t.agents[host]
 	if agent == nil {
 		agent = &agentState{routes: make(map[ids.VMID]*routeState)}
@@ -266,6 +292,7 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 	}
 	for _, updated := range reply.Updated {
 		route := t.ensureRouteLocked(updated.VM)
+		t.refreshLeaseLocked(route)
 		route.revokeGrant()
 		route.vouches[host] = &updated
 		agent.routes[updated.VM] = route
@@ -285,7 +312,7 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 		if isDue {
 			t.renewLeaseLocked(route, route.vouches[host])
 		}
-		if t.isInUseLocked(route) {
+		if (isDue || !agent.useTime.Equal(t.lastTick)) && t.isInUseLocked(route) {
 			agent.useTime = t.lastTick
 			t.recordUseLocked(route.Owner)
 		}
@@ -297,9 +324,9 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 		return
 	}
 	agent.fullRenewalTime = sendTime
-	dueStart := sendTime.Add(-ownerlessRenewalAge)
+	dueStart := sendTime.Add(-renewalAge)
 	for _, route := range agent.routes {
-		renewRoute(route, route.Owner != 0 || route.leaseStart.Before(dueStart))
+		renewRoute(route, route.leaseStart.Before(dueStart) || route.hasLostAddress)
 	}
 }
 
@@ -310,8 +337,8 @@ func needsFullRenewal(sendTime, fullRenewalTime time.Time) bool {
 }
 
 func (t *Table) removeAgent(host ids.HostID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lockForUpdate()
+	defer t.unlockAfterUpdate()
 	if agent := t.agents[host]; agent != nil {
 		for vm := range agent.routes {
 			t.withdrawVouchLocked(host, vm)
@@ -323,6 +350,7 @@ func (t *Table) removeAgent(host ids.HostID) {
 func (t *Table) withdrawVouchLocked(host ids.HostID, vm ids.VMID) {
 	routes := t.agents[host].routes
 	if route := routes[vm]; route != nil {
+		t.refreshLeaseLocked(route)
 		delete(route.vouches, host)
 		delete(routes, vm)
 		route.lastUse = t.lastTick
@@ -350,12 +378,27 @@ func (t *Table) renewLeaseLocked(route *routeState, reference *vouch) {
 		delete(t.routesByAddress, route.Address)
 	}
 	route.Address, route.addressGeneration = reference.Address, reference.AddressGeneration
+	if current := t.routesByAddress[route.Address]; current != nil && current != route {
+		t.refreshLeaseLocked(current)
+	}
 	current := t.routesByAddress[route.Address]
-	if current == nil || cmp.Or(cmp.Compare(route.addressGeneration, current.addressGeneration), start.Compare(current.leaseStart)) >= 0 {
-		if current != route {
-			current.revokeGrant()
+	route.hasLostAddress = current != nil && cmp.Or(cmp.Compare(route.addressGeneration, current.addressGeneration), route.leaseStart.Compare(current.leaseStart)) < 0
+	if current != route && !route.hasLostAddress {
+		if current.revokeGrant(); current != nil {
+			current.hasLostAddress = true
 		}
 		t.routesByAddress[route.Address] = route
+	}
+}
+
+// refreshLeaseLocked applies the replies that have arrived since the lease of route was last computed.
+func (t *Table) refreshLeaseLocked(route *routeState) {
+	var previous *vouch
+	for _, reference := range route.vouches {
+		if previous == nil || !reference.agreesWith(previous) {
+			t.renewLeaseLocked(route, reference)
+		}
+		previous = reference
 	}
 }
 
