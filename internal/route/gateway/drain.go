@@ -36,10 +36,5 @@ func (f *forwarder) drainOnRequest(ctx context.Context, config Config, claimer *
 }
 
 func (f *forwarder) hasQueuedPackets() bool {
-	for _, s := range f.shards {
-		if s.isBusy.Load() {
-			return true
-		}
-	}
-	return f.retryHeldPackets()
+	return f.workers.isAnyBusy() || f.retryHeldPackets()
 }

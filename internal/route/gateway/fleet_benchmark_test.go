@@ -163,3 +163,13 @@ func BenchmarkFleet(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkFleetOnEightCores measures one of 12 gateways below and above the capacity of one core. Run it with -benchtime 1x.
+func BenchmarkFleetOnEightCores(b *testing.B) {
+	const hostCount, vmCount = 49, 500
+	c := startCluster(b)
+	process, _ := c.startEchoFleet(8, hostCount, vmCount)
+	for _, packetRate := range []float64{3000, 27_000, 60_000, 200_000} {
+		b.Run(fmt.Sprint("rate=", packetRate), func(b *testing.B) { c.measureFleetLoad(process, vmCount, packetRate, loadDuration).reportMetrics(b) })
+	}
+}

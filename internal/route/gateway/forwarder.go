@@ -37,7 +37,8 @@ type forwarder struct {
 	// VM never decrease on the device, although its hosts use different shards. It is acquired between outboundMu and inboundMu.
 	outputLocks [1024]sync.Mutex
 
-	shards []*shard
+	shards  []*shard
+	workers workerSet
 }
 
 // newForwarder creates a shard for each queue of device.
@@ -48,11 +49,15 @@ func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *
 	}
 	f.fences.table, f.fences.probes, f.fences.receiver = f.table, probes, fenceSocket.NewReceiver(0)
 	for index, queue := range device {
-		f.shards = append(f.shards, &shard{
+		s := &shard{
 			forwarder: f, index: index, queue: queue, receiver: socket.NewReceiver(index), writer: socket.GetWriter(index),
 			outboundRoutes: f.table.NewCache(), inboundRoutes: f.table.NewCache(), reportedSenders: make(map[staleSender]struct{}),
-		})
+		}
+		s.pushMessages = s.queueMessages
+		s.descriptors = [...]int{sourceSocket: s.receiver.GetDescriptor(), sourceDevice: queue.fd, sourceTimer: s.writer.GetTimerDescriptor()}
+		f.shards = append(f.shards, s)
 	}
+	f.workers.shards, f.workers.getInterval = f.shards, socket.GetInterval
 	return f
 }
 

@@ -10,7 +10,8 @@
 //
 // A packet to or from the public address of a pool passes unchanged. Its port selects the VM (package nat).
 //
-// There is a shard for each processor, up to 16, and the packets from one host use one shard. Under overload a shard serves
+// There is a shard for each processor, up to 16, and the packets from one host use one shard. One thread serves all shards
+// until it is busy (workerSet). Under overload a shard serves
 // its VMs in round robin, in both directions. Agents avoid a gateway that answers 25 ms later than twice the fastest, unless it alone serves the pool.
 //
 // A live migration does not wait for the route leases. A guest's packet therefore also needs a permit of its
@@ -271,9 +272,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	reserveThreads()
-	for _, shard := range f.shards {
-		workers.Go(func() error { return shard.forwardPackets(workerCtx) })
-	}
+	workers.Go(func() error { return f.workers.serveShards(workerCtx) })
 	workers.Go(func() error {
 		f.runRetries(workerCtx)
 		return nil
