@@ -89,6 +89,8 @@ type Event struct {
 	HasSpareTime bool
 	// IsShortOfTime is set in LeaderFound if other migrations need the link time that a shorter pause would cost.
 	IsShortOfTime bool
+	// PathTime belongs to LeaderFound. It is the longer of the round trips to the target and to the gateways, without the VM's group.
+	PathTime time.Duration
 	// TransferTime belongs to GuestPaused. It is how long the link needs for the device state.
 	TransferTime time.Duration
 	// Observation belongs to Tick.

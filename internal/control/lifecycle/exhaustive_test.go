@@ -127,7 +127,7 @@ func (h *history) recordEffect(event Event, effect Effect) bool {
 
 func listEvents() []Event {
 	events := []Event{
-		{Kind: MigrationRequested, IsQueued: true}, {Kind: AbortDecided, IsCommitted: true}, {Kind: LeaderFound, Time: time.Time{}.Add(time.Second)},
+		{Kind: MigrationRequested, IsQueued: true}, {Kind: AbortDecided, IsCommitted: true}, {Kind: LeaderFound, Time: time.Time{}.Add(time.Second), PathTime: time.Second},
 		{Kind: HandoffReceived, IsPostcopy: true}, {Kind: HandoffSent, IsPostcopy: true}, {Kind: HandoffSent, IsPostcopy: true, Err: errInjected},
 		{Kind: Tick, Observation: Observation{HasProgressed: true}},
 	}

@@ -81,7 +81,7 @@ func (t *transition) advanceIncoming() {
 		t.enterIncomingStep(IncomingFinishing)
 	case IncomingFinishing:
 		if *incoming = (Incoming{}); t.Outgoing.Step == OutgoingAwaitingArrival {
-			t.startFindingLeader()
+			t.enterOutgoingStep(OutgoingFindingLeader)
 		}
 	}
 }

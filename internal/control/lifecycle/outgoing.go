@@ -6,11 +6,12 @@ import (
 )
 
 // A pre-copy that ended more than maxPrecopyAge ago is continued before the pause, because the guest
-// has written more pages since. A group that is always that slow gets maxPrecopyCount attempts.
+// has written more pages since. That happens once, because the first search for the leader may open connections. If the
+// path that the pause takes is that slow too, the links are preempted for up to maxPrecopyCount attempts.
 const (
-	maxPrecopyAge   = 20 * time.Millisecond
-	maxPrecopyCount = 3
-	// A pause takes about four round trips to the group. From congestedRoundTripTime on, a migration
+	maxPrecopyAge                    = 20 * time.Millisecond
+	minPrecopyLimit, maxPrecopyCount = 2, 3
+	// A pause takes one and a half round trips of its path. From congestedRoundTripTime on, a migration
 	// with spare time gets maxCongestedPrecopyCount attempts to find the queues drained.
 	congestedRoundTripTime   = 40 * time.Millisecond
 	maxCongestedPrecopyCount = 12
@@ -183,7 +184,7 @@ func (t *transition) advanceTowardCommit() {
 		if t.Incoming.Step != "" {
 			t.enterOutgoingStep(OutgoingAwaitingArrival)
 		} else {
-			t.startFindingLeader()
+			t.enterOutgoingStep(OutgoingFindingLeader)
 		}
 	case OutgoingFindingLeader:
 		t.pauseOrContinuePrecopy()
@@ -196,15 +197,12 @@ func (t *transition) advanceTowardCommit() {
 	}
 }
 
-func (t *transition) startFindingLeader() {
-	t.Outgoing.leaderStartTime = t.event.Time
-	t.enterOutgoingStep(OutgoingFindingLeader)
-}
-
 func (t *transition) pauseOrContinuePrecopy() {
 	outgoing, now := &t.Outgoing, t.event.Time
-	roundTripTime, attemptLimit := now.Sub(outgoing.leaderStartTime), maxPrecopyCount
-	if roundTripTime >= congestedRoundTripTime && t.event.HasSpareTime && !t.event.IsShortOfTime {
+	attemptLimit := maxPrecopyCount
+	if t.event.PathTime < maxPrecopyAge || t.event.IsShortOfTime {
+		attemptLimit = minPrecopyLimit
+	} else if t.event.PathTime >= congestedRoundTripTime && t.event.HasSpareTime {
 		attemptLimit = maxCongestedPrecopyCount
 	}
 	if now.Sub(outgoing.precopyEndTime) < maxPrecopyAge || outgoing.precopyCount >= attemptLimit {
@@ -212,9 +210,8 @@ func (t *transition) pauseOrContinuePrecopy() {
 		t.enterOutgoingStep(OutgoingPausing)
 		return
 	}
-	// The pause would take that slow round trip to the VM's group several times.
 	isPreemptionDue := outgoing.preemptionTime.IsZero() || attemptLimit > maxPrecopyCount && now.Sub(outgoing.preemptionTime) >= preemptionRenewalAge
-	if roundTripTime >= maxPrecopyAge && isPreemptionDue && !t.event.IsShortOfTime {
+	if attemptLimit > minPrecopyLimit && isPreemptionDue {
 		outgoing.preemptionTime = now
 		t.addEffect(PreemptLinks, nil)
 	}

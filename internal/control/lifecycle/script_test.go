@@ -83,7 +83,7 @@ func (r *scriptRunner) parseEvent(words []string) (event Event, repeatCount int)
 		"short": &event.IsShortOfTime,
 	}
 	integers := map[string]*int{"epoch": &epoch, "repeat": &repeatCount, "failures": &event.FailureCount}
-	durations := map[string]*time.Duration{"after": &delay, "transfer": &event.TransferTime}
+	durations := map[string]*time.Duration{"after": &delay, "transfer": &event.TransferTime, "path": &event.PathTime}
 	for _, word := range words[1:] {
 		var err error
 		switch name, value, _ := strings.Cut(word, "="); {

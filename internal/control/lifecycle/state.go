@@ -116,9 +116,9 @@ type Outgoing struct {
 	// preemptionTime is that of the latest PreemptLinks, or zero.
 	preemptionTime time.Time
 	// precopyCount counts the results of RunPrecopy, of which the latest came at precopyEndTime.
-	precopyCount                    int
-	precopyEndTime, leaderStartTime time.Time
-	timers                          timers
+	precopyCount   int
+	precopyEndTime time.Time
+	timers         timers
 }
 
 // IsMovable reports whether MigrationRequested would be accepted.

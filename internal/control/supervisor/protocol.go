@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/quorumcheck"
@@ -35,11 +36,16 @@ type abandonRequest struct {
 	Message string
 }
 
+type leaderReply struct {
+	// GroupTime is the part of the call that waited for the VM's group, which a confirmed pause does not.
+	GroupTime time.Duration `cbor:"1,keyasint,omitempty"`
+}
+
 // The source calls the first four on the target; the target calls the last on the source.
 var (
 	prepareMethod     = transport.Method[prepareRequest, prepareReply]{Name: "supervisor.prepare", Class: linksched.ClassControl}
 	awaitCommitMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.await-commit", Class: linksched.ClassControl}
-	findLeaderMethod  = transport.Method[ids.VMID, struct{}]{Name: "supervisor.find-leader", Class: linksched.ClassControl}
+	findLeaderMethod  = transport.Method[ids.VMID, leaderReply]{Name: "supervisor.reach-leader", Class: linksched.ClassControl}
 	abandonMethod     = transport.Method[abandonRequest, struct{}]{Name: "supervisor.abandon", Class: linksched.ClassControl}
 	probeSourceMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.probe-source", Class: linksched.ClassControl}
 )
@@ -80,24 +86,25 @@ func (s *Supervisor) getTargetInstance(key migration.Key) (*instance, error) {
 
 // handleFindLeader returns when the guest that awaits the VM has answered, and this host has reached a leader of the
 // VM's group that has a quorum. The commit needs both, and no later step asks the guest before it.
-func (s *Supervisor) handleFindLeader(ctx context.Context, _ ids.HostID, vm ids.VMID) (struct{}, error) {
+func (s *Supervisor) handleFindLeader(ctx context.Context, _ ids.HostID, vm ids.VMID) (leaderReply, error) {
 	for _, listed := range s.listInstances() {
 		if listed.key.VM == vm {
 			if err := listed.checkWaitingGuest(ctx); err != nil {
-				return struct{}{}, err
+				return leaderReply{}, err
 			}
 		}
 	}
+	startTime := time.Now()
 	info, err := s.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM))
 	if err != nil {
-		return struct{}{}, err
+		return leaderReply{}, err
 	}
 	// The commit could pass through a relay, but the voters would then evict this host.
 	isCut, err := quorumcheck.IsCutFromMajority(ctx, s.Transport, s.Liveness, info.Voters)
 	if isCut {
 		err = fmt.Errorf("host %s: %w", s.Local.Name, errCutFromVoters)
 	}
-	return struct{}{}, err
+	return leaderReply{GroupTime: time.Since(startTime)}, err
 }
 
 func (s *Supervisor) handleAbandon(_ context.Context, _ ids.HostID, request abandonRequest) (struct{}, error) {

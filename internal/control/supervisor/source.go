@@ -172,12 +172,19 @@ func (o *outgoingMigration) findLeader(result *lifecycle.Event) error {
 	if o.isSuspension() {
 		proposer = o.Local.Host
 	}
-	shortened := make(chan error, 1)
-	go func() { shortened <- o.port.ShortenPermits(o.handoffCtx) }()
-	_, err := retryUntilDecided(o.handoffCtx, func(ctx context.Context) (struct{}, error) {
+	shortened, startTime := make(chan error, 1), time.Now()
+	var gatewayTime time.Duration
+	go func() {
+		err := o.port.ShortenPermits(o.handoffCtx)
+		gatewayTime = time.Since(startTime)
+		shortened <- err
+	}()
+	reply, err := retryUntilDecided(o.handoffCtx, func(ctx context.Context) (leaderReply, error) {
 		return findLeaderMethod.Call(ctx, o.Transport, proposer, o.key.VM)
 	})
+	targetTime := time.Since(startTime) - reply.GroupTime
 	err = cmp.Or(err, <-shortened)
+	result.PathTime = max(targetTime, gatewayTime)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	maxDelay := maxPauseDelay
