@@ -616,6 +616,8 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A move onto a resident copy at memory speed](performance/verification-speed.md)
 - [The figures of version 1](performance/version-1-figures.md)
 - [The drills of version 2, run by run](performance/version-2-runs.md)
+- [The CPU time of an agent in a wave](performance/wake-ups-of-an-agent.md)
+- [The wave on 400 hosts after the fixes of overload and gateways](performance/wave-on-400-hosts.md)
 - [Why `wave` collapsed with standby memory](performance/wave-overload.md)
 - [Where the time of a wave goes](performance/where-the-time-goes.md)
 
