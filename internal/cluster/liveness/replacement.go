@@ -6,11 +6,18 @@ import (
 	"evac/internal/base/ids"
 )
 
-// The replacement of a leaving host's replicas would take processors and disks from running migrations, and from the
-// guests of a busy host. It yields to both until a point of the notice between these fractions. The rest is left for the replacement.
-const (
-	minYieldFraction = 0.25
-	maxYieldFraction = 0.4
+// noticeWindow is a part of a notice, in fractions of its length.
+type noticeWindow struct{ start, end float64 }
+
+// The replacement of a leaving host's replicas would take processors and disks from running migrations, and from the guests of a busy
+// host. The replacements are therefore spread over one of these windows. See journal/disks/start-of-replacements.md.
+var (
+	// evacuatingWindow applies while the leaving host itself migrates VMs. It leaves most of the notice for the replacement.
+	evacuatingWindow = noticeWindow{0.25, 0.4}
+	// evacuatedWindow applies once it waits only for the replacements.
+	evacuatedWindow = noticeWindow{0.06, 0.16}
+	// contendedWindow replaces evacuatedWindow while other hosts migrate and the local one is short of CPU time.
+	contendedWindow = noticeWindow{0.12, 0.22}
 )
 
 // SetMigrating tells the watchers, with the next heartbeat, whether the local host is evacuating VMs.
@@ -41,17 +48,33 @@ func (m *Monitor) IsAnyHostMigrating() bool {
 	return m.isMigrating
 }
 
+func (m *Monitor) isHostMigrating(host ids.HostID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.peers[host]
+	return host == m.host && m.isMigrating || p != nil && p.latest.flags&flagMigrating != 0
+}
+
 // GetReplacementDelay returns when to ask again about replacing host's replica of a resource that has no other
 // problem. key identifies the resource and is random, which spreads the replacements. The result is not
 // positive if the replacement is due.
 func (m *Monitor) GetReplacementDelay(host ids.HostID, key uint64) time.Duration {
 	s := m.GetStatus(host)
-	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() && (s.HasDrainTimeout || !m.isShortOfCPU()) {
+	if !s.Leaving || s.Deadline.IsZero() || s.Suspect {
+		return 0
+	}
+	window := evacuatedWindow
+	switch isAnyMigrating, isShortOfCPU := m.IsAnyHostMigrating(), m.isShortOfCPU(); {
+	case m.isHostMigrating(host):
+		window = evacuatingWindow
+	case isAnyMigrating && isShortOfCPU:
+		window = contendedWindow
+	case !isAnyMigrating && (s.HasDrainTimeout || !isShortOfCPU):
 		return 0
 	}
 	const stepCount = 1000
 	position := float64(key%stepCount) / stepCount
-	yieldTime := (minYieldFraction + position*(maxYieldFraction-minYieldFraction)) * float64(s.Deadline.Sub(s.noticeTime))
+	yieldTime := (window.start + position*(window.end-window.start)) * float64(s.Deadline.Sub(s.noticeTime))
 	return min(time.Duration(yieldTime)-time.Since(s.noticeTime), heartbeatInterval+time.Duration(position*float64(SuspectTimeout)))
 }
 

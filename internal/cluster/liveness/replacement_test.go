@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,40 +10,51 @@ import (
 )
 
 func TestReplacementYieldsToMigrationsButLeavesMostOfNotice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		leaving := &peer{watchCount: 1, peerContact: peerContact{status: Status{Leaving: true}}}
-		migrating := &peer{watchCount: 1, latest: heartbeat{flags: flagMigrating}}
-		isShortOfCPU := false
-		m := &Monitor{closed: true, isShortOfCPU: func() bool { return isShortOfCPU }, peers: map[ids.HostID]*peer{1: leaving, 2: migrating}}
-		expectYield := func(key uint64, expected bool) {
-			t.Helper()
-			m.publishLocalLocked()
-			m.publishPeerLocked(1, leaving)
-			if delay := m.GetReplacementDelay(1, key); (delay > 0) != expected {
-				t.Errorf("delay of key %d is %v for %+v, expected a positive one: %t", key, delay, leaving.status, expected)
-			}
+	const leavingHost, otherHost = 1, 2
+	for name, test := range map[string]struct {
+		migratingHost, suspectHost ids.HostID
+		isShortOfCPU               bool
+		// firstSeconds and lastSeconds are the ends of the delays of the first and the last key, under a notice of 100 s.
+		firstSeconds, lastSeconds float64
+	}{
+		"nothing migrates":                  {},
+		"the leaving host migrates":         {migratingHost: leavingHost, firstSeconds: 25, lastSeconds: 40},
+		"only another host migrates":        {migratingHost: otherHost, firstSeconds: 6, lastSeconds: 16},
+		"another migrates on busy CPUs":     {migratingHost: otherHost, isShortOfCPU: true, firstSeconds: 12, lastSeconds: 22},
+		"only the CPUs are busy":            {isShortOfCPU: true, firstSeconds: 6, lastSeconds: 16},
+		"the leaving host is suspect":       {migratingHost: otherHost, suspectHost: leavingHost},
+		"the only migrating one is suspect": {migratingHost: otherHost, suspectHost: otherHost},
+	} {
+		for key, expected := range map[uint64]float64{0: test.firstSeconds, 999: test.lastSeconds} {
+			synctest.Test(t, func(t *testing.T) {
+				m := &Monitor{closed: true, isShortOfCPU: func() bool { return test.isShortOfCPU }, peers: map[ids.HostID]*peer{}}
+				for _, host := range []ids.HostID{leavingHost, otherHost} {
+					m.peers[host] = &peer{watchCount: 1, peerContact: peerContact{status: Status{Leaving: host == leavingHost, Suspect: host == test.suspectHost}}}
+					if host == test.migratingHost {
+						m.peers[host].latest.flags = flagMigrating
+					}
+				}
+				getDelay := func() time.Duration {
+					m.publishLocalLocked()
+					m.publishPeerLocked(leavingHost, m.peers[leavingHost])
+					return m.GetReplacementDelay(leavingHost, key)
+				}
+				if delay := getDelay(); delay > 0 {
+					t.Errorf("%s: the delay without a deadline is %v", name, delay)
+				}
+				noticeTime := time.Now()
+				m.peers[leavingHost].status.setDeadline(noticeTime.Add(time.Hour), noticeTime)
+				time.Sleep(time.Millisecond)
+				m.peers[leavingHost].status.setDeadline(noticeTime.Add(100*time.Second), time.Now())
+				for delay := getDelay(); delay > 0; delay = getDelay() {
+					time.Sleep(delay)
+				}
+				if actual := time.Since(noticeTime).Seconds(); math.Abs(actual-expected) > 0.1 {
+					t.Errorf("%s: the replacement of key %d is due after %.1f s, expected %.1f s", name, key, actual, expected)
+				}
+			})
 		}
-		expectYield(0, false)
-		leaving.status.setDeadline(time.Now().Add(time.Hour), time.Now())
-		time.Sleep(6 * time.Second)
-		expectYield(0, true)
-		leaving.status.setDeadline(time.Now().Add(14*time.Second), time.Now())
-		expectYield(0, false)
-		expectYield(999, true)
-		migrating.latest.flags = 0
-		expectYield(999, false)
-		isShortOfCPU = true
-		expectYield(0, false)
-		expectYield(999, true)
-		migrating.latest.flags, isShortOfCPU = flagMigrating, false
-		for _, suspect := range m.peers {
-			suspect.status.Suspect = true
-			expectYield(999, false)
-			suspect.status.Suspect = false
-		}
-		time.Sleep(2 * time.Second)
-		expectYield(999, false)
-	})
+	}
 }
 
 func TestReplacementUnderDrainTimeoutIgnoresCPUShortage(t *testing.T) {
