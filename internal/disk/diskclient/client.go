@@ -43,11 +43,12 @@ type Client struct {
 	cancel         context.CancelCauseFunc
 	unsubscribe    func()
 	goroutines     sync.WaitGroup
-	// waits has the recent waits of all devices for the first and for the second acknowledgement of an entry.
-	waits     [diskrecord.MinCopyCount]replicalag.Timeouts
-	slowHosts replicalag.Detector
-	removals  replicalag.Removals
-	outliers  replicalag.Outliers
+	// firstWaits has the recent waits of all devices for the first acknowledgement of a round.
+	firstWaits replicalag.Timeouts
+	latencies  replicalag.PeerLatencies
+	slowHosts  replicalag.Detector
+	removals   replicalag.Removals
+	outliers   replicalag.Outliers
 	// limitRaises paces the commit limits of all devices.
 	limitRaises     *rate.Limiter
 	slowRequestLogs retry.Budget

@@ -17,9 +17,13 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
-// minReturnDelay is how long a removed member stays out of the log. It doubles with each removal, so a replica that answers
-// polls but cannot keep up stalls the writes ever more rarely.
-const minReturnDelay = time.Second
+const (
+	// minReturnDelay is how long a removed member stays out of the log. It doubles with each removal, so a replica that answers
+	// polls but cannot keep up stalls the writes ever more rarely.
+	minReturnDelay = time.Second
+	// slowHostReturnDelay replaces it at a repeated removal from a slow host. It exceeds the time until the replica is replaced.
+	slowHostReturnDelay = 16 * time.Second
+)
 
 // memberManager follows the record for a pipeline, and changes the members of its log. Only the device's goroutine uses it.
 type memberManager struct {
@@ -57,6 +61,8 @@ type replicaState struct {
 	joinTime    time.Time
 	// slowTime is when the replica was last found to be far behind on many writes.
 	slowTime time.Time
+	// successorTime is when the member last needed a successor that the fleet could supply.
+	successorTime time.Time
 	// hostIncarnation is the one that the host's heartbeats have last shown.
 	hostIncarnation ids.Incarnation
 	// isComplete is the last value of diskrecord.Replica.Complete that hasMemberHostChanged has seen.
@@ -64,6 +70,11 @@ type replicaState struct {
 	// isAbsent means that the replica should be a working member and is none. absenceReadCount is the time for which it has been so.
 	isAbsent         bool
 	absenceReadCount int
+}
+
+// hasLaggedBefore is that of lagObservation.
+func (s *replicaState) hasLaggedBefore() bool {
+	return min(time.Since(s.slowTime), time.Since(s.successorTime), time.Since(s.returnDelay.EndTime)) < diskpeers.MaxBackoff
 }
 
 func newMemberManager(ctx context.Context, d *Device, events *eventQueue, writer diskrecord.Writer) *memberManager {
@@ -96,8 +107,12 @@ func (m *memberManager) applyLatestRecord() error {
 		case isMember && !wasMember:
 			state.joinTime = time.Now()
 		case wasMember && !isMember:
+			delay := minReturnDelay
+			if state.hasLaggedBefore() && m.isHostSlow(replica.Host) {
+				delay = slowHostReturnDelay
+			}
 			// An answer from before the removal would readmit the replica at once, whatever its return delay.
-			state.returnDelay, state.offer = state.returnDelay.Extend(minReturnDelay, time.Now()), diskprotocol.Status{}
+			state.returnDelay, state.offer = state.returnDelay.Extend(delay, time.Now()), diskprotocol.Status{}
 		}
 	}
 	m.record, m.required, m.isLimited, m.isProposing = record, record.Log.Members, record.Log.HasCommitLimit, false
@@ -152,6 +167,9 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 	isBlocked := awaitsStayingHosts || oldest.hasWaited(replicalag.ExtendTimeout(refreshInterval, m.node.Hosts.Liveness.GetCommonDelay(), 1))
 	for index, replica := range replicas {
 		state := m.replicas[replica.host]
+		if replica.needsSuccessor && time.Since(state.successorTime) >= refreshInterval && m.hasPreferredSpare() {
+			state.successorTime = time.Now()
+		}
 		if state.isAbsent = !replica.isWorkingMember() && (isShort || !m.record.Replicas[index].IsLeaving); !state.isAbsent {
 			state.absenceReadCount, state.offer = 0, diskprotocol.Status{}
 		} else if isShort || awaitsStayingHosts || m.mayReturn(replica.host) {
@@ -159,7 +177,7 @@ func (m *memberManager) maintainMembers(oldest *round, committed diskrecord.Stam
 		}
 	}
 	if isBlocked || !m.isSettled() {
-		m.startRefresh(isBlocked)
+		m.startRefresh(isBlocked, isShort)
 	} else {
 		m.refreshTime = time.Now()
 	}
@@ -196,7 +214,8 @@ func (m *memberManager) listLaggingHosts(isShort bool) (hosts []ids.HostID) {
 		state := m.replicas[replica.Host]
 		isOverdue := state.absenceReadCount >= replacementReadCount || isShort && state.absenceReadCount >= spareReadCount
 		isUnproven := state.isAbsent || !m.record.Log.HasMember(replica.Host) || time.Since(state.joinTime) < state.returnDelay.Delay
-		if isOverdue || replica.IsLagging && isUnproven || m.device.readOrder.isHung(replica.Host) {
+		needsSuccessor := time.Since(state.successorTime) < diskpeers.MaxBackoff && m.isHostSlow(replica.Host)
+		if isOverdue || needsSuccessor || replica.IsLagging && isUnproven || m.device.readOrder.isHung(replica.Host) {
 			hosts = append(hosts, replica.Host)
 		}
 	}
@@ -254,15 +273,19 @@ func (m *memberManager) startPoll(host ids.HostID, state *replicaState, isShort 
 
 // startRefresh reads the record, whose publication may have been lost. It ends the pipeline if the leader reports the disk
 // as lost, and the replicas confirm that.
-func (m *memberManager) startRefresh(isBlocked bool) {
-	interval := refreshInterval
+func (m *memberManager) startRefresh(isBlocked, isShort bool) {
+	interval, readCount := m.node.AddCommonDelay(refreshInterval), 1
 	isReported := !slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
 		return m.replicas[replica.Host].isAbsent && !replica.IsLagging
 	})
-	if isReported && !isBlocked && !m.record.Lost {
-		interval = replacementReadCount * refreshInterval
+	switch {
+	case isBlocked, m.record.Lost:
+	case isReported:
+		interval = m.node.AddCommonDelay(replacementReadCount * refreshInterval)
+	case !isShort:
+		interval, readCount = sparseReadCount*interval, sparseReadCount
 	}
-	if m.isRefreshing || time.Since(m.refreshTime) < m.node.AddCommonDelay(interval) {
+	if m.isRefreshing || time.Since(m.refreshTime) < interval {
 		return
 	}
 	m.isRefreshing, m.refreshTime = true, time.Now()
@@ -273,11 +296,12 @@ func (m *memberManager) startRefresh(isBlocked bool) {
 				err = describeLoss(record)
 			}
 		}
-		m.events.postEvent(func() error { return m.countRead(err) })
+		m.events.postEvent(func() error { return m.countRead(readCount, err) })
 	}()
 }
 
-func (m *memberManager) countRead(err error) error {
+// countRead takes the number of reads for which the one that has ended counts towards an absence.
+func (m *memberManager) countRead(readCount int, err error) error {
 	m.isRefreshing = false
 	if errors.Is(err, diskprotocol.ErrDiskLost) {
 		return err
@@ -286,7 +310,7 @@ func (m *memberManager) countRead(err error) error {
 		m.shortageReadCount = 0
 	}
 	for _, state := range m.replicas {
-		if state.absenceReadCount++; err != nil || !state.isAbsent {
+		if state.absenceReadCount += readCount; err != nil || !state.isAbsent {
 			state.absenceReadCount = 0
 		}
 	}

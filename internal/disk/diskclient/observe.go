@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicalag"
 	"evac/internal/disk/replicastore"
@@ -74,8 +74,8 @@ func (m *memberManager) observeReplicas(oldest *round) (replicas []replicaObserv
 			o.isEnding = time.Until(host.Deadline) <= limitLeadTime
 		}
 		if lag, isBehind := m.observeLag(oldest, member); isBehind {
-			o.isSilent, o.isRemovable, o.hasRefused = lag.isSilent(), lag.isRemovable(), lag.hasRefused
-			o.isRemovable = o.isRemovable && (o.isSilent || m.device.client.outliers.JudgeLag(replica.Host, time.Now()))
+			o.isSilent, o.isRemovable, o.needsSuccessor, o.hasRefused = lag.isSilent(), lag.isRemovable(), lag.needsSuccessor(), lag.hasRefused
+			o.isRemovable = o.isRemovable && (o.isSilent || lag.isHostSlow || m.device.client.outliers.JudgeLag(replica.Host, time.Now()))
 		}
 		replicas = append(replicas, o)
 	}
@@ -97,13 +97,29 @@ func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o l
 	monitor, replica := m.node.Hosts.Liveness, m.replicas[member.Host]
 	o = lagObservation{
 		hasFailed: hasRefused || monitor.IsSilent(member.Host), isStorageSlow: isStorageSlow, hasRefused: hasRefused,
-		waits: oldest.waits, commonDelay: monitor.GetCommonDelay(), localFactor: monitor.GetTimeoutFactor(),
+		firstWait: oldest.firstWait, secondWait: oldest.secondWait, isHostSlow: m.isHostSlow(member.Host),
+		commonDelay: monitor.GetCommonDelay(), localFactor: monitor.GetTimeoutFactor(),
 		hostSilence:     monitor.GetStatus(member.Host).Silence,
-		hasLaggedBefore: min(time.Since(replica.slowTime), time.Since(replica.returnDelay.EndTime)) < diskpeers.MaxBackoff,
+		hasLaggedBefore: replica.hasLaggedBefore(),
 		lagAfterFirst:   time.Duration(state.lagTickCounts[0]) * tickInterval, lagAfterSecond: time.Duration(state.lagTickCounts[1]) * tickInterval,
+	}
+	if o.lagAfterFirst >= minLagTimeout { // No shorter lag depends on the median, which takes a sort.
+		o.medianLatency = m.device.client.latencies.GetMedian(member.Host, time.Now())
 	}
 	o.acknowledgementCount, o.stableAcknowledgementCount = m.countAcknowledgements(oldest)
 	return o, true
+}
+
+// isHostSlow includes a host that is avoided, which is how one with slow storage reports the verdicts of writers.
+func (m *memberManager) isHostSlow(host ids.HostID) bool {
+	state := m.node.Hosts.GetState(host)
+	return state.IsSlow() || state.IsAvoided() && state.IsDegraded()
+}
+
+// hasPreferredSpare reports whether a host without a replica of the disk is neither slow nor avoided.
+func (m *memberManager) hasPreferredSpare() bool {
+	spares := m.node.Hosts.ListMembers(func(state hoststate.State) bool { return state.IsPreferred() && !state.IsSlow() })
+	return slices.ContainsFunc(spares, func(spare membership.Member) bool { return !m.record.HasReplica(spare.ID) })
 }
 
 // probeLaggingHosts sends a datagram per tick to each host whose member is a whole tick behind two others. An answer tells a

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskprotocol"
@@ -262,13 +263,13 @@ func (p *pipeline) sendRequests(r *round) {
 			}
 			p.events.postEvent(func() error {
 				p.pause.recordDelay(member.Host, writeDelay, time.Now())
-				return p.recordResult(r, state, err)
+				return p.recordResult(r, member.Host, state, err)
 			})
 		})
 	}
 }
 
-func (p *pipeline) recordResult(r *round, state *delivery, err error) error {
+func (p *pipeline) recordResult(r *round, host ids.HostID, state *delivery, err error) error {
 	if errors.Is(err, diskrecord.ErrStaleEpoch) {
 		return errFenced
 	}
@@ -277,13 +278,17 @@ func (p *pipeline) recordResult(r *round, state *delivery, err error) error {
 		state.retryTick = r.tick + retryTickCount
 		return nil
 	}
-	state.latency = time.Since(r.startTime)
-	// The last acknowledgement is the one under judgement, so its latency must not extend the timeouts.
-	if index := r.acknowledgementCount; index < min(diskrecord.MinCopyCount, len(r.deliveries)-1) {
-		wait := min(state.latency, time.Duration(r.tick)*tickInterval)
-		r.waits[index] = p.device.client.waits[index].RecordFirstConfirmation(wait, time.Now())
+	now, client := time.Now(), p.device.client
+	state.latency = now.Sub(r.startTime)
+	wait := min(state.latency, time.Duration(r.tick)*tickInterval)
+	client.latencies.RecordConfirmation(host, wait, now)
+	switch r.acknowledgementCount++; {
+	case r.acknowledgementCount >= len(r.deliveries): // The last acknowledgement is the one under judgement.
+	case r.acknowledgementCount == 1:
+		r.firstWait = client.firstWaits.RecordFirstConfirmation(wait, now)
+	case r.acknowledgementCount == diskrecord.MinCopyCount:
+		r.secondWait = wait
 	}
-	r.acknowledgementCount++
 	return nil
 }
 

@@ -15,7 +15,9 @@ const (
 	// minLagTimeout is how long a member may lack a round that two members on staying hosts have.
 	minLagTimeout = 200 * time.Millisecond
 	// minResponsiveLagTimeout replaces it while the member's host answers probes. It spans two retransmissions by TCP.
-	minResponsiveLagTimeout = time.Second
+	minResponsiveLagTimeout = 700 * time.Millisecond
+	// lagRatio is the ratio of a lag timeout to the delay of a network, or to the latency of one other member.
+	lagRatio = 4
 	// minSilenceTimeout is how long a member may lack a round that any other member has.
 	minSilenceTimeout = 10 * time.Second
 	// minSlowStorageTimeout replaces it once the member has blamed its storage.
@@ -30,6 +32,8 @@ const (
 	spareReadCount = 3
 	// replacementReadCount is the time after which a writer reports a replica that it does not need at once.
 	replacementReadCount = 20
+	// sparseReadCount is the time between two reads meanwhile, each of which wakes the group.
+	sparseReadCount = 5
 	// stableWaitReadCount is the time for which a commit waits for members on staying hosts.
 	stableWaitReadCount = 4
 )
@@ -50,9 +54,13 @@ type lagObservation struct {
 	acknowledgementCount, stableAcknowledgementCount int
 	// lagAfterFirst and lagAfterSecond are the times since the first and the second of them have had it.
 	lagAfterFirst, lagAfterSecond time.Duration
-	// waits is how long the first and the second acknowledgement of this round and of recent ones have taken.
-	waits [diskrecord.MinCopyCount]time.Duration
-	// commonDelay is that of the heartbeats of many peers. It extends the timeouts like waits.
+	// firstWait is how long the first acknowledgement of this round and of recent ones has taken, and secondWait the second of this round.
+	firstWait, secondWait time.Duration
+	// medianLatency is that of the other hosts that store writes for the local one.
+	medianLatency time.Duration
+	// isHostSlow means that the member's host reports itself as slow.
+	isHostSlow bool
+	// commonDelay is that of the heartbeats of many peers.
 	commonDelay time.Duration
 	// localFactor is the doubt about the writer's own host; see replicalag.ExtendTimeout.
 	localFactor int
@@ -64,19 +72,33 @@ func (o lagObservation) isSilent() bool {
 	if o.isStorageSlow {
 		timeout = minSlowStorageTimeout
 	}
-	return o.hasFailed || o.lagAfterFirst >= replicalag.ExtendTimeout(timeout, max(o.waits[0], o.commonDelay), o.localFactor)
+	return o.hasFailed || o.lagAfterFirst >= replicalag.ExtendTimeout(timeout, max(o.firstWait, o.commonDelay), o.localFactor)
 }
 
 // isRemovable reports whether the member should leave the log. It is always compared with two members that have done the same
-// work, so a writer whose own host or link is slow or partitioned removes nobody. Unless it is silent, its host must also be one of
-// replicalag.Outliers.
+// work, so a writer whose own host or link is slow or partitioned removes nobody. Unless it is silent or its host is slow, that
+// must also be one of replicalag.Outliers.
 func (o lagObservation) isRemovable() bool {
+	isLagging := o.lagAfterSecond >= max(o.getLagTimeout(), min(lagRatio*o.secondWait, replicalag.MaxTimeout))
+	return o.acknowledgementCount >= diskrecord.MinCopyCount && o.isSilent() || o.stableAcknowledgementCount >= diskrecord.MinCopyCount && isLagging
+}
+
+// needsSuccessor reports whether the member delays the writes although the log cannot continue without it, as beside a revoked or a second
+// slow member. One faster member does not show that the writer is healthy, so the host must agree that it is slow.
+func (o lagObservation) needsSuccessor() bool {
+	return o.isHostSlow && o.lagAfterFirst >= o.getLagTimeout() && o.stableAcknowledgementCount < diskrecord.MinCopyCount
+}
+
+// getLagTimeout leaves a host that reports itself as slow only a small margin over the others.
+func (o lagObservation) getLagTimeout() time.Duration {
+	if o.isHostSlow {
+		return max(minLagTimeout*time.Duration(o.localFactor), min(lagRatio*o.medianLatency, replicalag.MaxTimeout), o.commonDelay)
+	}
 	timeout := minResponsiveLagTimeout
 	if o.hostSilence >= minLagTimeout || o.hasLaggedBefore {
 		timeout = minLagTimeout
 	}
-	isLagging := o.lagAfterSecond >= replicalag.ExtendTimeout(timeout, max(o.waits[1], o.commonDelay), o.localFactor)
-	return o.acknowledgementCount >= diskrecord.MinCopyCount && o.isSilent() || o.stableAcknowledgementCount >= diskrecord.MinCopyCount && isLagging
+	return max(replicalag.ExtendTimeout(timeout, o.medianLatency, o.localFactor), lagRatio*o.commonDelay)
 }
 
 // replicaObservation is what the writer knows of one replica.
@@ -86,8 +108,8 @@ type replicaObservation struct {
 	memberIncarnation ids.Incarnation
 	// offeredIncarnation, unless zero, is one in which the replica has just answered and can store entries.
 	offeredIncarnation ids.Incarnation
-	// isSilent, isRemovable and hasRefused are those of a member's lagObservation.
-	isSilent, isRemovable, hasRefused bool
+	// isSilent, isRemovable, needsSuccessor and hasRefused are those of a member's lagObservation.
+	isSilent, isRemovable, needsSuccessor, hasRefused bool
 	// isLeaving means that the replica is about to be deleted, or has too many holes to be a member by choice.
 	isLeaving bool
 	// isEnding means that the deadline of its host is within limitLeadTime.

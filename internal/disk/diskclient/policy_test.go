@@ -28,27 +28,50 @@ func TestMemberIsJudgedOnlyAgainstOthers(t *testing.T) {
 		observation           lagObservation
 		isSilent, isRemovable bool
 	}{
-		"just behind two":              {behind(2, 2, 175*millisecond, keep), false, false},
-		"far behind two":               {behind(2, 2, 200*millisecond, keep), false, true},
-		"its host answers probes":      {behind(2, 2, 975*millisecond, func(o *lagObservation) { o.hostSilence = 0 }), false, false},
-		"it answers only probes":       {behind(2, 2, second, func(o *lagObservation) { o.hostSilence = 0 }), false, true},
-		"it has lagged before":         {behind(2, 2, 200*millisecond, func(o *lagObservation) { o.hostSilence, o.hasLaggedBefore = 0, true }), false, true},
-		"behind a slow second":         {behind(2, 2, 900*millisecond, func(o *lagObservation) { o.waits[1] = 50 * millisecond }), false, false},
-		"many peers are late":          {behind(2, 2, 3*second, func(o *lagObservation) { o.commonDelay = 200 * millisecond }), false, false},
-		"far later than those":         {behind(2, 2, 4*second, func(o *lagObservation) { o.commonDelay = 200 * millisecond }), false, true},
+		"just behind two":          {behind(2, 2, 175*millisecond, keep), false, false},
+		"far behind two":           {behind(2, 2, 200*millisecond, keep), false, true},
+		"its host answers probes":  {behind(2, 2, 675*millisecond, func(o *lagObservation) { o.hostSilence = 0 }), false, false},
+		"it answers only probes":   {behind(2, 2, 700*millisecond, func(o *lagObservation) { o.hostSilence = 0 }), false, true},
+		"it has lagged before":     {behind(2, 2, 200*millisecond, func(o *lagObservation) { o.hostSilence, o.hasLaggedBefore = 0, true }), false, true},
+		"behind a slow second":     {behind(2, 2, 900*millisecond, func(o *lagObservation) { o.secondWait = 250 * millisecond }), false, false},
+		"far behind a slow second": {behind(2, 2, second, func(o *lagObservation) { o.secondWait = 250 * millisecond }), false, true},
+		"most hosts are slow":      {behind(2, 2, 900*millisecond, func(o *lagObservation) { o.medianLatency = 50 * millisecond }), false, false},
+		"its host is slow":         {behind(2, 2, 200*millisecond, func(o *lagObservation) { o.hostSilence, o.isHostSlow = 0, true }), false, true},
+		"it is slow among late peers": {behind(2, 2, 400*millisecond, func(o *lagObservation) {
+			o.isHostSlow, o.medianLatency, o.commonDelay = true, 100*millisecond, 400*millisecond
+		}), false, true},
+		"many peers are late":          {behind(2, 2, 775*millisecond, func(o *lagObservation) { o.commonDelay = 200 * millisecond }), false, false},
+		"far later than those":         {behind(2, 2, 800*millisecond, func(o *lagObservation) { o.commonDelay = 200 * millisecond }), false, true},
 		"behind one among late peers":  {behind(1, 1, 19*second, func(o *lagObservation) { o.commonDelay = second }), false, false},
 		"behind two of a slow writer":  {behind(2, 2, 1500*millisecond, func(o *lagObservation) { o.localFactor = 8 }), false, false},
 		"behind a leaving host":        {behind(2, 1, 9*second, keep), false, false},
 		"silent beside a leaving host": {behind(2, 1, 10*second, keep), true, true},
 		"behind one":                   {behind(1, 1, 9*second, keep), false, false},
 		"silent beside one":            {behind(1, 1, 10*second, keep), true, false},
-		"behind a slow first":          {behind(1, 1, 19*second, func(o *lagObservation) { o.waits[0] = second }), false, false},
+		"behind a slow first":          {behind(1, 1, 19*second, func(o *lagObservation) { o.firstWait = second }), false, false},
 		"nobody has the round":         {behind(0, 0, time.Hour, keep), false, false},
 		"failed beside two":            {behind(2, 0, 0, fail), true, true},
 		"failed beside one":            {behind(1, 1, 0, fail), true, false},
 	} {
 		if o := test.observation; o.isSilent() != test.isSilent || o.isRemovable() != test.isRemovable {
 			t.Errorf("%s: isSilent is %t and isRemovable %t, expected %t and %t", name, o.isSilent(), o.isRemovable(), test.isSilent, test.isRemovable)
+		}
+	}
+}
+
+func TestOnlyAMemberOnASlowHostNeedsASuccessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		observation lagObservation
+		expected    bool
+	}{
+		"behind one":              {lagObservation{isHostSlow: true, stableAcknowledgementCount: 1, lagAfterFirst: minLagTimeout, localFactor: 1}, true},
+		"just behind one":         {lagObservation{isHostSlow: true, stableAcknowledgementCount: 1, lagAfterFirst: minLagTimeout - 1, localFactor: 1}, false},
+		"the writer is slow":      {lagObservation{isHostSlow: true, stableAcknowledgementCount: 1, lagAfterFirst: minLagTimeout, localFactor: 2}, false},
+		"two others can continue": {lagObservation{isHostSlow: true, stableAcknowledgementCount: 2, lagAfterFirst: time.Second, localFactor: 1}, false},
+		"its host seems healthy":  {lagObservation{stableAcknowledgementCount: 1, lagAfterFirst: 5 * time.Second, localFactor: 1}, false},
+	} {
+		if actual := test.observation.needsSuccessor(); actual != test.expected {
+			t.Errorf("%s: needsSuccessor is %t", name, actual)
 		}
 	}
 }

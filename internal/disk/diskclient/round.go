@@ -2,7 +2,6 @@ package diskclient
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"evac/internal/base/bufferpool"
@@ -32,9 +31,9 @@ type round struct {
 	tick        int
 	// acknowledgementCount includes replicas that have left the log since.
 	acknowledgementCount int
-	// waits is that of lagObservation.
-	waits      [diskrecord.MinCopyCount]time.Duration
-	deliveries map[diskrecord.Member]*delivery
+	// firstWait and secondWait are those of lagObservation.
+	firstWait, secondWait time.Duration
+	deliveries            map[diskrecord.Member]*delivery
 }
 
 // compressPayload compresses the payload at most once. It returns nil if that is incompressible.
@@ -74,7 +73,12 @@ func (r *round) hasWaited(duration time.Duration) bool {
 
 // isAcknowledgedBy is the commit rule.
 func (r *round) isAcknowledgedBy(members []diskrecord.Member) bool {
-	return !slices.ContainsFunc(members, r.isMissingOn)
+	for _, member := range members {
+		if r.isMissingOn(member) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *round) isMissingOn(member diskrecord.Member) bool {

@@ -8,6 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskclient"
 )
 
 // slowRequestLog is a slog.Handler that keeps the attributes of the latest record about a slow request.
@@ -42,6 +47,88 @@ func TestSlowWriteIsLoggedWithItsCause(t *testing.T) {
 		attributes := *log.attributes.Load()
 		if attributes["member"].Duration() != duration.Round(time.Millisecond) || attributes["last_late_member"].Any() != c.hosts[2].id {
 			c.Errorf("a write of %v was logged with %v, expected a wait for the member %s", duration, attributes, c.hosts[2].id)
+		}
+	})
+}
+
+// setSlowStorage delays the syncs of the host, which reports that as its health monitor would.
+func (h *testHost) setSlowStorage(syncDelay time.Duration) {
+	h.syncDelay.Store(int64(syncDelay))
+	h.config.Members.UpdateLocal(func(member *membership.Member) { member.LastResort, member.Conditions = true, 1 })
+}
+
+func TestSlowMemberThatTheLogNeedsGetsASuccessor(t *testing.T) {
+	for name, disturb := range map[string]func(*testHost){
+		"beside a slow member": func(host *testHost) { host.setSlowStorage(1500 * time.Millisecond) },
+		"beside a revoked member": func(host *testHost) {
+			host.config.Liveness.SetMigrating(true)
+			host.setNotice(time.Now().Add(10 * time.Minute))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 6, linkRate: 100e6}, func(c *testCluster) {
+				device := c.attachDisk(c.hosts[0], 1)
+				c.writeBlock(device, 0, 7)
+				time.Sleep(5 * time.Second)
+				disturb(c.hosts[1])
+				c.hosts[2].setSlowStorage(1500 * time.Millisecond)
+				time.Sleep(time.Second)
+				if _, durations := c.writeForDuration(device, 20*time.Second); durations[0] > time.Second || durations[3] > 20*time.Millisecond {
+					c.Errorf("the longest writes took %v", durations[:4])
+				}
+				c.waitUntilRecord("the slow host has no replica", func(record diskrecord.Record) bool { return !record.HasReplica(c.hosts[2].id) })
+				c.requireBlock(device, 0, 7)
+			})
+		})
+	}
+}
+
+func TestSlowMembersWithoutASpareAreNotReported(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3}, func(c *testCluster) {
+		device := c.attachDisk(c.hosts[0], 1)
+		c.writeBlock(device, 0, 7)
+		before := c.readRecord()
+		c.hosts[1].setSlowStorage(time.Second)
+		c.hosts[2].setSlowStorage(time.Second)
+		c.writeForDuration(device, 20*time.Second)
+		if after := c.readRecord(); after.GetVersion() != before.GetVersion() {
+			c.Errorf("the record has changed from %+v to %+v", before, after)
+		}
+	})
+}
+
+func TestSlowMembersOfOneDiskExtendNoTimeoutOfAnother(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 7}, func(c *testCluster) {
+		writer := c.hosts[0]
+		attachNewDisk := func(disk ids.VMID, hosts ...*testHost) *diskclient.Device {
+			c.requireSuccess(writer.service.CreateDisk(c.newContext(), disk, testSizeBytes, listIDs(hosts...)))
+			device := writer.service.Attach(disk, testSizeBytes, 1)
+			c.writeBlock(device, 0, 7)
+			return device
+		}
+		slowDevice, device := c.attachDisk(writer, 1), attachNewDisk(testDisk+1, writer, c.hosts[3], c.hosts[4])
+		attachNewDisk(testDisk+2, writer, c.hosts[5], c.hosts[6])
+		c.hosts[1].syncDelay.Store(int64(500 * time.Millisecond))
+		c.hosts[2].syncDelay.Store(int64(600 * time.Millisecond))
+		c.writeBlock(slowDevice, 0, 7)
+		c.network.Isolate(c.hosts[4].id)
+		if duration := c.writeBlock(device, 0, 8); duration > 300*time.Millisecond {
+			c.Errorf("the write took %v", duration)
+		}
+	})
+}
+
+func TestMemberOnASlowHostReturnsOnlyOnce(t *testing.T) {
+	counters := &fleetCounters{}
+	runCluster(t, clusterOptions{hostCount: 6, configure: func(config *Config) { config.Logger = slog.New(counters) }}, func(c *testCluster) {
+		device := c.attachDisk(c.hosts[0], 1)
+		c.hosts[2].setSlowStorage(600 * time.Millisecond)
+		if _, durations := c.writeForDuration(device, 20*time.Second); durations[0] > 300*time.Millisecond {
+			c.Errorf("the longest writes took %v", durations[:4])
+		}
+		c.waitUntilReplicasAre(c.hosts[0], c.hosts[1], c.hosts[5])
+		if count := counters.memberChangeCount.Load(); count > 4 {
+			c.Errorf("the members have changed %d times, expected two removals, one return and one addition", count)
 		}
 	})
 }

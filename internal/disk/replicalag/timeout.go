@@ -1,6 +1,6 @@
 // Package replicalag judges, for a disk's writer, whether a replica is late because it is worse than the others.
 //
-// A replica is late if it does not confirm a write within a timeout from Timeouts. The writer removes it if its host is one of Outliers. It is
+// A replica is late if it does not confirm a write within a timeout from Timeouts and PeerLatencies. The writer removes it if its host is one of Outliers. It is
 // always slow if Detector finds that it confirms many writes much later than all others, or Removals that it is removed again and again. The writer then only reports it,
 // because a removal would bring the next replica back to that host, whereas the host's own drain moves all of them.
 //
@@ -25,16 +25,29 @@ const (
 	waitHalfLife = 2 * time.Second
 )
 
-// Timeouts covers the writes to all disks of one host. The zero value is ready, and safe for concurrent use.
-type Timeouts struct {
-	mu sync.Mutex
-	// peakWait was recorded at peakTime, and decays from then on.
-	peakWait time.Duration
-	peakTime time.Time
+// decayingPeak is the highest of some durations, each of which halves in every waitHalfLife.
+type decayingPeak struct {
+	value      time.Duration
+	recordTime time.Time
 }
 
-func (t *Timeouts) getRecentWaitLocked(now time.Time) time.Duration {
-	return time.Duration(float64(t.peakWait) * math.Exp2(-float64(max(now.Sub(t.peakTime), 0))/float64(waitHalfLife)))
+func (p decayingPeak) getValue(now time.Time) time.Duration {
+	return time.Duration(float64(p.value) * math.Exp2(-float64(max(now.Sub(p.recordTime), 0))/float64(waitHalfLife)))
+}
+
+// recordValue returns the peak that includes value.
+func (p *decayingPeak) recordValue(value time.Duration, now time.Time) time.Duration {
+	if recent := p.getValue(now); value < recent {
+		return recent
+	}
+	*p = decayingPeak{value: value, recordTime: now}
+	return value
+}
+
+// Timeouts covers the writes to all disks of one host. The zero value is ready, and safe for concurrent use.
+type Timeouts struct {
+	mu       sync.Mutex
+	peakWait decayingPeak
 }
 
 // RecordFirstConfirmation takes the time that a write has waited for its fastest replica. It returns the fastestWait
@@ -42,11 +55,7 @@ func (t *Timeouts) getRecentWaitLocked(now time.Time) time.Duration {
 func (t *Timeouts) RecordFirstConfirmation(wait time.Duration, now time.Time) (fastestWait time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if recentWait := t.getRecentWaitLocked(now); wait < recentWait {
-		return recentWait
-	}
-	t.peakWait, t.peakTime = wait, now
-	return wait
+	return t.peakWait.recordValue(wait, now)
 }
 
 // ExtendTimeout returns how long to wait for a replica instead of timeout. localFactor, at least 1, expresses the doubt about the
