@@ -28,6 +28,8 @@ type change struct {
 	permit removal.Permit
 	// isEnqueued is set once the record owns the slots that it names.
 	isEnqueued bool
+	// isDeferred is that of its journalEntry.
+	isDeferred bool
 	applied    *sync.WaitGroup
 
 	// done is closed when the remaining fields are final.
@@ -92,7 +94,7 @@ func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
 	c.record.Number, c.record.State = r.submittedNumber+1, status.State
 	c.record.GrownBytes = r.GetGrownBytes()
 	err := r.journal.enqueue(journalEntry{
-		fileID: r.identity.FileID, header: AppendHeader(nil, &c.record), body: c.record.data,
+		fileID: r.identity.FileID, header: AppendHeader(nil, &c.record), body: c.record.data, isDeferred: c.isDeferred,
 		complete: func(err error, applied *sync.WaitGroup) {
 			c.err, c.applied = err, applied
 			r.queueMu.Lock()
@@ -113,6 +115,9 @@ func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
 func (r *Replica) waitUntilApplied(ctx context.Context, c *change, expired <-chan time.Time) error {
 	if c == nil {
 		return nil
+	}
+	if c.isDeferred && !isClosed(c.done) {
+		r.journal.requestSync()
 	}
 	select {
 	case <-c.done:

@@ -31,10 +31,14 @@ func (c *Copy) Seal(ctx context.Context, writer diskrecord.Writer) (CopyStatus, 
 	return c.GetStatus()
 }
 
-// Probe checks and raises the fence, and submits commitPoint without waiting for its sync.
+// Probe checks and raises the fence, and submits commitPoint without waiting for its sync. That is deferred if it only applies pending entries,
+// which are durable already, so that the probes of many disks add no syncs to those of their writes.
 func (c *Copy) Probe(writer diskrecord.Writer, commitPoint diskrecord.Stamp) error {
 	r := c.replica
 	commit := newChange(record{Copy: &copyChange{CommitPoints: []diskrecord.Stamp{commitPoint}}})
+	if summary := c.summary.Load(); summary != nil {
+		_, commit.isDeferred = findPending(summary.pending, commitPoint)
+	}
 	_, err := r.submitChange(commit, func(*Status) (bool, error) {
 		if err := c.raiseFenceLocked(writer); err != nil {
 			return false, err

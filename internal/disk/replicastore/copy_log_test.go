@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -330,6 +331,39 @@ func TestSlotOfADroppedEntryIsReusedOnlyAfterATableCommit(t *testing.T) {
 		writeExtent(2)
 		if lost, err := c.VerifyExtent(1); err != nil || len(lost) > 0 {
 			t.Errorf("the blocks %v of the first extent are lost (%v)", lost, err)
+		}
+	})
+}
+
+func TestCommitPointOfAProbeSharesALaterSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncCount atomic.Int64
+		c := openCopy(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				syncCount.Add(1)
+			}
+			return nil
+		})), copySizeBytes)
+		for index, endDeferral := range []func(){
+			func() { appendEntries(t, c, makeEntry(2, 2)) },
+			func() { time.Sleep(maxDeferral) },
+			func() {
+				_, err := c.Seal(t.Context(), testWriter)
+				requireNoError(t, err)
+			},
+		} {
+			sequence := uint64(index + 1)
+			appendEntries(t, c, makeEntry(sequence, int64(sequence)))
+			countBefore, startTime := syncCount.Load(), time.Now()
+			requireNoError(t, c.Probe(testWriter, makeStamp(sequence)))
+			if synctest.Wait(); syncCount.Load() != countBefore {
+				t.Errorf("probe %d has started a sync", sequence)
+			}
+			endDeferral()
+			synctest.Wait()
+			if applied := getCopyStatus(t, c).Coverage.Applied; applied != makeStamp(sequence) || syncCount.Load() != countBefore+1 || index != 1 && time.Since(startTime) > 0 {
+				t.Errorf("stamp %s is applied after %d syncs and %v, expected entry %d after one", applied, syncCount.Load()-countBefore, time.Since(startTime), sequence)
+			}
 		}
 	})
 }

@@ -20,12 +20,16 @@ const (
 	bulkShareDivisor = 4
 	// bulkTimeout is the wait for a table commit after which a rebuild reports ErrStorageFailed.
 	bulkTimeout = 20 * time.Second
+	// maxDeferral is how long a deferred record waits for the sync of another one.
+	maxDeferral = 200 * time.Millisecond
 )
 
 // journalEntry is a record that waits for its sync.
 type journalEntry struct {
 	fileID       fileID
 	header, body []byte
+	// isDeferred means that the record starts no sync of its own before maxDeferral, unless somebody waits for it.
+	isDeferred bool
 	// complete runs exactly once, in the order of the entries, with nil if the record is durable. It
 	// must not block, and calls applied.Done when the record has taken effect.
 	complete func(err error, applied *sync.WaitGroup)
@@ -45,6 +49,8 @@ type journal struct {
 	mu    sync.Mutex
 	queue []journalEntry
 	err   error
+	// deferralTimer, unless it is nil, ends the deferral of queue.
+	deferralTimer *time.Timer
 	// bulkResumed is commitEnded once the segment's bulk share is used, and nil before that.
 	bulkResumed chan struct{}
 	// isCommitRequested ends the segment as soon as the previous table commit has ended.
@@ -68,10 +74,16 @@ func (j *journal) enqueue(entry journalEntry) error {
 	if j.err != nil {
 		return j.err
 	}
-	j.queue = append(j.queue, entry)
-	workqueue.Notify(j.wake)
+	if j.queue = append(j.queue, entry); !entry.isDeferred {
+		j.requestSync()
+	} else if len(j.queue) == 1 {
+		j.deferralTimer = time.AfterFunc(maxDeferral, j.requestSync)
+	}
 	return nil
 }
+
+// requestSync also ends the deferral of the queued entries.
+func (j *journal) requestSync() { workqueue.Notify(j.wake) }
 
 // waitForBulkShare returns when a rebuild may enqueue copied blocks.
 func (j *journal) waitForBulkShare(ctx context.Context) error {
@@ -123,6 +135,10 @@ func (j *journal) requestCommit() {
 
 // takeBatchLocked ends a batch after the size of a segment, so that the files stay within the headroom. A stopped journal takes all entries.
 func (j *journal) takeBatchLocked() []journalEntry {
+	if j.deferralTimer != nil {
+		j.deferralTimer.Stop()
+		j.deferralTimer = nil
+	}
 	entries, byteCount := j.queue, int64(0)
 	for index, entry := range entries {
 		if byteCount >= j.segmentBytes && j.err == nil {
