@@ -14,7 +14,7 @@ import (
 const (
 	// limitLeadTime is the time before a member's deadline from which the log prepares for its end.
 	limitLeadTime = 10 * time.Second
-	// maxLimitRaiseRate bounds the proposals per second by which the devices of one host raise their commit limits.
+	// maxLimitRaiseRate bounds the proposals per second by which the devices of a busy host raise their commit limits.
 	maxLimitRaiseRate = 500
 )
 
@@ -45,6 +45,14 @@ type commitLimit struct {
 	isRaising bool
 }
 
+// waitForLimitRaise keeps the raises from delaying the repairs on a busy host. On another one it suffices that each device has only one in flight.
+func (c *Client) waitForLimitRaise(ctx context.Context) error {
+	if c.node.Transport.GetScheduler().IsShortOfCPU() || c.node.IsCongested() || c.node.Groups.GetWorkLimit().IsOverloaded() {
+		return c.limitRaises.Wait(ctx)
+	}
+	return ctx.Err()
+}
+
 // summarizeRounds describes the entries after after and up to through, which must all be among rounds.
 func summarizeRounds(rounds []*round, after, through diskrecord.Stamp) diskrecord.WriteSummary {
 	var ranges []diskrecord.BlockRange
@@ -67,7 +75,7 @@ func (l *commitLimit) raiseLimit(ctx context.Context, stamp, committed diskrecor
 	command := diskrecord.RaiseCommitLimit(stamp).WithSummary(summarizeRounds(rounds, replicastore.GetLaterStamp(l.accepted, committed), stamp))
 	go func() {
 		d := l.device
-		for d.client.limitRaises.Wait(ctx) == nil {
+		for d.client.waitForLimitRaise(ctx) == nil {
 			record, err := d.client.node.ProposeCommand(ctx, d.disk, command)
 			if d.observeRecord(record); err == nil {
 				l.events.postEvent(func() error {

@@ -218,12 +218,17 @@ func BenchmarkRandomWrite(b *testing.B) {
 }
 
 // BenchmarkManyDisks has one random write in flight on each of 32 disks, which share randomWriteBytes.
-func BenchmarkManyDisks(b *testing.B) {
+func BenchmarkManyDisks(b *testing.B) { measureManyDisks(b, 3) }
+
+// BenchmarkManyDisksOfTwoReplicas adds a raise of the commit limit to each write of BenchmarkManyDisks.
+func BenchmarkManyDisksOfTwoReplicas(b *testing.B) { measureManyDisks(b, 2) }
+
+func measureManyDisks(b *testing.B, replicaCount int) {
 	const diskCount = 32
 	c, data := startBenchmarkCluster(b), makeRandomData(blockSize)
 	idleDisks := make(chan func(context.Context, []byte, int64) error, diskCount)
 	for disk := range ids.VMID(diskCount) {
-		idleDisks <- c.createDisk(disk+1, 3, randomWriteBytes/diskCount).WriteAt
+		idleDisks <- c.createDisk(disk+1, replicaCount, randomWriteBytes/diskCount).WriteAt
 	}
 	b.Run("depth=1", func(b *testing.B) {
 		measureOperations(b, diskCount, func(int64) error {

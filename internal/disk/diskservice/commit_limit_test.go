@@ -2,11 +2,14 @@ package diskservice
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskclient"
 	"evac/internal/disk/diskprotocol"
@@ -99,4 +102,26 @@ func TestMemberIsTrustedAloneAfterAReplayOfItsJournal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCommitLimitsOfAnIdleHostAreNotPaced(t *testing.T) {
+	const diskCount, writesPerDisk = 8, 50
+	runCluster(t, clusterOptions{hostCount: 2, configure: func(config *Config) { config.CapacityBytes = (diskCount + 1) * testSizeBytes }}, func(c *testCluster) {
+		var devices []*diskclient.Device
+		for index := range ids.VMID(diskCount) {
+			c.requireSuccess(c.hosts[0].service.CreateDisk(c.newContext(), testDisk+1+index, testSizeBytes, listIDs(c.hosts...)))
+			devices = append(devices, c.hosts[0].service.Attach(testDisk+1+index, testSizeBytes, 1))
+			c.writeBlock(devices[index], 0, 1)
+		}
+		startTime := time.Now()
+		c.requireSuccess(workqueue.RunForEach(devices, func(device *diskclient.Device) (err error) {
+			for range writesPerDisk {
+				err = errors.Join(err, device.WriteAt(c.Context(), makeBlock(0), 0))
+			}
+			return err
+		}))
+		if rate := diskCount * writesPerDisk / time.Since(startTime).Seconds(); rate < 1000 {
+			c.Errorf("the host has made %.0f writes per second of simulated time", rate)
+		}
+	})
 }
