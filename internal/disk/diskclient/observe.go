@@ -7,7 +7,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicalag"
@@ -48,17 +47,27 @@ func (m *memberManager) observeNotices() noticeObservation {
 	}
 	if o.stableMemberCount < diskrecord.MinCopyCount {
 		// Gossip still lists the hosts that only the writer cannot reach.
-		o.hasStableNonmember = slices.ContainsFunc(hoststate.ListGossipedMembers(m.node.Hosts.Members, hoststate.State.IsStayingAgent), func(host membership.Member) bool {
-			return m.record.HasReplica(host.ID) && !m.record.Log.HasMember(host.ID) && !m.replicas[host.ID].isUnwritable
+		o.hasStableNonmember = slices.ContainsFunc(m.record.Replicas, func(replica diskrecord.Replica) bool {
+			isStaying := hoststate.GetGossipedState(m.node.Hosts.Members, replica.Host).IsStayingAgent()
+			return isStaying && !m.record.Log.HasMember(replica.Host) && !m.replicas[replica.Host].isUnwritable
 		})
-		o.stableHostCount = 0
-		for _, member := range m.node.Hosts.ListMembers(hoststate.State.IsStayingAgent) {
-			if m.record.HasReplica(member.ID) || m.node.Hosts.GetState(member.ID).CanHoldReplica() {
-				o.stableHostCount++
+		o.stableHostCount = m.countHosts(diskrecord.MinCopyCount, func(state hoststate.State, hasReplica bool) bool {
+			return state.CanHoldReplica() || hasReplica && state.IsStayingAgent()
+		})
+	}
+	return o
+}
+
+// countHosts counts up to limit, so that a large fleet costs no more than a small one.
+func (m *memberManager) countHosts(limit int, isIncluded func(state hoststate.State, hasReplica bool) bool) (count int) {
+	for _, member := range m.node.Hosts.Members.ListMembers() {
+		if isIncluded(m.node.Hosts.GetState(member.ID), m.record.HasReplica(member.ID)) {
+			if count++; count == limit {
+				break
 			}
 		}
 	}
-	return o
+	return count
 }
 
 // observeReplicas takes the oldest round, or nil.
@@ -118,8 +127,9 @@ func (m *memberManager) isHostSlow(host ids.HostID) bool {
 
 // hasPreferredSpare reports whether a host without a replica of the disk is neither slow nor avoided.
 func (m *memberManager) hasPreferredSpare() bool {
-	spares := m.node.Hosts.ListMembers(func(state hoststate.State) bool { return state.IsPreferred() && !state.IsSlow() })
-	return slices.ContainsFunc(spares, func(spare membership.Member) bool { return !m.record.HasReplica(spare.ID) })
+	return m.countHosts(1, func(state hoststate.State, hasReplica bool) bool {
+		return !hasReplica && state.IsPreferred() && !state.IsSlow()
+	}) > 0
 }
 
 // probeLaggingHosts sends a datagram per tick to each host whose member is a whole tick behind two others. An answer tells a

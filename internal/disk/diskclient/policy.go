@@ -144,7 +144,7 @@ func planMembers(replicas []replicaObservation, minCount int) (members []diskrec
 
 // noticeObservation describes the hosts of the members.
 type noticeObservation struct {
-	// stableMemberCount members are on staying hosts, of which the cluster has stableHostCount that could hold a replica.
+	// stableMemberCount members are on staying hosts, of which the cluster has at least stableHostCount that could hold a replica.
 	stableMemberCount, stableHostCount int
 	hasMemberWithoutDeadline           bool
 	// lastingMemberCount members have no deadline within diskprotocol.ClosingLifetime.
