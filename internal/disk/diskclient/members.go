@@ -21,8 +21,8 @@ const (
 	// minReturnDelay is how long a removed member stays out of the log. It doubles with each removal, so a replica that answers
 	// polls but cannot keep up stalls the writes ever more rarely.
 	minReturnDelay = time.Second
-	// slowHostReturnDelay replaces it at a repeated removal from a slow host. It exceeds the time until the replica is replaced.
-	slowHostReturnDelay = 16 * time.Second
+	// slowHostReturnDelay replaces it at a repeated removal from a slow host. The next delay then lasts until the replica is replaced.
+	slowHostReturnDelay = 8 * time.Second
 )
 
 // memberManager follows the record for a pipeline, and changes the members of its log. Only the device's goroutine uses it.

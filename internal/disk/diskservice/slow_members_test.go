@@ -118,17 +118,17 @@ func TestSlowMembersOfOneDiskExtendNoTimeoutOfAnother(t *testing.T) {
 	})
 }
 
-func TestMemberOnASlowHostReturnsOnlyOnce(t *testing.T) {
+func TestMemberOnASlowHostReturnsOnlyTwice(t *testing.T) {
 	counters := &fleetCounters{}
 	runCluster(t, clusterOptions{hostCount: 6, configure: func(config *Config) { config.Logger = slog.New(counters) }}, func(c *testCluster) {
 		device := c.attachDisk(c.hosts[0], 1)
 		c.hosts[2].setSlowStorage(600 * time.Millisecond)
-		if _, durations := c.writeForDuration(device, 20*time.Second); durations[0] > 300*time.Millisecond {
+		if _, durations := c.writeForDuration(device, 30*time.Second); durations[0] > 300*time.Millisecond {
 			c.Errorf("the longest writes took %v", durations[:4])
 		}
 		c.waitUntilReplicasAre(c.hosts[0], c.hosts[1], c.hosts[5])
-		if count := counters.memberChangeCount.Load(); count > 4 {
-			c.Errorf("the members have changed %d times, expected two removals, one return and one addition", count)
+		if count := counters.memberChangeCount.Load(); count > 6 {
+			c.Errorf("the members have changed %d times, expected three removals, two returns and one addition", count)
 		}
 	})
 }
