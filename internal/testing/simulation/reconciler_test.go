@@ -78,11 +78,11 @@ func TestMinorityOfVotersUnderNoticeYieldsToMigrations(t *testing.T) {
 				for _, host := range revoked {
 					c.RequireNoError(host.Revoke(2 * time.Minute))
 				}
-				if time.Sleep(10 * time.Second); hasRevokedVoter() != isDelayExpected {
-					t.Errorf("a revoked host votes 10 s after its notice: %t, expected %t", !isDelayExpected, isDelayExpected)
+				if time.Sleep(7 * time.Second); hasRevokedVoter() != isDelayExpected {
+					t.Errorf("a revoked host votes 7 s after its notice: %t, expected %t", !isDelayExpected, isDelayExpected)
 				}
-				if time.Sleep(time.Minute); hasRevokedVoter() {
-					t.Error("a revoked host votes after most of its notice")
+				if time.Sleep(16 * time.Second); hasRevokedVoter() {
+					t.Error("a revoked host without VMs votes 23 s after its notice")
 				}
 			})
 		})
