@@ -139,7 +139,7 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 	}
 	c.passDelay = min(max(2*c.passDelay, minPassDelay), maxPassDelay)
 	// A blocked writer must not wait for the poll of a silent host.
-	if o := c.observeReplicas(record, nil, nil); o.countMissingReplicas() > 0 && c.placer.replaceReplicas(ctx, o, voters) {
+	if o := c.observeReplicas(record, nil, nil); o.countMissingReplicas() > 0 && (c.placer.replaceReplicas(ctx, o, voters) || c.isPassOutdated(record)) {
 		return c.passDelay
 	}
 	statuses, errs := c.node.PollReplicas(ctx, record, diskprotocol.StatusRequest{Disk: c.disk}, nil)
@@ -173,6 +173,12 @@ func (c *controller) maintainDisk(ctx context.Context, record diskrecord.Record,
 		return min(c.passDelay, c.startRelocation(ctx, o, voters))
 	}
 	return c.passDelay
+}
+
+// isPassOutdated reports whether record has changed or another host maintains the disk by now. Either has woken the controller.
+func (c *controller) isPassOutdated(record diskrecord.Record) bool {
+	latest, _, isActive := c.getLocalRecord()
+	return !isActive || latest.GetVersion() != record.GetVersion()
 }
 
 // markCutReplicas sets isCutFromSources in o.
