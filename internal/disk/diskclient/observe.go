@@ -8,6 +8,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/diskpeers"
 	"evac/internal/disk/diskprotocol"
 	"evac/internal/disk/replicalag"
 	"evac/internal/disk/replicastore"
@@ -119,10 +120,8 @@ func (m *memberManager) observeLag(oldest *round, member diskrecord.Member) (o l
 	return o, true
 }
 
-// isHostSlow includes a host that is avoided, which is how one with slow storage reports the verdicts of writers.
 func (m *memberManager) isHostSlow(host ids.HostID) bool {
-	state := m.node.Hosts.GetState(host)
-	return state.IsSlow() || state.IsAvoided() && state.IsDegraded()
+	return diskpeers.IsHostSlow(m.node.Hosts.GetState(host))
 }
 
 // hasPreferredSpare reports whether a host without a replica of the disk is neither slow nor avoided.

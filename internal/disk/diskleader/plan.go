@@ -188,7 +188,7 @@ func (o observation) listKeptHosts() []ids.HostID {
 // listCutZones returns the zones that a writer with too few members seems unable to reach, although the leader does.
 func (o observation) listCutZones() (zones []string) {
 	for _, r := range o.replicas {
-		if r.IsLagging && !r.state.IsSuspect() && len(o.listKeptHosts()) < diskrecord.MinCopyCount {
+		if r.IsLagging && !r.state.IsSuspect() && !diskpeers.IsHostSlow(r.state) && len(o.listKeptHosts()) < diskrecord.MinCopyCount {
 			zones = append(zones, r.zone)
 		}
 	}

@@ -41,6 +41,11 @@ type Node struct {
 // IsCongested reports whether most round trips are long. Work that no loss or notice requires then waits.
 func (n Node) IsCongested() bool { return n.Transport.GetCongestion().IsDelayed() }
 
+// IsHostSlow reports whether a host's own state explains the lag of its replicas. One with slow storage is only avoided for its health.
+func IsHostSlow(state hoststate.State) bool {
+	return state.IsSlow() || state.IsAvoided() && state.IsDegraded()
+}
+
 // IsInOtherZone reports whether traffic to host crosses zones.
 func (n Node) IsInOtherZone(host ids.HostID) bool {
 	local, _ := n.Hosts.Members.GetMember(n.Transport.GetHost())

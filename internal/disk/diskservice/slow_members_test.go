@@ -11,7 +11,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
-	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/diskclient"
 )
 
@@ -76,7 +75,9 @@ func TestSlowMemberThatTheLogNeedsGetsASuccessor(t *testing.T) {
 				if _, durations := c.writeForDuration(device, 20*time.Second); durations[0] > time.Second || durations[3] > 20*time.Millisecond {
 					c.Errorf("the longest writes took %v", durations[:4])
 				}
-				c.waitUntilRecord("the slow host has no replica", func(record diskrecord.Record) bool { return !record.HasReplica(c.hosts[2].id) })
+				if record := c.readRecord(); !record.HasReplica(c.hosts[4].id) || !record.HasReplica(c.hosts[5].id) || record.HasReplica(c.hosts[2].id) {
+					c.Errorf("the replicas are on %v, expected a successor in the zone of each", record.ListHosts())
+				}
 				c.requireBlock(device, 0, 7)
 			})
 		})
