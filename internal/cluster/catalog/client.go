@@ -88,7 +88,11 @@ func (c *Client) ListShardEntries(ctx context.Context, shard Shard) ([]Entry, er
 
 func (c *Client) queryEntries(ctx context.Context, shard Shard, request query) ([]Entry, error) {
 	entries, err := c.queryEntriesInAnyState(ctx, shard, request)
-	return slices.DeleteFunc(entries, func(entry Entry) bool { return entry.State != EntryActive }), err
+	return selectActiveEntries(entries), err
+}
+
+func selectActiveEntries(entries []Entry) []Entry {
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return entry.State != EntryActive })
 }
 
 // ListEntriesInAnyState is ListEntries with the VMs that are being created or abandoned.

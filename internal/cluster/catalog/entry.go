@@ -150,7 +150,7 @@ func (s *Summary) ListCompleteHosts() []ids.HostID {
 	var hosts []ids.HostID
 	for _, replica := range s.DiskReplicas {
 		if replica.Complete {
-			hosts = append(hosts, replica.Host)
+			hosts = append(slices.Grow(hosts, len(s.DiskReplicas)-len(hosts)), replica.Host)
 		}
 	}
 	return hosts

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/format/wire"
 )
 
@@ -39,6 +41,17 @@ func (k knownEntries) abbreviateEntry(data []byte) []byte {
 		return binary.BigEndian.AppendUint64(nil, hash)
 	}
 	return data
+}
+
+// abbreviateEntries applies abbreviateEntry to the entries of state whose encodings contain text.
+func (k knownEntries) abbreviateEntries(state *multiraft.State, text string) (entries [][]byte) {
+	state.Scan(entryPrefix, func(_ string, value []byte) bool {
+		if bytes.Contains(value, []byte(text)) {
+			entries = append(entries, k.abbreviateEntry(value))
+		}
+		return true
+	})
+	return entries
 }
 
 // entrySet is immutable.

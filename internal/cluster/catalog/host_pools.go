@@ -13,6 +13,9 @@ import (
 	"evac/internal/format/wire"
 )
 
+// HostPoolShard is the one that ReadPoolState reads.
+const HostPoolShard = settingsShard
+
 // The keys of the host pools in settingsShard. They are no settings, because each change of a setting is sent to every host.
 const (
 	poolLeaseKey       = "host-pool-lease"

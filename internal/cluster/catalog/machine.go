@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"fmt"
 	"net/netip"
 	"time"
@@ -200,13 +199,7 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.ProvisionalAddress.IsValid():
 		result = shard.getProvisionalHolder(request.ProvisionalAddress)
 	case request.ListEntries:
-		var entries [][]byte
-		state.Scan(entryPrefix, func(_ string, value []byte) bool {
-			if bytes.Contains(value, []byte(request.Containing)) {
-				entries = append(entries, request.Known.abbreviateEntry(value))
-			}
-			return true
-		})
+		entries := request.Known.abbreviateEntries(state, request.Containing)
 		if request.IncludesReplacements {
 			for _, pending := range shard.listReplacements() {
 				entries = append(entries, wire.Encode(pending.buildEntry()))

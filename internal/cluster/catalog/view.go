@@ -42,6 +42,8 @@ type ViewRequest struct {
 	WithEntries bool  `cbor:"2,keyasint,omitempty"`
 	// IsOnlyGrouped leaves out the entries without an anti-affinity group.
 	IsOnlyGrouped bool `cbor:"3,keyasint,omitempty"`
+	// Known, if set, selects ShardView.EncodedEntries.
+	Known *knownEntries `cbor:"4,keyasint,omitempty"`
 }
 
 // ShardView is the possibly outdated state of one voter of a shard.
@@ -50,6 +52,8 @@ type ShardView struct {
 	Hosts  []HostEntry  `cbor:"2,keyasint,omitempty"`
 	// Entries holds the active entries.
 	Entries []Entry `cbor:"3,keyasint,omitempty"`
+	// EncodedEntries holds the entries in any state, abbreviated as in a listing.
+	EncodedEntries [][]byte `cbor:"4,keyasint,omitempty"`
 }
 
 // ServeViews answers ViewShard and ReadListing from the local shard replicas.
@@ -58,6 +62,9 @@ func (c *Client) ServeViews() {
 	viewMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, request ViewRequest) (view ShardView, err error) {
 		c.Groups.ViewLocal(request.Shard.GetGroup(), func(info multiraft.GroupInfo, state *multiraft.State) {
 			view = ShardView{Voters: info.Voters, Hosts: shardState{State: state}.listHosts(time.Now())}
+			if request.Known != nil {
+				view.EncodedEntries = request.Known.abbreviateEntries(state, "")
+			}
 			if request.WithEntries {
 				view.Entries, err = decodeValues[Entry](state, entryPrefix)
 				view.Entries = slices.DeleteFunc(view.Entries, func(entry Entry) bool {
@@ -109,6 +116,18 @@ func (c *Client) ViewShard(ctx context.Context, request ViewRequest) ShardView {
 		}
 	}
 	return ShardView{}
+}
+
+// ViewShardEntries is ListShardEntries with the possibly outdated state of any voter. It returns no voters if none answers before ctx ends.
+func (c *Client) ViewShardEntries(ctx context.Context, shard Shard) (voters []ids.HostID, entries []Entry) {
+	known := c.listedEntries[shard].getSet()
+	view := c.ViewShard(ctx, ViewRequest{Shard: shard, Known: new(known.describeEntries())})
+	entries, listed, err := known.resolveEntries(view.EncodedEntries)
+	if err != nil || len(view.Voters) == 0 {
+		return nil, nil
+	}
+	c.listedEntries[shard].storeSet(listed)
+	return view.Voters, selectActiveEntries(entries)
 }
 
 // ViewHosts returns the hosts of ViewShard for every shard.

@@ -76,12 +76,14 @@ type RecordedDisks struct {
 
 // AddVM adds the disk of vm.
 func (r *RecordedDisks) AddVM(vm *catalog.Summary) {
-	disk := diskrisk.Disk{ID: vm.Record.ID, Bytes: vm.Record.Spec.DiskBytes}
-	for _, replica := range vm.DiskReplicas {
-		disk.Hosts = append(disk.Hosts, replica.Host)
+	disk, isComplete := diskrisk.Disk{ID: vm.Record.ID, Hosts: make([]ids.HostID, len(vm.DiskReplicas)), Bytes: vm.Record.Spec.DiskBytes}, true
+	for index, replica := range vm.DiskReplicas {
+		disk.Hosts[index], isComplete = replica.Host, isComplete && replica.Complete
 	}
 	if r.Replicas = append(r.Replicas, disk); vm.IsDiskUsed() {
-		disk.Hosts = vm.ListCompleteHosts()
+		if !isComplete {
+			disk.Hosts = vm.ListCompleteHosts()
+		}
 		r.Used = append(r.Used, disk)
 	}
 }

@@ -22,9 +22,15 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 	if err != nil {
 		return nil, err
 	}
+	status := summarizeSnapshot(snapshot)
+	status.ClusterId, status.Versions = s.Authority.GetClusterID(), s.describeVersions(snapshot.Hosts)
+	return status, nil
+}
+
+func summarizeSnapshot(snapshot *clusterstate.Snapshot) *evacv1.GetStatusResponse {
 	status := &evacv1.GetStatusResponse{
-		ClusterId: s.Authority.GetClusterID(), CatalogShardCount: catalog.ShardCount, Versions: s.describeVersions(snapshot.Hosts),
-		HostCounts: map[string]int32{}, VmCounts: map[string]int32{}, QuarantinedReplicaCounts: map[string]int32{}, ProblemCounts: map[string]int32{},
+		CatalogShardCount: catalog.ShardCount,
+		HostCounts:        map[string]int32{}, VmCounts: map[string]int32{}, QuarantinedReplicaCounts: map[string]int32{}, ProblemCounts: map[string]int32{},
 		ColocatedAntiAffinityGroups: slices.Sorted(maps.Keys(snapshot.ListColocatedGroups())),
 	}
 	for _, host := range snapshot.Hosts {
@@ -38,12 +44,11 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 			status.DegradedCatalogShardCount++
 		}
 	}
-	fleet, disks := snapshot.BuildFleet(), snapshot.ListExposedDisks()
-	atRisk := fleet.FindDisksAtRisk(disks)
-	status.SingleCopyRiskDiskCount = int32(len(fleet.FindDisksShortOfSecondCopy(disks)))
+	risks := snapshot.AssessExposedDisks()
+	status.SingleCopyRiskDiskCount = int32(len(risks.ShortOfSecondCopy))
 	for vm := range snapshot.ListVMs() {
 		addVM(status, snapshot, vm)
-		if atRisk[vm.Record.ID].IsAtRisk() {
+		if risks.ShortOfFirstCopy[vm.Record.ID].IsAtRisk() {
 			status.AtRiskDisks = append(status.AtRiskDisks, vm.Record.Spec.Name)
 		}
 	}
@@ -59,7 +64,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 			})
 		}
 	}
-	return status, nil
+	return status
 }
 
 func formatState(state, prefix string) string {

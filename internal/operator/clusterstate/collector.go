@@ -1,6 +1,6 @@
 // Package clusterstate collects one agent's view of the whole cluster.
 //
-// No part of the view needs a quorum. Hosts describe themselves, a catalog shard without a leader is read
+// No part of the view needs a quorum. Hosts describe themselves, a catalog shard whose leader is missing or late is read
 // from any surviving replica, and a group counts as available only if one of its replicas says so. The
 // groups of VMs are not woken. A snapshot calls each host twice and transfers the catalog entries that have changed since the previous
 // one. An agent that is not asked does no work.
@@ -18,18 +18,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/network/transport"
 )
-
-// shardTimeout bounds the read of a catalog shard that has a leader.
-const shardTimeout = 3 * time.Second
 
 // Config holds the collector's dependencies.
 type Config struct {
@@ -71,81 +65,34 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 	s.HasObjectStore, s.IsDiskRiskAccepted = c.HasObjectStore(), c.IsDiskRiskAccepted()
 	s.MissingVMs = c.Catalog.GetCachedMissingVMs().ListUndismissed()
 	listedHosts := make(chan []Host, 1)
+	poolCtx, cancelPoolRead := context.WithCancel(ctx)
+	defer cancelPoolRead()
 	var reads sync.WaitGroup
 	reads.Go(func() {
 		listing := c.StartLeaderListing(ctx)
-		shardSurvey := c.surveyShards(ctx)
-		s.Shards = c.readShards(ctx, shardSurvey)
+		getShardSurvey := c.startShardSurvey(ctx)
+		if s.Shards = c.readShards(ctx, getShardSurvey); s.Shards[catalog.HostPoolShard].Err != nil {
+			cancelPoolRead()
+		}
 		var shardEntries [][]catalog.Entry
 		for _, shard := range s.Shards {
 			shardEntries = append(shardEntries, shard.Entries)
 		}
+		entries := slices.Concat(shardEntries...)
 		if !slices.ContainsFunc(s.Shards[:], func(shard Shard) bool { return shard.Err != nil }) {
-			c.Catalog.RefreshMissingPools(ctx, slices.Concat(shardEntries...)...)
+			c.Catalog.RefreshMissingPools(ctx, entries...)
 		}
 		s.AddressPools = c.Catalog.GetAddressPools()
 		// The listing covers every agent, because the voters in the entries of an unavailable shard may all have been replaced.
-		outages, vmSurvey := c.findOutages(ctx, listing, slices.Concat(shardEntries...), func([]membership.Member) []Host { return <-listedHosts })
-		s.Outages, s.HasSilentAgent = outages, shardSurvey.hasSilentAgent() || vmSurvey.hasSilentAgent()
+		outages, vmSurvey := c.findOutages(ctx, listing, entries, func([]membership.Member) []Host { return <-listedHosts })
+		s.Outages, s.HasSilentAgent = outages, getShardSurvey().hasSilentAgent() || vmSurvey.hasSilentAgent()
 	})
-	reads.Go(func() { s.HostPools = c.readHostPools(ctx) })
+	reads.Go(func() { s.HostPools = c.readHostPools(poolCtx) })
 	hosts, err := c.ListHosts(ctx)
 	listedHosts <- hosts
 	if reads.Wait(); err != nil {
 		return nil, err
 	}
-	s.setHosts(hosts)
+	s.SetHosts(hosts)
 	return s, ctx.Err()
-}
-
-// Shard is the state of one catalog shard.
-type Shard struct {
-	Leadership
-	// Err is nil if the shard is available. Otherwise Entries comes from any replica and may be outdated.
-	Err     error
-	Voters  []ids.HostID
-	Entries []catalog.Entry
-}
-
-func (c *Collector) surveyShards(ctx context.Context) *leaderSurvey {
-	candidates := map[ids.GroupID][]ids.HostID{}
-	for shard := range catalog.Shard(catalog.ShardCount) {
-		candidates[shard.GetGroup()] = slices.Concat(catalog.LocateGroup(ctx, c.Transport, c.Members, shard.GetGroup()), c.Groups.GetHints(shard.GetGroup()))
-	}
-	return c.surveyLeaders(ctx, candidates, nil)
-}
-
-func (c *Collector) readShards(ctx context.Context, survey *leaderSurvey) (shards [catalog.ShardCount]Shard) {
-	var reads sync.WaitGroup
-	for shard := range catalog.Shard(catalog.ShardCount) {
-		reads.Go(func() { shards[shard] = c.readShard(ctx, shard, survey.getLeadership(shard.GetGroup())) })
-	}
-	reads.Wait()
-	return shards
-}
-
-func (c *Collector) readShard(ctx context.Context, index catalog.Shard, leadership Leadership) Shard {
-	shard := Shard{Leadership: leadership, Err: ErrNoLeader}
-	if leadership.HasLeader {
-		ctx, cancel := context.WithTimeout(ctx, shardTimeout)
-		defer cancel()
-		var reads errgroup.Group
-		reads.Go(func() error {
-			info, err := c.Groups.GetGroupInfo(ctx, index.GetGroup())
-			shard.Voters = info.Voters
-			return err
-		})
-		reads.Go(func() (err error) {
-			shard.Entries, err = c.Catalog.ListShardEntries(ctx, index)
-			return err
-		})
-		shard.Err = reads.Wait()
-	}
-	if shard.Err != nil {
-		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
-		defer cancel()
-		view := c.Catalog.ViewShard(ctx, catalog.ViewRequest{Shard: index, WithEntries: true})
-		shard.Voters, shard.Entries = view.Voters, view.Entries
-	}
-	return shard
 }

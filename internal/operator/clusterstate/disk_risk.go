@@ -22,28 +22,36 @@ func BuildFleet(hosts []Host) diskrisk.Fleet {
 	return diskrisk.NewFleet(described)
 }
 
-// BuildFleet returns the agents that answer, with the space that all disks take.
-func (s *Snapshot) BuildFleet() diskrisk.Fleet {
-	return BuildFleet(s.Hosts).AddReplicas(s.listRecordedDisks().Replicas)
+// DiskRisks has the invariants of package diskrisk that Disks violate in Fleet.
+type DiskRisks struct {
+	Fleet                               diskrisk.Fleet
+	Disks                               []diskrisk.Disk
+	ShortOfFirstCopy, ShortOfSecondCopy map[ids.VMID]diskrisk.Assessment
 }
 
-func (s *Snapshot) listRecordedDisks() (disks placement.RecordedDisks) {
-	for vm := range s.ListVMs() {
-		disks.AddVM(vm)
+// AssessDisks returns the risks of disks in fleet.
+func AssessDisks(fleet diskrisk.Fleet, disks []diskrisk.Disk) *DiskRisks {
+	return &DiskRisks{fleet, disks, fleet.FindDisksAtRisk(disks), fleet.FindDisksShortOfSecondCopy(disks)}
+}
+
+// AssessExposedDisks covers, at their full sizes, the disks whose blocks must all cross a link during a notice. Those are the disks
+// that have been used, except where an object store has a recent checkpoint. The first call stores the result in s.
+func (s *Snapshot) AssessExposedDisks() *DiskRisks {
+	if s.diskRisks != nil {
+		return s.diskRisks
 	}
-	return disks
-}
-
-// ListExposedDisks returns, at their full sizes, the disks whose blocks must all cross a link during a notice. Those are the disks
-// that have been used, except where an object store has a recent checkpoint.
-func (s *Snapshot) ListExposedDisks() []diskrisk.Disk {
 	lacksCheckpoint := map[ids.VMID]bool{}
-	for _, host := range s.Hosts {
-		for _, listed := range [][]ids.VMID{host.Status.Checkpoints.FailingDisks, host.Status.Checkpoints.LaggingDisks} {
-			for _, disk := range listed {
-				lacksCheckpoint[disk] = true
-			}
+	for index := range s.Hosts {
+		checkpoints := &s.Hosts[index].Status.Checkpoints
+		for _, disk := range slices.Concat(checkpoints.FailingDisks, checkpoints.LaggingDisks) {
+			lacksCheckpoint[disk] = true
 		}
 	}
-	return slices.DeleteFunc(s.listRecordedDisks().Used, func(disk diskrisk.Disk) bool { return s.HasObjectStore && !lacksCheckpoint[disk.ID] })
+	var recorded placement.RecordedDisks
+	for vm := range s.ListVMs() {
+		recorded.AddVM(vm)
+	}
+	exposed := slices.DeleteFunc(recorded.Used, func(disk diskrisk.Disk) bool { return s.HasObjectStore && !lacksCheckpoint[disk.ID] })
+	s.diskRisks = AssessDisks(BuildFleet(s.Hosts).AddReplicas(recorded.Replicas), exposed)
+	return s.diskRisks
 }

@@ -13,8 +13,11 @@ func (c *Collector) readHostPools(ctx context.Context) hostpool.Overview {
 	if specs, _ := catalog.HostPools.GetCached(c.Catalog); len(specs) == 0 {
 		return hostpool.Overview{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	readCtx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
-	overview, _ := poolcontrol.ReadOverview(ctx, c.Catalog)
+	overview, _ := poolcontrol.ReadOverview(readCtx, c.Catalog)
+	if ctx.Err() != nil { // The controller is not to blame.
+		return hostpool.Overview{}
+	}
 	return overview
 }

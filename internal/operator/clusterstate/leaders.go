@@ -153,10 +153,10 @@ func (c *Collector) surveyLeaders(ctx context.Context, candidates map[ids.GroupI
 }
 
 // hasLeaderOfEveryGroup is true if the outstanding answers can only confirm a leader, or show that it has just stepped down.
-// Unless isLate is set, each of those leaders must have missed the listing.
+// Unless isLate is set, each of those leaders must have missed the listing, or still be undecided.
 func (s *leaderSurvey) hasLeaderOfEveryGroup(isLate bool) bool {
 	for group := range s.unsettled {
-		if leadership := s.getLeadership(group); !leadership.HasLeader || !isLate && !s.hasMissedListing[leadership.Leader] {
+		if leadership := s.getLeadership(group); !leadership.HasLeader || !isLate && leadership.Leader != 0 && !s.hasMissedListing[leadership.Leader] {
 			return false
 		}
 	}

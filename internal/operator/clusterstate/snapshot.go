@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -37,9 +38,11 @@ type Snapshot struct {
 
 	stayingCount int
 	hostsByID    map[ids.HostID]*Host
+	diskRisks    *DiskRisks
 }
 
-func (s *Snapshot) setHosts(hosts []Host) {
+// SetHosts sets Hosts and what follows from them. It may be called once.
+func (s *Snapshot) SetHosts(hosts []Host) {
 	s.Hosts, s.hostsByID = hosts, make(map[ids.HostID]*Host, len(hosts))
 	for index, host := range hosts {
 		if s.hostsByID[host.Member.ID] = &hosts[index]; host.IsStaying() && !host.Status.Cordoned && !host.Status.Load.Host.IsDegraded {
@@ -54,13 +57,14 @@ func (s *Snapshot) setHosts(hosts []Host) {
 	}
 }
 
-// ListVMs yields the entries of the available catalog shards. Nothing updates those of the other shards,
-// so it yields only the ones that have an outage.
+// ListVMs yields the entries of the catalog shards that are available or only have a late leader. Nothing updates those of the
+// other shards, so it yields only the ones that have an outage.
 func (s *Snapshot) ListVMs() iter.Seq[*catalog.Summary] {
 	return func(yield func(*catalog.Summary) bool) {
 		for _, shard := range s.Shards {
+			isUpdated := shard.Err == nil || errors.Is(shard.Err, ErrLateLeader)
 			for index := range shard.Entries {
-				if vm := &shard.Entries[index].Summary; (shard.Err == nil || s.Outages[vm.Record.ID].Reason != "") && !yield(vm) {
+				if vm := &shard.Entries[index].Summary; (isUpdated || s.Outages[vm.Record.ID].Reason != "") && !yield(vm) {
 					return
 				}
 			}
@@ -79,6 +83,16 @@ func (s *Snapshot) SelectStaying(hosts []ids.HostID) []*membership.Member {
 	return members
 }
 
+// CountStaying returns the length of SelectStaying.
+func (s *Snapshot) CountStaying(hosts []ids.HostID) (count int) {
+	for _, id := range hosts {
+		if host := s.hostsByID[id]; host != nil && host.IsStaying() {
+			count++
+		}
+	}
+	return count
+}
+
 // SelectSilent returns those of hosts that do not answer.
 func (s *Snapshot) SelectSilent(hosts []ids.HostID) []ids.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(id ids.HostID) bool { return s.hostsByID[id] != nil && s.hostsByID[id].IsReachable })
@@ -91,7 +105,7 @@ func (s *Snapshot) isShort(hosts []ids.HostID, targetCount int) bool {
 	if fleetSize < placement.DiskReplicaCount {
 		fleetSize = max(s.stayingCount, placement.DiskReplicaCount)
 	}
-	return len(s.SelectStaying(hosts)) < min(targetCount, fleetSize)
+	return s.CountStaying(hosts) < min(targetCount, fleetSize)
 }
 
 // isVoterChangeDue reports whether voters are too few, or include silent hosts that raise the quorum.

@@ -17,7 +17,7 @@ func TestSilentVoterThatRaisesQuorumDegradesGroup(t *testing.T) {
 			hosts = append(hosts, Host{Member: membership.Member{ID: index + 1, Role: membership.RoleAgent, Alive: true}, IsReachable: true})
 		}
 		snapshot := &Snapshot{GroupSize: 5}
-		snapshot.setHosts(hosts)
+		snapshot.SetHosts(hosts)
 		if snapshot.AreGroupsDegraded(&catalog.Summary{Voters: voters, GroupsConverged: true}) != expected || snapshot.IsShardDegraded(Shard{Voters: voters}) != expected {
 			t.Errorf("%d hosts and a silent voter: expected degradation to be %t", hostCount, expected)
 		}

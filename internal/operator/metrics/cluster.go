@@ -65,7 +65,7 @@ func (c *groupCounts) addLeaderlessGroups(snapshot *clusterstate.Snapshot) {
 				c.addVM(vm.Record, outage.Reason)
 			}
 			if slices.Contains(outage.LeaderlessGroups, ids.KindDisk) {
-				c.addDisk(vm.DiskLost || outage.IsDiskGone, len(snapshot.SelectStaying(vm.ListCompleteHosts())))
+				c.addDisk(vm.DiskLost || outage.IsDiskGone, snapshot.CountStaying(vm.ListCompleteHosts()))
 			}
 		}
 	}

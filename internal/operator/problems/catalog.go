@@ -33,15 +33,19 @@ func (f *finder) checkCatalog() {
 func (f *finder) checkShard(name string, shard clusterstate.Shard) {
 	switch {
 	case f.IsShardDegraded(shard):
-		f.addProblem(KindGroupShortOfVoters, SubjectCatalogShard, name, "%d of %d voters answer and are not leaving", len(f.SelectStaying(shard.Voters)), catalog.VoterCount)
+		f.addProblem(KindGroupShortOfVoters, SubjectCatalogShard, name, "%d of %d voters answer and are not leaving", f.CountStaying(shard.Voters), catalog.VoterCount)
 	case errors.Is(shard.Err, clusterstate.ErrNoLeader):
 		f.addRecoverableProblem(KindCatalogUnavailable, SubjectCatalogShard, name,
 			"it has no leader, so the VM figures are incomplete: "+clusterstate.DescribeMissingLeader(f.Members, shard.Voters, f.SelectSilent(shard.Voters)))
 	case errors.Is(shard.Err, catalog.ErrRebuilding):
 		f.addProblem(KindCatalogRebuilding, SubjectCatalogShard, name, "%v", catalog.ErrRebuilding)
 	case shard.Err != nil:
-		f.addProblem(KindCatalogUnreachable, SubjectCatalogShard, name, "its leader (%s) did not answer %s in time, so the VM figures are incomplete",
-			cmp.Or(membership.GetName(f.Members, shard.Leader), "being elected"), f.Observer)
+		consequence := "are incomplete"
+		if errors.Is(shard.Err, clusterstate.ErrLateLeader) {
+			consequence = "may be outdated"
+		}
+		f.addProblem(KindCatalogUnreachable, SubjectCatalogShard, name, "its leader (%s) did not answer %s in time, so the VM figures %s",
+			cmp.Or(membership.GetName(f.Members, shard.Leader), "being elected"), f.Observer, consequence)
 	}
 }
 
@@ -85,7 +89,7 @@ func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCo
 	if !f.AreGroupsDegraded(vm) || outage.Reason != "" {
 		return
 	}
-	if stayingCount := len(f.SelectStaying(vm.Voters)); stayingCount < f.GroupSize {
+	if stayingCount := f.CountStaying(vm.Voters); stayingCount < f.GroupSize {
 		f.addProblem(KindGroupShortOfVoters, SubjectVM, name, "%d of %d voters answer and are not leaving", stayingCount, f.GroupSize)
 	} else {
 		f.addProblem(KindGroupShortOfVoters, SubjectVM, name, "its voters are being changed")
@@ -100,7 +104,7 @@ func (f *finder) checkCopies(vm *catalog.Summary, zoneCount int) {
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, "its disk copies are not known")
 	case len(holders) <= 1:
 		f.addProblem(KindDiskAtLastCopy, SubjectVM, name, shortage, len(holders), placement.DiskReplicaCount)
-	case f.IsDiskDegraded(vm) && len(f.SelectStaying(vm.LaggingHosts)) > 0:
+	case f.IsDiskDegraded(vm) && f.CountStaying(vm.LaggingHosts) > 0:
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage+"; the copy on %s cannot keep up with the writes, and is replaced if a host has room",
 			len(holders), placement.DiskReplicaCount, clusterstate.FormatHostNames(f.Members, vm.LaggingHosts))
 	case f.IsDiskDegraded(vm) && len(vm.BackedHosts) > 0:

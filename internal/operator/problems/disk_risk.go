@@ -15,7 +15,7 @@ func (f *finder) checkDiskRisk() {
 	if f.IsDiskRiskAccepted {
 		return
 	}
-	fleet, disks := f.BuildFleet(), f.ListExposedDisks()
+	risks := f.AssessExposedDisks()
 	if f.HasObjectStore { // Checkpoints that only fail are a problem of their own, once that has lasted.
 		isLagging := map[ids.VMID]bool{}
 		for _, host := range f.Hosts {
@@ -23,9 +23,9 @@ func (f *finder) checkDiskRisk() {
 				isLagging[disk] = true
 			}
 		}
-		disks = slices.DeleteFunc(disks, func(disk diskrisk.Disk) bool { return !isLagging[disk.ID] })
+		risks = clusterstate.AssessDisks(risks.Fleet, slices.DeleteFunc(slices.Clone(risks.Disks), func(disk diskrisk.Disk) bool { return !isLagging[disk.ID] }))
 	}
-	atRisk, shortOfSecondCopy, shortOfSpace := fleet.FindDisksAtRisk(disks), fleet.FindDisksShortOfSecondCopy(disks), fleet.FindDisksShortOfSpace(disks)
+	atRisk, shortOfSecondCopy, shortOfSpace := risks.ShortOfFirstCopy, risks.ShortOfSecondCopy, risks.Fleet.FindDisksShortOfSpace(risks.Disks)
 	for vm := range f.ListVMs() {
 		if assessment, isAtRisk := atRisk[vm.Record.ID]; isAtRisk {
 			f.addProblem(KindDiskAtRisk, SubjectVM, vm.Record.Spec.Name, "hosts %s alone hold %s, which need %v to leave, but expect a notice of %v",

@@ -111,9 +111,9 @@ func (f Fleet) FindDisksAtRisk(disks []Disk) map[ids.VMID]Assessment {
 				continue
 			}
 			confined = confined[:0]
-			for _, host := range disk.hosts {
+			for lowerCount, host := range disk.hosts {
 				for _, other := range disksByLowestHost[host] {
-					if other.isConfinedTo(disk.hosts) {
+					if lowerCount+len(other.hosts) <= len(disk.hosts) && other.isConfinedTo(disk.hosts) {
 						confined = append(confined, other)
 					}
 				}
