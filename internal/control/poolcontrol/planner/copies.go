@@ -45,14 +45,16 @@ func (l *diskLayout) addCopy(diskIndex, hostIndex int) {
 
 // findTarget returns the emptiest host that can take a copy of the disk, or -1. Like placement, it prefers a zone without a copy.
 func (l *diskLayout) findTarget(diskIndex int) int {
-	target, isTargetZoneUsed := -1, true
+	target, isTargetZoneUsed, minFreeBytes := -1, true, l.disks[diskIndex].SizeBytes
 	for index, host := range l.hosts {
-		if host.FreeBytes < l.disks[diskIndex].SizeBytes || slices.Contains(l.holders[diskIndex], index) {
+		if host.FreeBytes < minFreeBytes || slices.Contains(l.holders[diskIndex], index) {
 			continue
 		}
 		isZoneUsed := l.hasCopyInZone(diskIndex, index)
 		if target < 0 || isTargetZoneUsed && !isZoneUsed || isTargetZoneUsed == isZoneUsed && host.FreeBytes > l.hosts[target].FreeBytes {
-			target, isTargetZoneUsed = index, isZoneUsed
+			if target, isTargetZoneUsed = index, isZoneUsed; !isZoneUsed {
+				minFreeBytes = host.FreeBytes + 1 // Only an emptier host can be better.
+			}
 		}
 	}
 	return target
@@ -107,6 +109,10 @@ func (b *balance) getUsable(capacity Resources) Resources {
 // buildLayout has the existing copies on the hosts that stay, without those of excluded.
 func (b *balance) buildLayout(excluded []hostpool.Instance) *diskLayout {
 	layout := &diskLayout{disks: b.Disks, holders: make([][]int, len(b.Disks))}
+	holders := make([]int, copyrank.FullStrengthCount*len(b.Disks))
+	for index := range layout.holders {
+		layout.holders[index], holders = holders[:0:copyrank.FullStrengthCount], holders[copyrank.FullStrengthCount:]
+	}
 	for _, host := range b.Hosts {
 		isDrained := b.isDrained[host.Instance] || slices.ContainsFunc(excluded, func(instance hostpool.Instance) bool { return instance.ID == host.Instance })
 		if isDrained || host.Condition > Cordoned {
@@ -147,7 +153,7 @@ func (p *pool) canMoveCopies(instance hostpool.Instance) bool {
 	case p.spec.IsDeleting:
 		return true
 	case reason == hostpool.ReasonReturnToSpot:
-		return !p.increasesDiskRisk(layout) || p.pendingCount == 0 && p.countHostsForDiskRisk([]hostpool.Instance{instance}) == 0
+		return !p.increasesDiskRisk(layout) || p.pendingCount == 0 && !p.needsHostsForDiskRisk([]hostpool.Instance{instance})
 	default:
 		return reason != "" || !layout.hasDiskShortOfSpace() && !p.increasesDiskRisk(layout)
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"evac/internal/base/ids"
@@ -22,9 +23,9 @@ func (l *diskLayout) buildFleet(describeHost func(index int) diskrisk.Host) (_ d
 		host.CapacityBytes = max(space.FreeBytes+space.ThirdCopyBytes, 1)
 		hosts[ids.HostID(index+1)] = host
 	}
-	replicas := make([]diskrisk.Disk, len(l.disks))
+	replicas, used := make([]diskrisk.Disk, len(l.disks)), make([]diskrisk.Disk, 0, len(l.disks))
 	for index, disk := range l.disks {
-		replicas[index] = diskrisk.Disk{ID: disk.ID, Bytes: disk.SizeBytes}
+		replicas[index] = diskrisk.Disk{ID: disk.ID, Hosts: make([]ids.HostID, 0, len(l.holders[index])), Bytes: disk.SizeBytes}
 		for _, holder := range l.holders[index] {
 			replicas[index].Hosts = append(replicas[index].Hosts, ids.HostID(holder+1))
 		}
@@ -73,11 +74,13 @@ func (b *balance) increasesDiskRisk(layout *diskLayout) bool {
 	if len(excessTimes) == 0 {
 		return false
 	}
-	current := b.buildLayout(nil)
-	current.placeMissingCopies(0)
-	currentTimes := current.computeExcessTimes(b.RiskHosts, nil)
+	if b.currentExcessTimes == nil {
+		current := b.buildLayout(nil)
+		current.placeMissingCopies(0)
+		b.currentExcessTimes = current.computeExcessTimes(b.RiskHosts, nil)
+	}
 	for disk, excessTime := range excessTimes {
-		if excessTime > currentTimes[disk] {
+		if excessTime > b.currentExcessTimes[disk] {
 			return true
 		}
 	}
@@ -85,22 +88,34 @@ func (b *balance) increasesDiskRisk(layout *diskLayout) bool {
 }
 
 // limitSurplus takes a result of countMissingHosts, and returns it with the hosts whose links or space the disks require.
-// Like drains, it takes each surplus host from the zone with the most.
 func (p *pool) limitSurplus(missingCount int) int {
 	if len(p.RiskHosts) == 0 {
 		return missingCount
-	} else if riskHostCount := p.countHostsForDiskRisk(nil); riskHostCount > 0 {
+	} else if riskHostCount := p.countHostsForDiskRisk(); riskHostCount > 0 {
 		return max(missingCount, riskHostCount)
 	}
-	remaining, zoneCounts := slices.Clone(p.staying), maps.Clone(p.zoneCounts)
-	var excluded []hostpool.Instance
-	for len(excluded) < -missingCount && len(remaining) > 0 {
-		next := slices.MaxFunc(remaining, func(a, b hostpool.Instance) int { return zoneCounts[a.Offering.Zone] - zoneCounts[b.Offering.Zone] })
-		if extended := append(excluded, next); p.countHostsForCopies(extended) > 0 || p.countHostsForDiskRisk(extended) > 0 {
-			return -len(excluded)
+	surplus := p.listSurplusInstances(-missingCount)
+	isNeeded := func(count int) bool {
+		return p.countHostsForCopies(surplus[:count]) > 0 || p.needsHostsForDiskRisk(surplus[:count])
+	}
+	// A much smaller fleet can again be without a risk that more hosts would reduce, so each step removes at most an eighth of the hosts.
+	for spareCount := 0; spareCount < len(surplus); {
+		stepCount := min(max(1, (len(p.staying)-spareCount)/8), len(surplus)-spareCount)
+		if isNeeded(spareCount + stepCount) {
+			return -spareCount - sort.Search(stepCount-1, func(offset int) bool { return isNeeded(spareCount + offset + 1) })
 		}
-		zoneCounts[next.Offering.Zone]--
-		excluded, remaining = append(excluded, next), slices.DeleteFunc(remaining, func(other hostpool.Instance) bool { return other.ID == next.ID })
+		spareCount += stepCount
 	}
 	return missingCount
+}
+
+// listSurplusInstances returns up to count staying instances, each from the zone that has the most without the earlier ones.
+func (p *pool) listSurplusInstances(count int) (surplus []hostpool.Instance) {
+	remaining, zoneCounts := slices.Clone(p.staying), maps.Clone(p.zoneCounts)
+	for len(surplus) < count && len(remaining) > 0 {
+		next := slices.MaxFunc(remaining, func(a, b hostpool.Instance) int { return zoneCounts[a.Offering.Zone] - zoneCounts[b.Offering.Zone] })
+		zoneCounts[next.Offering.Zone]--
+		surplus, remaining = append(surplus, next), slices.DeleteFunc(remaining, func(other hostpool.Instance) bool { return other.ID == next.ID })
+	}
+	return surplus
 }

@@ -74,7 +74,8 @@ func (p *pool) compareDrainOrder(a, b hostpool.Instance) int {
 func (p *pool) addDrain(instance hostpool.Instance, reason hostpool.Reason) {
 	p.addTransition(hostpool.Transition{Instance: instance.ID, State: hostpool.StateDraining, Reason: reason})
 	p.explainAction("Drain %s because of: %s.", instance.ID, reason)
-	p.isDrained[instance.ID] = true
+	p.isDrained[instance.ID], p.currentExcessTimes = true, nil
+	clear(p.riskHostCounts)
 	p.drainCount++
 }
 

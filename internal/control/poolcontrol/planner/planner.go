@@ -49,6 +49,10 @@ type balance struct {
 	// diskIndexes locates each element of Disks, whose sizes add up to totalDiskBytes.
 	diskIndexes    map[ids.VMID]int
 	totalDiskBytes int64
+	// currentExcessTimes caches those of the joined hosts, and riskHostCounts the results of countHostsForDiskRisk.
+	// A launch or a drain resets what it outdates.
+	currentExcessTimes map[ids.VMID]time.Duration
+	riskHostCounts     map[*pool]int
 }
 
 // pendingHost is an instance that has not joined yet.
@@ -83,7 +87,7 @@ type pool struct {
 
 // MakePlan does not modify input.
 func MakePlan(input Input) Plan {
-	b := &balance{Input: input, hostsByInstance: map[string]Host{}, isDrained: map[string]bool{}}
+	b := &balance{Input: input, hostsByInstance: map[string]Host{}, isDrained: map[string]bool{}, riskHostCounts: map[*pool]int{}}
 	b.indexDisks()
 	b.plan.Statuses, b.plan.SurplusSince = map[string]hostpool.Status{}, map[string]time.Time{}
 	pools := make([]*pool, len(input.Specs))
@@ -214,6 +218,7 @@ func (p *pool) addPending(offering hostpool.Offering, count int) {
 	p.pending, p.recent = p.pending.Add(supply, count), p.recent.Add(supply, count)
 	p.pendingCount, p.pendingHolderCount = p.pendingCount+count, p.pendingHolderCount+count*p.countHolders(supply)
 	p.zoneCounts[offering.Zone] += count
+	clear(p.riskHostCounts)
 	p.openCount, p.recentFreeBytes = p.openCount+count, append(p.recentFreeBytes, slices.Repeat([]int64{capacity.MemoryBytes}, count)...)
 }
 

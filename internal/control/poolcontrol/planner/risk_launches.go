@@ -17,7 +17,7 @@ func (p *pool) launchForDiskRisk() {
 	if len(p.RiskHosts) == 0 || p.countMissingHosts(nil) > 0 {
 		return
 	}
-	p.launchWithFallback(p.isIncompatible, func() int { return p.countHostsForDiskRisk(nil) }, func(offerings []hostpool.Offering) string {
+	p.launchWithFallback(p.isIncompatible, p.countHostsForDiskRisk, func(offerings []hostpool.Offering) string {
 		return p.addRiskLaunches(nil, offerings)
 	})
 }
@@ -36,13 +36,27 @@ func (p *pool) addRiskLaunches(excluded []hostpool.Instance, offerings []hostpoo
 	return limit
 }
 
-// countHostsForDiskRisk applies selectHostsForDiskRisk to all offerings of the pool, also those that have failed.
-func (p *pool) countHostsForDiskRisk(excluded []hostpool.Instance) int {
-	var offerings []hostpool.Offering
+// listAllOfferings includes those that have failed.
+func (p *pool) listAllOfferings() (offerings []hostpool.Offering) {
 	for _, lifecycle := range p.spec.Lifecycles {
 		offerings = append(offerings, p.listOfferings(lifecycle, p.isIncompatible)...)
 	}
-	return len(p.selectHostsForDiskRisk(excluded, offerings))
+	return offerings
+}
+
+// countHostsForDiskRisk applies selectHostsForDiskRisk to all offerings of the pool.
+func (p *pool) countHostsForDiskRisk() int {
+	count, isCached := p.riskHostCounts[p]
+	if !isCached {
+		count = len(p.selectHostsForDiskRisk(nil, p.listAllOfferings()))
+		p.riskHostCounts[p] = count
+	}
+	return count
+}
+
+// needsHostsForDiskRisk reports whether countHostsForDiskRisk would be positive without the hosts in excluded.
+func (p *pool) needsHostsForDiskRisk(excluded []hostpool.Instance) bool {
+	return p.startRiskSearch(excluded, p.listAllOfferings()) != nil
 }
 
 // describeNewHost returns the link and notice of a host of the pool, preferably one in zone. isKnown is false if the pool has none.
@@ -60,9 +74,16 @@ func (p *pool) describeNewHost(zone string) (host diskrisk.Host, isKnown bool) {
 	return host, isKnown
 }
 
-// selectHostsForDiskRisk returns the hosts from offerings with which, beside the pending ones and without those in excluded, as few disks
-// are at risk as with twice the hosts. Each has the first offering of its zone. It returns none while a copy of a disk needs a new host.
-func (p *pool) selectHostsForDiskRisk(excluded []hostpool.Instance, offerings []hostpool.Offering) []pendingHost {
+// riskSearch has the candidates that double the hosts. With all of them, lowestCount disks are at risk.
+type riskSearch struct {
+	candidates       []pendingHost
+	lowestCount      int
+	countDisksAtRisk func(added []pendingHost) int
+}
+
+// startRiskSearch returns nil if no hosts from offerings reduce the number of disks at risk, beside the pending ones and without those
+// in excluded. It also does while a copy of a disk needs a new host.
+func (p *pool) startRiskSearch(excluded []hostpool.Instance, offerings []hostpool.Offering) *riskSearch {
 	if _, isKnown := p.describeNewHost(""); !isKnown || p.spec.IsDeleting || len(offerings) == 0 {
 		return nil
 	}
@@ -76,19 +97,33 @@ func (p *pool) selectHostsForDiskRisk(excluded []hostpool.Instance, offerings []
 		extended.hosts, extended.zones = slices.Clone(layout.hosts), slices.Clone(layout.zones)
 		return len(extended.computeExcessTimes(p.RiskHosts, slices.Concat(pending, p.addNewHosts(&extended, added))))
 	}
-	if countDisksAtRisk(nil) == 0 {
+	currentCount := countDisksAtRisk(nil)
+	if currentCount == 0 {
 		return nil
 	}
 	candidates := p.listCandidateHosts(layout, offerings)
-	// The count need not fall with each host, because the first ones of a zone make that zone's copies due.
-	lowestCount, hostCount := countDisksAtRisk(candidates), 0
-	for countDisksAtRisk(candidates[:hostCount]) > lowestCount {
-		hostCount = min(hostCount+1+hostCount/8, len(candidates))
+	if lowestCount := countDisksAtRisk(candidates); lowestCount < currentCount {
+		return &riskSearch{candidates, lowestCount, countDisksAtRisk}
 	}
-	selected := candidates[:hostCount]
+	return nil
+}
+
+// selectHostsForDiskRisk returns the candidates of startRiskSearch with which as few disks are at risk as with all. Each has the first
+// offering of its zone.
+func (p *pool) selectHostsForDiskRisk(excluded []hostpool.Instance, offerings []hostpool.Offering) []pendingHost {
+	search := p.startRiskSearch(excluded, offerings)
+	if search == nil {
+		return nil
+	}
+	// The count need not fall with each host, because the first ones of a zone make that zone's copies due.
+	hostCount := 1
+	for search.countDisksAtRisk(search.candidates[:hostCount]) > search.lowestCount {
+		hostCount = min(hostCount+1+hostCount/8, len(search.candidates))
+	}
+	selected := search.candidates[:hostCount]
 	for _, offering := range offerings {
 		others := slices.DeleteFunc(slices.Clone(selected), func(host pendingHost) bool { return host.zone == offering.Zone })
-		if len(others) < len(selected) && countDisksAtRisk(others) <= lowestCount {
+		if len(others) < len(selected) && search.countDisksAtRisk(others) <= search.lowestCount {
 			selected = others
 		}
 	}
