@@ -613,6 +613,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [The real-size drills after the confirmed handoff](performance/real-size-runs.md)
 - [What a refresh costs, and where the worst host's time goes](performance/refresh-cost.md)
 - [Simulated scale: 100, 400 and 1,000 hosts](performance/simulated-scale.md)
+- [Status, admission and pool plans at 400 hosts](performance/status-and-admission-at-full-size.md)
 - [A move onto a resident copy at memory speed](performance/verification-speed.md)
 - [The figures of version 1](performance/version-1-figures.md)
 - [The drills of version 2, run by run](performance/version-2-runs.md)

@@ -21,7 +21,7 @@ The fleet above now admits two disks. A creation reads the used disks from the c
 ## Cost
 
 Without a store, the disks of a fleet must together fit through the links of one zone in one notice, which is about one copy limit per host of a zone. Ten hosts per zone at 10 Gbit/s and 120 s admit
-about 1 TiB. A creation in such a cluster lists the catalog, and waits up to 3 s for a shard that does not answer. With a store or `--accept-disk-risk` nothing changes.
+about 1 TiB. A creation in such a cluster [needs a listing](../performance/status-and-admission-at-full-size.md#admission) of the catalog, and waits up to 3 s for a shard that does not answer. With a store or `--accept-disk-risk` nothing changes.
 
 **What remains.** If no staying host can receive a disk, as in a cluster of three, the projection assumes that replacements arrive at the notice. A fourth host can thus turn an admitted fleet into a
 problem. Such a cluster may also have twice the copy limit on its three hosts, which is enough for one copy beside a crash, but for two copies only up to 1.5 times the limit.

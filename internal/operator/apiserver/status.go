@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/catalog"
@@ -16,15 +17,26 @@ import (
 // maxListedProblemCount bounds the problems of one kind in a response. A wave has thousands.
 const maxListedProblemCount = 100
 
+// slowSurveyTime leaves a client that expects an answer within 1 s the time to receive it.
+const slowSurveyTime = 900 * time.Millisecond
+
 // GetStatus implements the API call of the same name.
 func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error) {
 	snapshot, err := s.Cluster.CollectSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	status := summarizeSnapshot(snapshot)
+	collectionEnd, status := time.Now(), summarizeSnapshot(snapshot)
+	s.logSlowSurvey("GetStatus", snapshot.Time, snapshot.CatalogReadTime, collectionEnd)
 	status.ClusterId, status.Versions = s.Authority.GetClusterID(), s.describeVersions(snapshot.Hosts)
 	return status, nil
+}
+
+// logSlowSurvey takes the times at which a call that ends now began, had read the catalog, and had the answers of the hosts.
+func (s *Server) logSlowSurvey(call string, startTime, catalogEnd, hostsEnd time.Time) {
+	if time.Since(startTime) > slowSurveyTime {
+		s.Logger.Info("a survey was slow", "call", call, "catalog", catalogEnd.Sub(startTime), "hosts", hostsEnd.Sub(catalogEnd), "computation", time.Since(hostsEnd))
+	}
 }
 
 func summarizeSnapshot(snapshot *clusterstate.Snapshot) *evacv1.GetStatusResponse {

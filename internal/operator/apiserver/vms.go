@@ -209,6 +209,7 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	startTime := time.Now()
 	var listing *clusterstate.LeaderListing
 	if request.Name == "" && request.Host == "" && len(request.Labels) == 0 {
 		listing = s.Cluster.StartLeaderListing(ctx)
@@ -218,10 +219,12 @@ func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*
 		return nil, err
 	}
 	entries = slices.DeleteFunc(entries, func(entry catalog.Entry) bool { return !matchesFilter(entry.Summary, request) })
+	catalogEnd := time.Now()
 	outages, err := s.Cluster.FindListedOutages(ctx, listing, entries)
 	if err != nil {
 		return nil, err
 	}
+	defer s.logSlowSurvey("ListVMs", startTime, catalogEnd, time.Now())
 	response := &evacv1.ListVMsResponse{UnavailableCatalogShards: unavailableShards}
 	for _, entry := range entries {
 		if vm := s.convertVMWithOutage(entry.Summary, outages[entry.Record.ID]); request.State == evacv1.VMState_VM_STATE_UNSPECIFIED || request.State == vm.State {

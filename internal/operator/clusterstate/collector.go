@@ -74,6 +74,7 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 		if s.Shards = c.readShards(ctx, getShardSurvey); s.Shards[catalog.HostPoolShard].Err != nil {
 			cancelPoolRead()
 		}
+		s.CatalogReadTime = time.Now()
 		var shardEntries [][]catalog.Entry
 		for _, shard := range s.Shards {
 			shardEntries = append(shardEntries, shard.Entries)

@@ -15,18 +15,18 @@ import (
 	"evac/internal/network/pki"
 )
 
-// Snapshot is the cluster as the agent named Observer saw it from Time on.
+// Snapshot is the cluster as the agent named Observer saw it from Time on. It had all Shards at CatalogReadTime.
 type Snapshot struct {
-	Observer     string
-	Time         time.Time
-	Members      membership.Directory
-	GroupSize    int
-	Hosts        []Host
-	Shards       [catalog.ShardCount]Shard
-	Outages      map[ids.VMID]Outage
-	Tokens       []pki.Token
-	AddressPools addresspool.Set
-	HostPools    hostpool.Overview
+	Observer              string
+	Time, CatalogReadTime time.Time
+	Members               membership.Directory
+	GroupSize             int
+	Hosts                 []Host
+	Shards                [catalog.ShardCount]Shard
+	Outages               map[ids.VMID]Outage
+	Tokens                []pki.Token
+	AddressPools          addresspool.Set
+	HostPools             hostpool.Overview
 	// MissingVMs are those that a recovery has reported, and no operator has dismissed. Some may be listed again.
 	MissingVMs catalog.MissingVMs
 	// HasObjectStore and IsDiskRiskAccepted are the settings that the observer knows.
