@@ -22,6 +22,8 @@ type leaseRequest struct {
 	// TimeToGoal, unless it is zero, makes the request conditional on canAdmitLoad.
 	TimeToGoal time.Duration `cbor:"3,keyasint,omitempty"`
 	Claim      linkClaim     `cbor:"4,keyasint,omitzero"`
+	// CallTime is the duration of the previous renewal, which the target's credit must cover.
+	CallTime time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // isConditional reports whether the request is that of a migration that has not started.
@@ -75,6 +77,7 @@ var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.l
 
 func (e *Evacuator) handleLease(_ context.Context, source ids.HostID, request leaseRequest) (reply leaseReply, _ error) {
 	request.Lease.Class = linksched.ClassMigration
+	e.Link.RecordCallTime(source, request.CallTime)
 	claim := receivedClaim{linkClaim: request.Claim, lease: request.Lease, source: source, requestTime: time.Now()}
 	var grant linkGrant
 	var precedesLoads bool
@@ -183,12 +186,14 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target i
 		if time.Since(renewTime) < interval && assigned.Lease.Sender == request.Lease.Sender {
 			continue
 		}
-		request, renewTime = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim}, time.Now()
+		request, renewTime = leaseRequest{Lease: assigned.Lease, Claim: assigned.claim, CallTime: request.CallTime}, time.Now()
 		reply, err := e.requestLease(target, request, linksched.LeaseLifetime)
 		if ctx.Err() == nil {
 			setPaused(reply.IsPaused)
 		}
 		if roundTrip := time.Since(renewTime); err == nil {
+			request.CallTime = roundTrip
+			e.Link.RecordCallTime(target, roundTrip)
 			e.mu.Lock()
 			m.addReply(reply, roundTrip)
 			e.mu.Unlock()

@@ -97,14 +97,14 @@ func computeTuning(linkRate int64, roundTripTime time.Duration, flowCount int) t
 		flowCount = int((linkRate + bytesPerFlow - 1) / bytesPerFlow)
 	}
 	flowCount = min(max(flowCount, 1), maxFlowCount)
-	framePages := min(max(countPages(linkRate, frameDuration), minFramePages), maxFramePages)
-	return tuning{
-		bulkFlowCount:     flowCount,
-		urgentFlowCount:   (flowCount + 1) / 2,
-		framePages:        framePages,
-		windowFrames:      max(minWindowFrames, 1+countPages(linkRate, windowDuration+roundTripTime)/framePages/flowCount),
-		sharedWindowPages: sharedWindowBytes/memory.PageSize + countPages(linkRate, roundTripTime),
-	}
+	t := tuning{bulkFlowCount: flowCount, urgentFlowCount: (flowCount + 1) / 2, framePages: min(max(countPages(linkRate, frameDuration), minFramePages), maxFramePages)}
+	t.resizeWindows(linkRate, roundTripTime)
+	return t
+}
+
+func (t *tuning) resizeWindows(linkRate int64, roundTripTime time.Duration) {
+	t.windowFrames = max(minWindowFrames, 1+countPages(linkRate, windowDuration+roundTripTime)/t.framePages/t.bulkFlowCount)
+	t.sharedWindowPages = sharedWindowBytes/memory.PageSize + countPages(linkRate, roundTripTime)
 }
 
 // computePausePages returns the number of pages that are planned for the pause. Twice as many

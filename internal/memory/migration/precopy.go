@@ -76,6 +76,7 @@ func (s *Sender) Precopy(ctx context.Context) (err error) {
 			return err
 		}
 		interval := max(minScanInterval, time.Since(start)*scanIntervalFactor)
+		s.updateWindows()
 		switch next := s.advanceRounds(); next {
 		case actionPause, actionPostcopy:
 			state := s.precopy.observation

@@ -199,12 +199,22 @@ func (s *Sender) openSession(ctx context.Context, generation uint64) (session *s
 		return nil, nil, err
 	}
 	session.roundTripTime = slices.Min(roundTripTimes)
-	if session.stored != nil {
-		// The bitmap has delayed that reply.
-		roundTripTimes[controlIndex] = session.roundTripTime
-	}
-	session.tuning = computeTuning(linkRate, roundTripTimes[controlIndex], options.FlowCount)
+	session.tuning.resizeWindows(linkRate, session.roundTripTime)
 	return session, targetMissing, nil
+}
+
+// updateWindows makes the windows follow the link rate and the recent delays of the path.
+func (s *Sender) updateWindows() {
+	scheduler := s.engine.transport.GetScheduler()
+	if scheduler == nil {
+		return
+	}
+	linkRate, allowance := s.engine.getLinkRate(), scheduler.GetDelayAllowance(s.GetPath().Target)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if session := s.session; session != nil {
+		session.tuning.resizeWindows(linkRate, session.roundTripTime+allowance)
+	}
 }
 
 // openFlow performs the handshake of one stream, whose messages are short enough to bypass the link's

@@ -67,6 +67,14 @@ type estimator struct {
 	configuredRate float64
 	rate           float64
 	growth         float64
+	// provenRate is the highest throughput without a delay since the last decrease, and at least the rate after that decrease.
+	provenRate float64
+	// allowance and previousDelay belong to updateAllowance.
+	allowance     delayAllowance
+	previousDelay time.Duration
+	// underusedThroughput is that of the last interval that has widened the windows, which ended at underusedTime.
+	underusedThroughput float64
+	underusedTime       time.Time
 	// averageRate is the exponential moving average of rate as of averageTime.
 	averageRate float64
 	averageTime time.Time
@@ -93,7 +101,7 @@ type estimator struct {
 }
 
 func newEstimator(configuredRate float64) estimator {
-	return estimator{configuredRate: configuredRate, rate: configuredRate, averageRate: configuredRate, growth: minGrowth}
+	return estimator{configuredRate: configuredRate, rate: configuredRate, provenRate: configuredRate, averageRate: configuredRate, growth: minGrowth}
 }
 
 // updateAverage must precede every change of rate.
@@ -143,7 +151,9 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	if observed.standingDelay <= threshold {
 		// The limit keeps the one interval in which a queue appears from counting as jitter.
 		e.jitter += (min(observed.jitter, threshold) - e.jitter) / schedulingDelaySampleCount
+		e.provenRate = max(e.provenRate, throughput)
 	}
+	threshold = max(threshold, e.updateAllowance(now, observed, throughput))
 	e.lossFraction += (observed.lossFraction - e.lossFraction) * float64(roundsPerInterval*probeInterval) / float64(averageTimeConstant)
 	e.background.recordInterval(now, observed.lossFraction, e.rate <= e.configuredRate*minRateFraction)
 	backgroundFraction := e.background.getFraction(now)
@@ -157,14 +167,23 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 			// An interval of a slow link counts one or two whole quanta, and losses outlast their cause.
 			throughput += minQuantumBytes / 2 / now.Sub(e.intervalStart).Seconds()
 		}
-		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
-		e.growth, e.confirmedTime = minGrowth, now
+		if observed.standingDelay > maxDelayAllowance && now.Sub(e.underusedTime) < returnTimeout {
+			throughput = min(throughput, e.underusedThroughput) // The rest has filled the queue.
+		}
+		e.lowerRate(now, throughput)
 		return e.drainQueue(now, observed)
 	case observed.wasExhausted && observed.latestDelay < threshold && observed.lossFraction <= backgroundFraction && now.Sub(e.drainedTime) > increaseHoldoff:
 		e.rate = min(e.rate*(1+e.growth), e.configuredRate)
 		e.growth = min(e.growth*growthFactor, maxGrowth)
 	}
 	return 0
+}
+
+// lowerRate takes the throughput of a link that was full.
+func (e *estimator) lowerRate(now time.Time, throughput float64) {
+	e.updateAverage(now)
+	e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
+	e.provenRate, e.growth, e.confirmedTime = e.rate, minGrowth, now
 }
 
 // isRateDelivered reports whether the link has carried all that the rate admits. A link that is slower than that either
@@ -193,6 +212,6 @@ func (e *estimator) expireRate(now time.Time) bool {
 		return false
 	}
 	e.updateAverage(now)
-	e.rate = e.configuredRate
+	e.rate, e.provenRate = e.configuredRate, e.configuredRate
 	return true
 }

@@ -20,6 +20,7 @@ func TestSchedulingDelayIsNotTakenForCongestion(t *testing.T) {
 			e.recordTimerLateness(test.timerLateness)
 		}
 		e.startInterval(start)
+		e.byteCounts[Egress] = 0.9 * configuredRate / 10
 		e.updateRate(start.Add(100*time.Millisecond), observation{hasDelay: true, standingDelay: test.standingDelay, latestDelay: test.standingDelay})
 		if (e.rate < configuredRate) != test.expectsDecrease {
 			t.Errorf("%+v: the rate is %.0f of %.0f", test, e.rate, configuredRate)

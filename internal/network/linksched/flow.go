@@ -87,7 +87,7 @@ func (f *Flow) GetLimits() Limits {
 	}
 	getBytes := func(duration time.Duration) int { return int(rate * duration.Seconds()) }
 	quantum := min(max(getBytes(quantumTime)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
-	window := min(getBytes(windowDuration+stallAllowance), defaultWindowBytes) + getBytes(2*roundTrip)
+	window := min(getBytes(windowDuration+max(stallAllowance, s.getDelayAllowanceLocked(f.peer))), defaultWindowBytes) + getBytes(2*roundTrip)
 	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, minWindowQuantumCount*quantum), maxWindowBytes), IsPaced: true, IsCritical: isCritical}
 }
 

@@ -37,6 +37,8 @@ type path struct {
 	// isCalibrated is set once the path was sampled without evidence of a local queue. Before that,
 	// the baseline may include the queue and would hide it.
 	isCalibrated bool
+	// callAllowance follows RecordCallTime.
+	callAllowance delayAllowance
 }
 
 type delaySample struct {
