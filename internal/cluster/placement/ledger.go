@@ -52,7 +52,8 @@ type Demand struct {
 	MaxWaitTime time.Duration `cbor:"503,keyasint,omitempty"`
 	// TimeToDeadline is that of the VM's leaving host, or zero.
 	TimeToDeadline time.Duration `cbor:"501,keyasint,omitempty"`
-	// IsUrgent lets the VM take the memory of reservations that have no higher priority and minDeadlineGap more time.
+	// IsUrgent lets the VM take the memory of reservations that have no higher priority and minDeadlineGap more time, and
+	// wait for room behind other VMs.
 	IsUrgent bool `cbor:"502,keyasint,omitempty"`
 	// LinkDeadline is when the host's downlink must be free for the VM to arrive in time, or zero. Only the
 	// searching host uses it.
@@ -98,8 +99,8 @@ type Ledger struct {
 	reservations     map[ids.VMID]reservation
 	allocations      map[*Demand]struct{}
 	caches           []*Cache
-	// awaited is the demand of AwaitDemand, unless it has expired.
-	awaited reservation
+	// awaited holds the demands of AwaitDemand in the order of MemoryLoad.Awaited, and expired ones.
+	awaited []reservation
 	// startFailures holds the expiry of each RecordStartFailure.
 	startFailures map[ids.VMID]time.Time
 }
@@ -298,8 +299,9 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 	for _, cache := range l.listEvictableLocked() {
 		load.CachedBytes += cache.sizeBytes
 	}
-	if now.Before(l.awaited.expiry) {
-		load.Awaited = new(l.awaited.demand)
+	l.awaited = slices.DeleteFunc(l.awaited, func(awaited reservation) bool { return !now.Before(awaited.expiry) })
+	for _, awaited := range l.awaited {
+		load.Awaited = append(load.Awaited, awaited.demand)
 	}
 	maps.DeleteFunc(l.startFailures, func(_ ids.VMID, expiry time.Time) bool { return now.After(expiry) })
 	load.FailedVMs = slices.Collect(maps.Keys(l.startFailures))

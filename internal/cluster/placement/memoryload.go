@@ -25,8 +25,8 @@ type MemoryLoad struct {
 	ClosedReason string `cbor:",omitempty"`
 	// AllocationSizes holds the memory of each guest.
 	AllocationSizes []int64 `cbor:"1,keyasint,omitempty"`
-	// Awaited, unless it is nil, is the VM for which the host is making room.
-	Awaited *Demand `cbor:"2,keyasint,omitempty"`
+	// Awaited holds the VMs for which the host is making room, in the order in which they get it. No priority exceeds an earlier one.
+	Awaited []Demand `cbor:"3,keyasint,omitempty"`
 	// CachedBytes is the memory outside UsedBytes that resident standby copies occupy until a VM needs it.
 	CachedBytes int64   `cbor:"10,keyasint,omitempty"`
 	CPU         CPULoad `cbor:"200,keyasint,omitzero"`
@@ -55,11 +55,9 @@ func (l MemoryLoad) GetAvailableBytes(displaced bool) int64 {
 }
 
 // GetObtainableBytes is GetAvailableBytes plus the reservations that demand owns or may preempt, less the
-// room that is being made for another VM.
+// room that is being made for other VMs.
 func (l MemoryLoad) GetObtainableBytes(demand Demand) int64 {
-	if l.isAwaitingOther(demand) {
-		l.UsedBytes += l.Awaited.MemoryBytes
-	}
+	l.UsedBytes += l.SumPrecedingAwaitedBytes(demand)
 	for _, reserved := range l.Reservations {
 		if reserved.VM == demand.VM || demand.mayPreempt(reserved) {
 			l.UsedBytes -= reserved.MemoryBytes

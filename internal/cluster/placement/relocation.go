@@ -46,27 +46,46 @@ func (p *Placer) callMakeRoom(ctx context.Context, host ids.HostID, demand Deman
 }
 
 // AwaitDemand keeps the memory that is or becomes free for demand, until its reservation or for
-// ReservationTTL. It fails if the host is closed or awaits another VM of at least the same priority.
+// ReservationTTL, and ends the waits of lower priorities. It fails if the host is closed or, unless demand is urgent, awaits
+// another VM of at least the same priority.
 func (l *Ledger) AwaitDemand(demand Demand) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closedReason != "" || l.getMemoryLoadLocked().isAwaitingOther(demand) {
+	if l.closedReason != "" || l.getMemoryLoadLocked().isAwaitingOther(demand) && !demand.IsUrgent {
 		return false
 	}
-	l.awaited = reservation{demand: demand, expiry: time.Now().Add(ReservationTTL)}
+	added := reservation{demand: demand, expiry: time.Now().Add(ReservationTTL)}
+	if index := slices.IndexFunc(l.awaited, func(other reservation) bool {
+		return other.demand.VM == demand.VM && other.demand.Priority == demand.Priority
+	}); index >= 0 {
+		l.awaited[index] = added
+		return true
+	}
+	l.awaited = append(slices.DeleteFunc(l.awaited, func(other reservation) bool {
+		return other.demand.VM == demand.VM || other.demand.Priority < demand.Priority
+	}), added)
 	return true
 }
 
 func (l *Ledger) stopAwaitingLocked(vm ids.VMID) {
-	if l.awaited.demand.VM == vm {
-		l.awaited = reservation{}
-	}
+	l.awaited = slices.DeleteFunc(l.awaited, func(awaited reservation) bool { return awaited.demand.VM == vm })
 }
 
-func (l MemoryLoad) isAwaiting(vm ids.VMID) bool { return l.Awaited != nil && l.Awaited.VM == vm }
+func (l MemoryLoad) isAwaiting(vm ids.VMID) bool {
+	return slices.ContainsFunc(l.Awaited, func(awaited Demand) bool { return awaited.VM == vm })
+}
 
-func (l MemoryLoad) isAwaitingOther(demand Demand) bool {
-	return l.Awaited != nil && l.Awaited.VM != demand.VM && (l.Awaited.Priority >= demand.Priority || !demand.Displaced)
+func (l MemoryLoad) isAwaitingOther(demand Demand) bool { return l.SumPrecedingAwaitedBytes(demand) > 0 }
+
+// SumPrecedingAwaitedBytes returns the memory of the awaited VMs that get room before demand.
+func (l MemoryLoad) SumPrecedingAwaitedBytes(demand Demand) (byteCount int64) {
+	for _, awaited := range l.Awaited {
+		if awaited.VM == demand.VM || awaited.Priority < demand.Priority && demand.Displaced {
+			break
+		}
+		byteCount += awaited.MemoryBytes
+	}
+	return byteCount
 }
 
 // SelectRelocated chooses VMs whose sizes sum to at least missingBytes, and reports whether there are enough.

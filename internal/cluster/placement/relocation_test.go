@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"testing"
+
+	"evac/internal/base/ids"
 )
 
 func TestFewSmallerVMsAreRelocated(t *testing.T) {
@@ -32,5 +34,27 @@ func TestAwaitedRoomIsKeptFromEqualPriorities(t *testing.T) {
 	}
 	if err := ledger.Reserve(large); err != nil || ledger.GetMemoryLoad().Awaited != nil {
 		t.Fatalf("the reservation returned %v and left the load %+v", err, ledger.GetMemoryLoad())
+	}
+}
+
+func TestUrgentVMsGetAwaitedRoomInTheOrderOfTheirRequests(t *testing.T) {
+	ledger := NewLedger(10, 0)
+	var releases []func()
+	for vm := range ids.VMID(2) {
+		release, err := ledger.Acquire(Demand{VM: 10 + vm, MemoryBytes: 5})
+		if err != nil {
+			t.Fatal(err)
+		}
+		releases = append(releases, release)
+	}
+	first, second := Demand{VM: 1, MemoryBytes: 5, Displaced: true, IsUrgent: true}, Demand{VM: 2, MemoryBytes: 4, Displaced: true, IsUrgent: true}
+	if !ledger.AwaitDemand(first) || !ledger.AwaitDemand(second) || !ledger.AwaitDemand(first) {
+		t.Fatal("the ledger does not await both VMs")
+	}
+	if releases[0](); ledger.Reserve(second) == nil || ledger.Reserve(first) != nil {
+		t.Fatalf("the first free memory did not go to the first VM: %+v", ledger.GetMemoryLoad())
+	}
+	if releases[1](); ledger.Reserve(Demand{VM: 3, MemoryBytes: 2, Displaced: true}) == nil || ledger.Reserve(second) != nil {
+		t.Fatalf("the next free memory did not go to the second VM: %+v", ledger.GetMemoryLoad())
 	}
 }

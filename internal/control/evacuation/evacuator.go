@@ -50,8 +50,9 @@ type Evacuator struct {
 	// instancesChanged wakes repairAntiAffinity.
 	instancesChanged workqueue.Signal
 	// heldStatesChanged wakes runReplications.
-	heldStatesChanged   workqueue.Signal
-	isMakingRoom        atomic.Bool
+	heldStatesChanged workqueue.Signal
+	// relocationSlot serializes the calls of handleMakeRoom.
+	relocationSlot      chan struct{}
 	isRefreshingRecords atomic.Bool
 
 	mu       sync.Mutex
@@ -68,6 +69,8 @@ type Evacuator struct {
 	migrations   map[migration.Key]*managedMigration
 	shortages    map[migration.Key]string
 	stoppedVMs   []string
+	// relocated holds the instances that handleMakeRoom is moving, also before the supervisor shows their migrations.
+	relocated map[migration.Key]bool
 	// announcedMoves holds VM names.
 	announcedMoves []string
 	attempts       map[migration.Key]Attempts
@@ -92,6 +95,7 @@ func Start(config Config) *Evacuator {
 	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, attempts: map[migration.Key]Attempts{}}
 	e.loadRetryTimes, e.claims.byVM = map[ids.HostID]time.Time{}, map[ids.VMID]receivedClaim{}
 	e.suspensions, e.heldStates, e.heldStatesChanged = newSuspensions(), map[vmrecord.SavedCopy]*heldState{}, workqueue.NewSignal()
+	e.relocationSlot, e.relocated = make(chan struct{}, 1), map[migration.Key]bool{}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1), awaitingRelocation: map[ids.VMID]bool{},

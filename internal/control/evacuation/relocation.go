@@ -18,15 +18,17 @@ import (
 // handleMakeRoom moves local VMs away until demand fits. It moves none unless all have found room.
 // A repeated request counts on the migrations that are running.
 func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand placement.Demand) (struct{}, error) {
-	if !e.isMakingRoom.CompareAndSwap(false, true) {
+	select {
+	case e.relocationSlot <- struct{}{}:
+		defer func() { <-e.relocationSlot }()
+	case <-ctx.Done():
 		return struct{}{}, fmt.Errorf("%w: the host is handling another request for room", placement.ErrNoCapacity)
 	}
-	defer e.isMakingRoom.Store(false)
 	ledger := e.Supervisor.Ledger
 	if !ledger.AwaitDemand(demand) {
 		return struct{}{}, fmt.Errorf("%w: the host is closed or makes room for another VM", placement.ErrNoCapacity)
 	}
-	movable, missingBytes := computeMissingBytes(demand, ledger.GetMemoryLoad(), e.Supervisor.ListInstances())
+	movable, missingBytes := computeMissingBytes(demand, ledger.GetMemoryLoad(), slices.DeleteFunc(e.Supervisor.ListInstances(), e.isRelocated))
 	var sizes []int64
 	for _, instance := range movable {
 		sizes = append(sizes, instance.Record.Spec.MemoryBytes)
@@ -58,8 +60,10 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		return err == nil
 	})
 	for key, target := range targets {
+		e.setRelocated(key, hasRoom)
 		e.startTask(func() {
 			if hasRoom {
+				defer e.setRelocated(key, false)
 				e.Logger.Info("moving VM to make room", "vm_id", key.VM, "for", demand.VM, "target", target.Name)
 				e.moveQuietly(key, target, demand.IsUrgent)
 			} else {
@@ -72,6 +76,20 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		return struct{}{}, fmt.Errorf("%w: the host's smaller VMs have no room elsewhere", placement.ErrNoCapacity)
 	}
 	return struct{}{}, nil
+}
+
+func (e *Evacuator) isRelocated(instance supervisor.InstanceStatus) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.relocated[instance.Key]
+}
+
+func (e *Evacuator) setRelocated(key migration.Key, isRelocated bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.relocated[key] = isRelocated; !isRelocated {
+		delete(e.relocated, key)
+	}
 }
 
 // getRelocationDemand lets an evacuee that outranks the awaited VM take the reservation.
@@ -96,7 +114,7 @@ func (e *Evacuator) orderByMoveTime(instances []supervisor.InstanceStatus, missi
 
 // computeMissingBytes returns the instances that can move, and what demand lacks after the running migrations.
 func computeMissingBytes(demand placement.Demand, load placement.MemoryLoad, instances []supervisor.InstanceStatus) (movable []supervisor.InstanceStatus, missingBytes int64) {
-	missingBytes = demand.MemoryBytes - load.CapacityBytes
+	missingBytes = demand.MemoryBytes + load.SumPrecedingAwaitedBytes(demand) - load.CapacityBytes
 	for _, reserved := range load.Reservations {
 		missingBytes += reserved.MemoryBytes
 	}

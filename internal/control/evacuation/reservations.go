@@ -21,8 +21,8 @@ const (
 	renewInterval = placement.ReservationTTL / 4
 	// searchRetryDelay is the pause after a pass in which some VM found no room.
 	searchRetryDelay = 300 * time.Millisecond
-	// roomPollInterval replaces it while a standby holder makes room.
-	roomPollInterval = 100 * time.Millisecond
+	// roomPollInterval is the pause between two requests to a standby holder that makes room.
+	roomPollInterval = 50 * time.Millisecond
 )
 
 type reservation struct {
@@ -178,9 +178,7 @@ func (r *reservations) run(ctx context.Context) {
 		r.reserveByPriority(ctx, waiting)
 		renewals.Wait()
 		var retry <-chan time.Time
-		if r.isAwaitingRoom() {
-			retry = time.After(roomPollInterval)
-		} else if len(waiting) > 0 {
+		if len(waiting) > 0 {
 			retry = time.After(searchRetryDelay)
 		}
 		select {
@@ -189,12 +187,6 @@ func (r *reservations) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (r *reservations) isAwaitingRoom() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.waiting, func(record vmrecord.Record) bool { return !r.held[record.ID].roomDeadline.IsZero() })
 }
 
 // reserveByPriority finishes the VMs of one priority before it reserves anything for the next.
@@ -251,7 +243,7 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	}
 	// A new search chooses a degraded host again only if no other has room.
 	target, err := vmrecord.Owner{}, errTargetDegraded
-	if !state.IsDegraded() {
+	if !state.IsDegraded() || r.evacuator.dependsOnHolder(record) {
 		target, err = r.evacuator.Placer.ReserveMemoryOn(ctx, held.target.Host, r.evacuator.getEvacuationDemand(record))
 	}
 	r.mu.Lock()

@@ -59,7 +59,7 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 		return
 	case target.IsLate && target.WaitTime > restartCost && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin:
 		action.Reason = fmt.Errorf("host %s receives more urgent VMs for %v", target.Name, target.WaitTime.Round(time.Second))
-	case target.IsDegraded && slack-StopMargin > 2*restartCost:
+	case target.IsDegraded && slack-StopMargin > 2*restartCost+safetyFactor*reloadTime:
 		// A VM that reaches a degraded host keeps its memory, so this change needs time to spare.
 		action.Reason = errTargetDegraded
 	case isStarved && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin && computeLinkTime(transfer.Bytes, target.Rate) > max(d.Plan.Duration, fullCopyTime)+restartCost:

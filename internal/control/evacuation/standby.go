@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/hoststate"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -67,46 +68,44 @@ func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, r
 	e := r.evacuator
 	for _, record := range records {
 		demand := e.getEvacuationDemand(record)
-		claim := computeHolderClaim(computeLinkTime(record.Spec.MemoryBytes, float64(e.Link.GetRate())), demand.TimeToDeadline)
-		demand.IsUrgent = claim >= claimReservations
+		demand.IsUrgent = e.dependsOnHolder(record) && demand.TimeToDeadline >= minRelocationTime
 		switch target, err := e.Placer.ReserveMemoryUnlessBusy(ctx, holder, demand); {
 		case err == nil:
 			r.addReservation(record.ID, reservation{target: target})
 		case !errors.Is(err, placement.ErrNoCapacity):
 			return
-		case claim == claimRelocation && e.Placer.RequestRoomOn(ctx, holder, demand):
+		case demand.IsUrgent && e.Placer.RequestRoomOn(ctx, holder, demand):
 			r.addReservation(record.ID, reservation{target: vmrecord.Owner{Host: holder}, roomDeadline: time.Now().Add(demand.TimeToDeadline / 2)})
+			e.startTask(func() { r.waitForRoom(ctx, record) })
 		}
 	}
 }
 
-// holderClaim says what a VM may ask of a standby holder that is full.
-type holderClaim int
-
-const (
-	claimNothing holderClaim = iota
-	// claimReservations takes the memory of VMs that have more time and have not started.
-	claimReservations
-	// claimRelocation also lets the holder move a VM of its own, which mostly has a copy on a host with room.
-	claimRelocation
-)
-
-// computeHolderClaim takes the link time of a VM's memory, all of which any other target would have to receive.
-func computeHolderClaim(copyTime, timeToDeadline time.Duration) holderClaim {
-	switch {
-	case timeToDeadline < minRelocationTime || timeToDeadline >= safetyFactor*copyTime:
-		return claimNothing
-	case computeTimeToGoal(timeToDeadline) < copyTime:
-		return claimRelocation
+// waitForRoom polls the holder that makes room for record's VM. A pass of reservations.run can take seconds.
+func (r *reservations) waitForRoom(ctx context.Context, record vmrecord.Record) {
+	for isMakingRoom := true; isMakingRoom && workqueue.Sleep(ctx, roomPollInterval) == nil; _, isMakingRoom = r.getTarget(record.ID) {
+		r.renewReservation(ctx, record)
 	}
-	return claimReservations
+	r.evacuator.Wake()
+}
+
+// dependsOnHolder reports whether the deadline is too near to count on another target than a standby holder of record's VM.
+// Such a VM takes the holder's reservations that have more time, has it move VMs away, and accepts it even if it is avoided.
+func (e *Evacuator) dependsOnHolder(record vmrecord.Record) bool {
+	return isFullCopyRisky(computeLinkTime(record.Spec.MemoryBytes, float64(e.Link.GetConfiguredRate())), e.getEvacuationDemand(record).TimeToDeadline)
+}
+
+// isFullCopyRisky takes the link time of a VM's memory, all of which any other target would have to receive. timeToDeadline is zero in a drain.
+func isFullCopyRisky(copyTime, timeToDeadline time.Duration) bool {
+	return timeToDeadline > 0 && timeToDeadline < safetyFactor*copyTime
 }
 
 func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID, acceptsZone zoneFilter) bool {
 	// If every host is a last resort, the holder is no worse than the others.
 	members := r.evacuator.Placer.Members
 	member, _ := members.GetMember(host)
-	if hoststate.FromGossip(member).IsAvoided() && hoststate.IsAnyGossiped(members, hoststate.State.IsPreferred) || !acceptsZone(record, member.Zone) {
+	isAvoided := hoststate.FromGossip(member).IsAvoided() && hoststate.IsAnyGossiped(members, hoststate.State.IsPreferred)
+	if isAvoided && !r.evacuator.dependsOnHolder(record) || !acceptsZone(record, member.Zone) {
 		return false
 	}
 	if r.evacuator.getHostState(host).IsSuspect() {

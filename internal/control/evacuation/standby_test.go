@@ -5,20 +5,18 @@ import (
 	"time"
 )
 
-func TestClaimOnAFullHolderGrowsAsOtherTargetsBecomeTooSlow(t *testing.T) {
+func TestFullCopyIsRiskyIfItTakesOverAThirdOfTheTime(t *testing.T) {
 	for _, row := range []struct {
 		copyTime, timeToDeadline time.Duration
-		expected                 holderClaim
+		expected                 bool
 	}{
-		{3 * time.Second, 10 * time.Second, claimNothing},
-		{5 * time.Second, 10 * time.Second, claimReservations},
-		{8 * time.Second, 10 * time.Second, claimRelocation},
-		{8 * time.Second, 30 * time.Second, claimNothing},
-		{8 * time.Second, minRelocationTime - 1, claimNothing},
-		{8 * time.Second, 0, claimNothing},
+		{3 * time.Second, 10 * time.Second, false},
+		{5 * time.Second, 10 * time.Second, true},
+		{8 * time.Second, 30 * time.Second, false},
+		{8 * time.Second, 0, false},
 	} {
-		if actual := computeHolderClaim(row.copyTime, row.timeToDeadline); actual != row.expected {
-			t.Errorf("the claim for %+v is %d", row, actual)
+		if actual := isFullCopyRisky(row.copyTime, row.timeToDeadline); actual != row.expected {
+			t.Errorf("isFullCopyRisky is %t for %+v", actual, row)
 		}
 	}
 }

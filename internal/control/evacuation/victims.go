@@ -115,8 +115,8 @@ func (e *Evacuator) superviseVictim(ctx context.Context, key migration.Key, abor
 		if e.hasDeadline() { // The plan takes it over.
 			return
 		}
-		awaited := e.Supervisor.Ledger.GetMemoryLoad().Awaited
-		if awaited == nil || awaited.Priority <= status.Record.Spec.Priority {
+		demands := e.Supervisor.Ledger.GetMemoryLoad().Awaited
+		if len(demands) == 0 || demands[0].Priority <= status.Record.Spec.Priority {
 			if time.Since(demandTime) > abandonmentTimeout {
 				abort(errDemandEnded)
 			}
@@ -127,7 +127,7 @@ func (e *Evacuator) superviseVictim(ctx context.Context, key migration.Key, abor
 			VM: key.VM, Sender: e.Transport.GetHost(), Class: linksched.ClassMigration, Bytes: max(e.describeSave(status).estimateSaveBytes(), 1),
 			MaxRate: int64(computeBestRate(e.Link.GetBudget(linksched.Egress))),
 		}}
-		if awaited.TimeToDeadline > StopMargin {
+		if awaited := demands[0]; awaited.TimeToDeadline > StopMargin {
 			assigned.claim = linkClaim{Priority: status.Record.Spec.Priority, TimeToStop: awaited.TimeToDeadline - StopMargin}
 		}
 		e.mu.Lock()
