@@ -303,7 +303,11 @@ func (s *memorySearch) computeScore(candidate Candidate) float64 {
 		}
 		score += float64(byteCount)
 	}
-	score /= float64(max(candidate.LinkBytesPerSecond, 1))
+	linkRate := candidate.LinkBytesPerSecond
+	if s.demand.TimeToDeadline > 0 { // VMs avoid a host whose link has slowed, which would make it the emptiest.
+		linkRate = cmp.Or(candidate.Load.LinkBytesPerSecond, linkRate)
+	}
+	score /= float64(max(linkRate, 1))
 	score *= 1 + candidate.Load.RefreshLoad
 	if s.noticeZones[candidate.Zone] {
 		score *= noticeZonePenalty

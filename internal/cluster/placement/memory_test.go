@@ -38,3 +38,15 @@ func TestFullerHostBeatsOneWithBusyWriters(t *testing.T) {
 		t.Errorf("the quiet host has the score %g, expected less than %g", quiet, busy)
 	}
 }
+
+func TestVMWithADeadlinePrefersAFullerHostToOneWhoseLinkHasSlowed(t *testing.T) {
+	search := memorySearch{placer: &Placer{}, demand: Demand{MemoryBytes: 10, TimeToDeadline: time.Minute}}
+	computeScore := func(usedBytes, measuredRate int64) float64 {
+		candidate := Candidate{Load: Load{Memory: MemoryLoad{BytesByPriority: map[int32]int64{0: usedBytes}}, LinkBytesPerSecond: measuredRate}}
+		candidate.LinkBytesPerSecond = 100
+		return search.computeScore(candidate)
+	}
+	if fuller, slower := computeScore(180, 100), computeScore(100, 20); fuller >= slower {
+		t.Errorf("the fuller host has the score %g, expected less than %g", fuller, slower)
+	}
+}

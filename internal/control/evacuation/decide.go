@@ -47,7 +47,7 @@ type Assignment struct {
 	Rank     int
 	Strategy migration.Strategy
 	Lease    linksched.Lease
-	// MinRate is the rate below which the transfer would end after all others.
+	// MinRate is the rate below which the transfer would end after all others, or its load would endanger the goal.
 	MinRate float64
 	// TimeToGoal is positive.
 	TimeToGoal time.Duration
@@ -300,6 +300,7 @@ func (d *decider) assignLink() {
 		if assigned.Lease.HasLoad = vm.hasRemoteLoad(); assigned.Lease.HasLoad {
 			// The pages that the source reclaims are in both terms.
 			assigned.Lease.Bytes = max(min(assigned.Lease.Bytes, vm.estimateReceivedBytes(d.LinkRate)), 1)
+			assigned.MinRate = max(assigned.MinRate, min(safetyFactor*float64(assigned.Lease.Bytes)/assigned.TimeToGoal.Seconds(), sufficientFraction*rate))
 		}
 		if vm.isTransferring() || slices.ContainsFunc(d.Actions, func(action Action) bool { return action.Kind == ActionStart && action.VM == vm }) {
 			rank++

@@ -98,7 +98,7 @@ func Start(config Config) *Evacuator {
 	e.relocationSlot, e.relocated = make(chan struct{}, 1), map[migration.Key]bool{}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
-		evacuator: e, wake: make(chan struct{}, 1), awaitingRelocation: map[ids.VMID]bool{},
+		evacuator: e, wake: make(chan struct{}, 1), awaitingRelocation: map[ids.VMID]bool{}, pending: map[ids.VMID]bool{},
 		held: map[ids.VMID]reservation{}, failures: targetFailures{}, startFailures: map[ids.VMID]targetFailures{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)

@@ -84,7 +84,7 @@ func (r *reservations) reserveInHomeZones(ctx context.Context, waiting []vmrecor
 	for _, record := range waiting {
 		if zone := e.getAffordableHomeZone(record); zone == "" {
 			r.forgetHomeReservation(record.ID)
-		} else if r.needsReservation(record.ID) {
+		} else if r.needsSearch(record.ID) {
 			homeZones[record.ID] = zone
 		}
 	}
@@ -96,7 +96,7 @@ func (r *reservations) reserveInHomeZones(ctx context.Context, waiting []vmrecor
 	refusedBytes := map[string]int64{}
 	for _, record := range waiting {
 		zone := homeZones[record.ID]
-		if zone == "" || !r.needsReservation(record.ID) || record.Spec.MemoryBytes >= cmp.Or(refusedBytes[zone], math.MaxInt64) {
+		if zone == "" || !r.needsSearch(record.ID) || record.Spec.MemoryBytes >= cmp.Or(refusedBytes[zone], math.MaxInt64) {
 			continue
 		}
 		// A host that used its evacuation reserve would receive all pages now, and then rebalance a VM out of the zone.

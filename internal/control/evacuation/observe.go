@@ -90,7 +90,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		target := &vm.Target
 		target.Delay, target.RoundTrip, target.IsDegraded, target.StarvedCount = m.reply.Offer.Delay, m.roundTrip, m.reply.IsDegraded, m.starvedCount
 		target.LoadTime, target.WaitTime, target.IsLate = computeLinkTime(m.peakLoadBytes, target.Rate), m.reply.WaitTime, m.reply.IsLate
-		target.UnsharedRate = float64(m.reply.Offer.UnsharedRate)
+		target.UnsharedRate, target.CompetingBytes = float64(m.reply.Offer.UnsharedRate), m.reply.CompetingBytes
 		target.Rate = cmp.Or(float64(m.reply.Offer.Rate), target.Rate, m.limitedRate)
 		target.Rate = min(target.Rate, cmp.Or(m.limitedRate, target.Rate))
 	}
@@ -157,16 +157,17 @@ func (e *Evacuator) measureLink(snapshot *Snapshot) {
 	}
 }
 
-// measureLoad sets vm.Target.LoadDuration. A transfer sends what its holder does not supply, so with an underused
+// measureLoad sets vm.Target.ReceivedRate and LoadDuration. A transfer sends what its holder does not supply, so with an underused
 // local link the two together show what the target receives.
 func (m *managedMigration) measureLoad(vm *VM, snapshot *Snapshot) {
 	loadBytes := vm.getRemoteLoadBytes()
-	if vm.Outgoing == nil || vm.Outgoing.Phase != supervisor.PhasePrecopy || vm.isQueued() || loadBytes == 0 || snapshot.IdleFraction < 1-sufficientFraction {
+	if vm.Outgoing == nil || vm.Outgoing.Phase != supervisor.PhasePrecopy || vm.isQueued() || snapshot.IdleFraction < 1-sufficientFraction {
 		m.load = loadMeter{}
 		return
 	}
 	// A holder supplies its pages in bursts, so the sample is longer than all those that show a starved transfer.
-	if m.load.addReading(time.Now(), getSentWireBytes(vm.Outgoing), loadBytes, safetyFactor*safetyFactor*snapshot.getSetupTime()); m.load.rate > 0 {
+	m.load.addReading(time.Now(), getSentWireBytes(vm.Outgoing), loadBytes, safetyFactor*safetyFactor*snapshot.getSetupTime())
+	if vm.Target.ReceivedRate = m.load.rate; m.load.rate > 0 && loadBytes > 0 {
 		// Loads share the link evenly, so this one gains the shares of those that end before it.
 		remainingBytes, others := vm.estimateReceivedBytes(snapshot.LinkRate), m.reply.Offer
 		vm.Target.LoadDuration = min(computeLinkTime(remainingBytes, m.load.rate), computeLinkTime(remainingBytes+others.LoadBytes, m.load.rate*float64(1+others.LoadCount)))

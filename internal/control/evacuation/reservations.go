@@ -47,6 +47,8 @@ type reservations struct {
 	waiting  []vmrecord.Record
 	held     map[ids.VMID]reservation
 	failures targetFailures
+	// pending holds the VMs of the running calls of askHolder.
+	pending map[ids.VMID]bool
 	// startFailures holds, for each VM, the targets that could not start its guest.
 	startFailures map[ids.VMID]targetFailures
 	// awaitingRelocation holds the VMs whose latest search has ended with placement.ErrRelocationPossible.
@@ -199,7 +201,9 @@ func (r *reservations) reserveByPriority(ctx context.Context, waiting []vmrecord
 		r.reserveInHomeZones(ctx, waiting[:count])
 		r.reserveOnHolders(ctx, waiting[:count], r.evacuator.mayLeaveZone)
 		for _, record := range waiting[:count] {
-			r.reserveCapacity(ctx, record)
+			if r.needsSearch(record.ID) {
+				r.reserveCapacity(ctx, record)
+			}
 		}
 		waiting = waiting[count:]
 	}
@@ -279,10 +283,28 @@ func (r *reservations) needsReservation(vm ids.VMID) bool {
 	return !isHeld && r.isWaitingLocked(vm)
 }
 
-func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Record) {
-	if !r.needsReservation(record.ID) {
-		return
+// needsSearch is needsReservation for the passes of run, which skip a VM while a late holder is being asked for it.
+func (r *reservations) needsSearch(vm ids.VMID) bool {
+	return r.needsReservation(vm) && !slices.Contains(r.listPendingVMs(), vm)
+}
+
+func (r *reservations) listPendingVMs() []ids.VMID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Keys(r.pending))
+}
+
+func (r *reservations) setPending(records []vmrecord.Record, isPending bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, record := range records {
+		if r.pending[record.ID] = isPending; !isPending {
+			delete(r.pending, record.ID)
+		}
 	}
+}
+
+func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Record) {
 	demand, avoided := r.evacuator.getSearchDemand(record), r.listExcluded(record, true)
 	excluded := r.listExcluded(record, false)
 	demand.AllowsRelocation, demand.PreemptsMigrations = len(excluded) == len(avoided), demand.Priority > drainPriority

@@ -75,12 +75,18 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 }
 
 // isWholeCopySafer reports whether the VM should give up a standby holder with a congested link while a whole copy still fits.
-// Unpaced traffic can take the rest of such a link at any moment. The measured rate does not count, because it may be the source's.
+// Unpaced traffic can take the rest of such a link at any moment, and then leaves less than the offer. The measured rate counts only
+// beside a low offer, because it may be the source's.
 func (d *decider) isWholeCopySafer(transfer Transfer, wholeTime time.Duration) bool {
 	vm, timeToStop := transfer.state, d.TimeToDeadline-StopMargin
 	isCongested := vm.Target.UnsharedRate > 0 && safetyFactor*vm.Target.UnsharedRate < d.getBestRate()
 	staleBytes := min(transfer.Bytes, vm.Standby.EstimateWireBytes(vm.Profile, d.LinkRate))
-	return isCongested && vm.Standby.IsHolder(vm.Target.Host) && computeLinkTime(staleBytes, vm.Target.UnsharedRate) > timeToStop/safetyFactor &&
+	// Sharing the link evenly with up to maxTransferCount other sources ends no later.
+	duration := computeLinkTime(staleBytes+min(vm.Target.CompetingBytes, maxTransferCount*staleBytes), vm.Target.UnsharedRate)
+	if vm.Target.ReceivedRate > 0 {
+		duration = max(duration, computeLinkTime(staleBytes, vm.Target.ReceivedRate))
+	}
+	return isCongested && vm.Standby.IsHolder(vm.Target.Host) && duration > timeToStop/safetyFactor &&
 		d.Plan.Duration-computeLinkTime(transfer.Bytes, d.getBestRate())+wholeTime+d.setupTime < timeToStop
 }
 

@@ -56,7 +56,7 @@ type VM struct {
 	Save standby.SaveOption
 	// HolderLease is the latest reply to the lease of an expected or running suspension, or zero.
 	HolderLease leaseReply
-	// SearchTime is how long the VM has had no Target.
+	// SearchTime is how long the VM has had no Target. It is zero while a standby holder has yet to answer.
 	SearchTime time.Duration
 	// IsSuspensionDelayed is set just after a failed suspension.
 	IsSuspensionDelayed bool
@@ -86,6 +86,8 @@ type Target struct {
 	Rate float64
 	// UnsharedRate is what the target's guests and control traffic leave of its link, or zero if that is not known.
 	UnsharedRate float64
+	// CompetingBytes is what other sources plan to send to the target by about the same deadline.
+	CompetingBytes int64
 	// Delay is how long urgent disk copies will take the target's link.
 	Delay     time.Duration
 	RoundTrip time.Duration
@@ -107,6 +109,8 @@ type Target struct {
 	// LoadDuration is how long a remote load and its transfer will take at the rate that they have had beside an
 	// underused local link, or zero.
 	LoadDuration time.Duration
+	// ReceivedRate is what the target has received of the VM beside an underused local link, or zero.
+	ReceivedRate float64
 }
 
 func (vm *VM) isQueued() bool { return vm.Outgoing != nil && vm.Outgoing.Queued }

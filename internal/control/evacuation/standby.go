@@ -16,8 +16,12 @@ import (
 	"evac/internal/memory/standby"
 )
 
-// minRelocationTime spans the migration that makes room and the one that takes it.
-const minRelocationTime = 4 * time.Second
+const (
+	// minRelocationTime spans the migration that makes room and the one that takes it.
+	minRelocationTime = 4 * time.Second
+	// holderReplyTimeout is how long the searches of other VMs wait for a holder.
+	holderReplyTimeout = minSetupTime
+)
 
 // reserveOnHolders asks the standby holders of each VM that has no reservation. A holder that is the target has the
 // pages without any link. The survivors of a wave lack room for some VMs, so those that lose most elsewhere go first:
@@ -58,9 +62,36 @@ func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmreco
 		}
 		var requests sync.WaitGroup
 		for holder, records := range recordsByHolder {
-			requests.Go(func() { r.reserveOnHolder(ctx, holder, records) })
+			requests.Go(func() { r.askHolder(ctx, holder, records) })
 		}
 		requests.Wait()
+	}
+}
+
+// askHolder returns after at most holderReplyTimeout, so that a slow or paused holder delays only its own VMs. Those then
+// finish their searches in the background.
+func (r *reservations) askHolder(ctx context.Context, holder ids.HostID, records []vmrecord.Record) {
+	answered, timedOut := make(chan struct{}), make(chan struct{})
+	r.setPending(records, true)
+	r.evacuator.startTask(func() {
+		r.reserveOnHolder(ctx, holder, records)
+		select {
+		case answered <- struct{}{}:
+			return
+		case <-timedOut:
+		}
+		defer r.setPending(records, false)
+		for _, record := range records {
+			if r.needsReservation(record.ID) {
+				r.reserveCapacity(ctx, record)
+			}
+		}
+	})
+	select {
+	case <-answered:
+		r.setPending(records, false)
+	case <-time.After(holderReplyTimeout):
+		close(timedOut)
 	}
 }
 
@@ -109,8 +140,8 @@ func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID, 
 		return false
 	}
 	if r.evacuator.getHostState(host).IsSuspect() {
-		return false // All other VMs would wait for the timeout of the request.
+		return false // The VM would wait for the timeout of the request.
 	}
 	// Any other target needs all pages over a link, so one failure excludes a holder only for its backoff.
-	return r.needsReservation(record.ID) && !slices.Contains(r.listExcluded(record, r.getFailureCount(record.ID, host) > 1), host)
+	return r.needsSearch(record.ID) && !slices.Contains(r.listExcluded(record, r.getFailureCount(record.ID, host) > 1), host)
 }

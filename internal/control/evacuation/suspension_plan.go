@@ -170,9 +170,18 @@ func (s *Snapshot) planSuspensions(plan Plan, lateVMs map[*VM]bool, rates fleetR
 	ordered := s.orderSuspensions(candidates)
 	possible, _ := s.predictSuspensions(ordered, live, rates, viewIdleHolder, timeToStop)
 	granted, _ := s.predictSuspensions(possible, live, rates, viewGrantedHolder, timeToStop)
-	_, totalTime := s.predictSuspensions(possible, live, rates, viewBusyHolder, noDeadline)
-	_, ownTime := s.predictSuspensions(possible, nil, rates, viewBusyHolder, noDeadline)
-	neededTime := totalTime + (safetyFactor-1)*ownTime + safetyFactor*minSetupTime
+	computeNeededTime := func(holder ids.HostID) time.Duration {
+		// A busy holder is no reason to begin early on the others.
+		view := func(vm *VM, linkRate float64) (float64, time.Duration) {
+			if vm.getSaveHolder() == holder {
+				return viewBusyHolder(vm, linkRate)
+			}
+			return viewIdleHolder(vm, linkRate)
+		}
+		_, totalTime := s.predictSuspensions(possible, live, rates, view, noDeadline)
+		_, ownTime := s.predictSuspensions(possible, nil, rates, view, noDeadline)
+		return totalTime + (safetyFactor-1)*ownTime + safetyFactor*minSetupTime
+	}
 	planned.expected = map[*VM]bool{}
 	for _, vm := range granted {
 		planned.expected[vm] = !vm.Save.IsUnlikely || vm.isSuspending()
@@ -189,7 +198,7 @@ func (s *Snapshot) planSuspensions(plan Plan, lateVMs map[*VM]bool, rates fleetR
 		}
 		// A paused guest cannot be shut down, so one that would obey its power button is not paused in vain.
 		isWorthwhile := slices.Contains(granted, vm) || !vm.HasPowerButton
-		isTime := timeToStop <= max(neededTime, leadTime) || vm.WasCanceledAsLate
+		isTime := timeToStop <= max(computeNeededTime(vm.getSaveHolder()), leadTime) || vm.WasCanceledAsLate
 		switch {
 		case s.needsOtherHolder(vm):
 			planned.restarted = append(planned.restarted, vm)

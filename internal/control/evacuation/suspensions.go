@@ -96,6 +96,7 @@ func (e *Evacuator) isSuspending(key migration.Key) bool {
 
 // measureSearchTimes sets the SearchTime of the VMs of snapshot.
 func (e *Evacuator) measureSearchTimes(snapshot *Snapshot) {
+	pendingVMs := e.reservations.listPendingVMs()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	searchTimes := map[migration.Key]time.Time{}
@@ -106,7 +107,9 @@ func (e *Evacuator) measureSearchTimes(snapshot *Snapshot) {
 		if searchTimes[vm.Key] = e.suspensions.searchTimes[vm.Key]; searchTimes[vm.Key].IsZero() {
 			searchTimes[vm.Key] = time.Now()
 		}
-		vm.SearchTime = time.Since(searchTimes[vm.Key])
+		if !slices.Contains(pendingVMs, vm.Key.VM) {
+			vm.SearchTime = time.Since(searchTimes[vm.Key])
+		}
 	}
 	e.suspensions.searchTimes = searchTimes
 }

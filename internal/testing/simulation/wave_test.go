@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -94,6 +95,66 @@ func TestSlowRoundTripsToTheGroupsDoNotIdleALinkThatIsShortOfTime(t *testing.T) 
 		for _, spec := range specs {
 			waitUntilOnlyGuestIsOn(c, spec.Name, restartLimit, listOtherHosts(c, source)...)
 			requireBootCount(c, spec.Name, 1)
+		}
+	})
+}
+
+// A request to the paused holder takes a second to fail.
+func TestSilentStandbyHolderDelaysOnlyItsOwnVM(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 9}, func(t *testing.T, c *Cluster) {
+		source := c.ListHosts()[0]
+		setCordoned(c, true, listOtherHosts(c, source)...)
+		for _, name := range []string{"delayed", "other"} {
+			c.RequireNoError(source.CreateVM(&evacv1.VMSpec{Name: name}))
+		}
+		setCordoned(c, false, c.ListHosts()...)
+		silent, cordoned := waitUntilStandbyFilled(c, "delayed"), waitUntilStandbyFilled(c, "other")
+		if silent == cordoned {
+			t.Fatalf("%s holds both copies", silent.Name)
+		}
+		setCordoned(c, true, cordoned)
+		silent.IsolateBriefly()
+		c.RequireNoError(source.Revoke(time.Minute))
+		c.WaitUntil(700*time.Millisecond, func() error {
+			for _, instance := range source.GetNode().Supervisor.ListInstances() {
+				if instance.Record.Spec.Name == "other" && instance.Outgoing == nil {
+					return errors.New("the migration of the other VM has not begun")
+				}
+			}
+			return nil
+		})
+		time.Sleep(time.Second)
+		silent.EndIsolation()
+		waitUntilEmpty(c, 30*time.Second, source)
+		requireBootCount(c, "delayed", 1)
+	})
+}
+
+// The VMs need 4 s of the link. Each rise of the latency would otherwise lower the estimates of all links.
+func TestHostMeetsItsDeadlineWhileTheLatencyKeepsChanging(t *testing.T) {
+	const vmCount, notice = 4, 10 * time.Second
+	options := Options{GroupSize: 3, MemoryBytes: 64 * DefaultMemoryBytes, DiskBytes: 64 << 20, LinkBytesPerSecond: 6e6, ConfigureNode: disableStandby}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		source := c.ListHosts()[0]
+		var specs []*evacv1.VMSpec
+		for index := range vmCount {
+			specs = append(specs, &evacv1.VMSpec{Name: fmt.Sprint("vm-", index), MemoryBytes: 7 * DefaultMemoryBytes})
+		}
+		createVMsOn(c, source, specs...)
+		setCordoned(c, false, c.ListHosts()...)
+		time.Sleep(time.Minute)
+		c.RequireNoError(source.Revoke(notice))
+		for step := range notice / (250 * time.Millisecond) {
+			latency := [...]time.Duration{8, 20, 2, 12, 30, 4}[step%6] * time.Millisecond
+			c.network.SetLatency(latency, latency*5/4)
+			time.Sleep(250 * time.Millisecond)
+		}
+		for _, spec := range specs {
+			waitUntilOnlyGuestIsOn(c, spec.Name, time.Second, listOtherHosts(c, source)...)
+			requireBootCount(c, spec.Name, 1)
+		}
+		if count := countEventsSince(c, time.Time{}, "suspended"); count > 0 {
+			t.Errorf("%d VMs were suspended, expected none", count)
 		}
 	})
 }
