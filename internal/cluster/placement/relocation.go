@@ -75,7 +75,9 @@ func (l MemoryLoad) isAwaiting(vm ids.VMID) bool {
 	return slices.ContainsFunc(l.Awaited, func(awaited Demand) bool { return awaited.VM == vm })
 }
 
-func (l MemoryLoad) isAwaitingOther(demand Demand) bool { return l.SumPrecedingAwaitedBytes(demand) > 0 }
+func (l MemoryLoad) isAwaitingOther(demand Demand) bool {
+	return l.SumPrecedingAwaitedBytes(demand) > 0
+}
 
 // SumPrecedingAwaitedBytes returns the memory of the awaited VMs that get room before demand.
 func (l MemoryLoad) SumPrecedingAwaitedBytes(demand Demand) (byteCount int64) {
