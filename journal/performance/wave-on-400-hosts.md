@@ -9,3 +9,8 @@ These questions therefore need the 93 machines of eight cores again, which is th
 
 1. Since run 17, agents limit their unfinished work, late gateways give up pools, and each disk write has a second sync. What does `ferrowood` wait for now: in its pauses, its slowest writes and its release?
 2. Which VMs does `zone-reclaim` lose now, and can every disk and memory be checked?
+
+## The next questions
+
+The first cluster gave no client data. Since then the windows of transfers cover delays, slow disk members are bypassed, replicas leave earlier in a notice, and a gateway needs half the CPU time.
+Each of those is aimed at machines that lose CPU time at random, which one machine cannot imitate for 400 hosts. Do they keep 98% of `zone-reclaim` live, and what remains of the tails of `ferrowood`?
