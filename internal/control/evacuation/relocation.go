@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
@@ -37,10 +38,11 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 	// An urgent VM is better off on another host than behind slow moves.
 	budgetBytes, linkRate := int64(math.MaxInt64), e.Link.GetRate()
 	if demand.IsUrgent && missingBytes > 0 {
-		budgetBytes = int64(linksched.ComputeCapacity(linkRate) * demand.TimeToDeadline.Seconds() / safetyFactor)
+		budgetBytes = int64(float64(e.Link.GetAvailableRate(linksched.Egress, linksched.ClassMigration)) * demand.TimeToDeadline.Seconds() / safetyFactor)
+		availableBytes := e.fetchFastHolders(ctx, movable, missingBytes)
 		for _, instance := range e.orderByMoveTime(movable, missingBytes) {
 			holder, wireBytes := instance.Standby.Holder, instance.Standby.EstimateWireBytes(instance.Profile, linkRate)
-			if state := e.getHostState(holder); missingBytes <= 0 || wireBytes > budgetBytes || !state.IsPreferred() || state.IsSuspect() {
+			if missingBytes <= 0 || wireBytes > budgetBytes || availableBytes[holder] < instance.Record.Spec.MemoryBytes {
 				continue
 			}
 			if target, err := e.Placer.ReserveMemoryUnlessBusy(ctx, holder, getRelocationDemand(instance.Record, demand.Priority)); err == nil {
@@ -76,6 +78,27 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		return struct{}{}, fmt.Errorf("%w: the host's smaller VMs have no room elsewhere", placement.ErrNoCapacity)
 	}
 	return struct{}{}, nil
+}
+
+// fetchFastHolders returns the available memory of the standby holders of instances. It omits those that are unhealthy, that
+// answer much later than one with missingBytes, or whose links have slowed to less than a third.
+func (e *Evacuator) fetchFastHolders(ctx context.Context, instances []supervisor.InstanceStatus, missingBytes int64) (availableBytes map[ids.HostID]int64) {
+	holders := slices.DeleteFunc(slices.Clone(e.Placer.Members.ListMembers()), func(member membership.Member) bool {
+		isHolder := slices.ContainsFunc(instances, func(instance supervisor.InstanceStatus) bool { return instance.Standby.Holder == member.ID })
+		return !isHolder || !e.getHostState(member.ID).IsPreferred() || e.getHostState(member.ID).IsSuspect()
+	})
+	isFast := func(holder placement.Candidate) bool {
+		return safetyFactor*holder.Load.LinkBytesPerSecond >= holder.LinkBytesPerSecond
+	}
+	availableBytes = map[ids.HostID]int64{}
+	for _, holder := range e.Placer.FetchLoads(ctx, holders, func(holder placement.Candidate) bool {
+		return isFast(holder) && !e.Placer.Waves.IsEndangered(holder.ID) && holder.Load.Memory.GetAvailableBytes(true) >= missingBytes
+	}) {
+		if isFast(holder) {
+			availableBytes[holder.ID] = holder.Load.Memory.GetAvailableBytes(true)
+		}
+	}
+	return availableBytes
 }
 
 func (e *Evacuator) isRelocated(instance supervisor.InstanceStatus) bool {
