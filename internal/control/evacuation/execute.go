@@ -37,6 +37,7 @@ func (e *Evacuator) executeDecision(snapshot *Snapshot, decision Decision, deadl
 	for _, vm := range snapshot.VMs {
 		if assigned := decision.Assignments[vm.Key]; vm.Outgoing != nil {
 			e.Supervisor.SetBehindSchedule(vm.Key, decision.IsBehindSchedule)
+			e.Supervisor.SetDelegationUnreliable(vm.Key, vm.Standby.IsHolderUnreliable && vm.Standby.Holder != vm.Target.Host)
 			e.Supervisor.SetShortOfTime(vm.Key, decision.IsShortOfTime)
 			if e.Supervisor.SetStrategy(vm.Key, assigned.Strategy); vm.IsManaged && vm.isTransferring() && assigned.Rank != vm.Outgoing.Rank {
 				e.Supervisor.SetRank(vm.Key, assigned.Rank)

@@ -188,6 +188,11 @@ func (s *Supervisor) SetBehindSchedule(key migration.Key, isBehind bool) {
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.IsBehindSchedule = isBehind })
 }
 
+// SetDelegationUnreliable tells the instance's migration, if it has one, not to count on its standby holder.
+func (s *Supervisor) SetDelegationUnreliable(key migration.Key, isUnreliable bool) {
+	s.updateOptions(key, func(options *migration.SenderOptions) { options.IsDelegationUnreliable = isUnreliable })
+}
+
 // SetShortOfTime tells the instance's migration, if it has one, not to shorten its pause at the expense of link time.
 func (s *Supervisor) SetShortOfTime(key migration.Key, isShort bool) {
 	_ = s.updateOutgoing(key, "migration", func(o *outgoingMigration) bool {

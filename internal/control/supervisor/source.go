@@ -90,6 +90,7 @@ func (o *outgoingMigration) applyOptionsLocked() {
 	if sender, ok := o.sender.(*migration.Sender); ok {
 		sender.SetStrategy(o.options.Strategy)
 		sender.SetBehindSchedule(o.options.IsBehindSchedule)
+		sender.SetDelegationUnreliable(o.options.IsDelegationUnreliable)
 	}
 }
 

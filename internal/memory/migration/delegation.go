@@ -36,7 +36,7 @@ const (
 
 // getRankLocked returns the rank of the bulk flows.
 func (s *Sender) getRankLocked() int {
-	if s.progress.IsReclaiming {
+	if s.progress.IsReclaiming && !s.options.IsDelegationUnreliable {
 		return s.options.Rank + reclaimRankOffset
 	}
 	return s.options.Rank

@@ -34,6 +34,8 @@ type SenderOptions struct {
 	IsAwaitingGrant bool
 	// IsBehindSchedule makes the sender take all the CPU time that it can get.
 	IsBehindSchedule bool
+	// IsDelegationUnreliable makes the sender reclaim delegated pages at Rank, because its plan counts on none of them.
+	IsDelegationUnreliable bool
 	// DelegatedPages, if not nil, are supplied by another component; see delegation.go. The
 	// engine itself verifies those that the target has stored before the migration.
 	DelegatedPages *memory.Bitmap
@@ -355,12 +357,25 @@ func (s *Sender) SetRank(rank int) {
 	}
 }
 
+// SetDelegationUnreliable replaces SenderOptions.IsDelegationUnreliable.
+func (s *Sender) SetDelegationUnreliable(isUnreliable bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	previousRank := s.getRankLocked()
+	if s.options.IsDelegationUnreliable = isUnreliable; s.session != nil && s.getRankLocked() != previousRank {
+		s.session.setRank(s.getRankLocked())
+	}
+}
+
 // GetProgress returns the current state.
 func (s *Sender) GetProgress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	progress := s.progress
 	progress.IsBacklogged = s.pages.bulk.pages.GetCount() > 0
+	if progress.IsReclaiming && s.options.IsDelegationUnreliable {
+		progress.IsReclaiming, progress.IsBacklogged = false, true
+	}
 	switch {
 	case errors.Is(context.Cause(s.ctx), errComplete):
 	case s.handoff == nil:

@@ -43,11 +43,21 @@ func TestEveryVMStaysLiveIfItsBytesFitFourFifthsOfTheNotice(t *testing.T) {
 	}
 }
 
+// The holder of a VM is the other revoked host, so the source sends the delegated pages itself, and to the slower of two targets.
+func TestVMWhoseHolderIsLeavingKeepsItsRankOnTheLink(t *testing.T) {
+	t.Parallel()
+	runRandomFleet(t, 2015, slowLinkRate, func(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64) {
+		for _, name := range runRandomDeadline(t, c, random, linkRates, func(*Host) {}) {
+			requireBootCount(c, name, 1)
+		}
+	})
+}
+
 // These are the fleets of seeds 2001 to 2100 that have missed their deadline. Each may keep it in one run.
 func TestEveryVMStaysLiveInHardestFleetsOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	var restarted []string
-	for _, seed := range slices.Repeat([]uint64{2015, 2021, 2027, 2056, 2057, 2060, 2084}, 4) {
+	for _, seed := range slices.Repeat([]uint64{2047, 2047, 2047, 2015, 2021, 2027, 2056, 2057, 2060, 2084}, 4) {
 		if len(restarted) > 0 {
 			break
 		}
