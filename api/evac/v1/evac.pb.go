@@ -8880,7 +8880,7 @@ type SetFailpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "precopy", "cutover" and "postcopy" hold the next outgoing migration that reaches the phase.
 	// "stale-instance" keeps instances that have lost ownership running, so that fences are hit.
-	// "unprobed" keeps every outgoing migration in pre-copy, for at most 5 s, while its VM is not among exempt_vms.
+	// "unprobed" keeps every outgoing migration in pre-copy while its VM is not among exempt_vms, but one with a deadline for at most 5 s.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// False disarms the failpoint and releases what it holds.
 	Armed bool `protobuf:"varint,2,opt,name=armed,proto3" json:"armed,omitempty"`
