@@ -55,10 +55,9 @@ func (s *shard) admitPackets(packets [][]byte) []tunnel.Message {
 }
 
 // routeInbound forwards messages, which come from admitPackets, and then a batch of inboundBacklog. It applies the fences first, so a backlog
-// in the socket does not keep packets on an old route.
+// in the socket does not keep packets on an old route. The caller must flush s.writer.
 func (s *shard) routeInbound(messages []tunnel.Message) {
 	now := s.fences.applyFences()
-	defer s.writer.Flush()
 	s.inboundMu.Lock()
 	defer s.inboundMu.Unlock()
 	routeMessage := func(message tunnel.Message) {

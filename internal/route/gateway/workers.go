@@ -132,17 +132,9 @@ func (w *worker) forwardPackets() error {
 		for _, event := range w.events[:eventCount] {
 			w.set.shards[event.Fd].events[event.Pad] = true
 		}
-		now := time.Now()
-		for _, s := range w.shards {
-			if s.events == [sourceCount]bool{} && !s.hasBacklog() {
-				continue
-			}
-			if err := s.runRound(); err != nil {
-				return err
-			}
-			start := now
-			now = time.Now()
-			s.busyTime += now.Sub(start)
+		now, err := w.runRounds()
+		if err != nil {
+			return err
 		}
 		if now.Sub(w.loadPeriodStart) >= loadPeriod {
 			if err := w.balanceLoad(now); err != nil {
@@ -151,6 +143,33 @@ func (w *worker) forwardPackets() error {
 		}
 	}
 	return nil
+}
+
+// runRounds serves the shards that have work, and returns the time of its end. It flushes them last, so that their
+// packets for one host share a datagram.
+func (w *worker) runRounds() (now time.Time, err error) {
+	served := make([]*shard, 0, tunnel.ChannelCount)
+	now = time.Now()
+	chargeTime := func(s *shard) {
+		start := now
+		now = time.Now()
+		s.busyTime += now.Sub(start)
+	}
+	for _, s := range w.shards {
+		if s.events == [sourceCount]bool{} && !s.hasBacklog() {
+			continue
+		}
+		if err := s.runRound(); err != nil {
+			return now, err
+		}
+		served = append(served, s)
+		chargeTime(s)
+	}
+	for _, s := range served {
+		s.writer.Flush()
+		chargeTime(s)
+	}
+	return now, nil
 }
 
 func (w *worker) closeWorker() {

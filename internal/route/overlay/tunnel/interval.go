@@ -11,6 +11,8 @@ const (
 	busyInterval = 900 * time.Microsecond
 	// The interval grows from zero to busyInterval between these numbers of sent records per second.
 	quietRecordRate, busyRecordRate = 10_000, 30_000
+	// backlogPackingDuration is how long after a backlog of its input an agent uses busyInterval, whatever its rate.
+	backlogPackingDuration = 100 * time.Millisecond
 	// MaxInterval is the longest packing interval. It is less than the period at which a port renews short permits.
 	MaxInterval = 15 * time.Millisecond
 	// minInterval is the shortest interval that is worth a timer.
@@ -54,6 +56,8 @@ type intervalController struct {
 	recordCount, sentCount, receivedCount atomic.Int64
 	// The next fields hold a time.Duration. limitInterval is what MaxDatagramRate requires, and adjustmentTime is on readClock.
 	loadInterval, limitInterval, adjustmentTime atomic.Int64
+	// backlogExpiry is the time.Duration on readClock until which loadInterval is busyInterval.
+	backlogExpiry atomic.Int64
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -67,6 +71,11 @@ type intervalController struct {
 
 func (c *intervalController) getInterval() time.Duration {
 	return max(c.packing.MinInterval, time.Duration(c.loadInterval.Load()), time.Duration(c.limitInterval.Load()))
+}
+
+func (c *intervalController) recordBacklog(now time.Duration) {
+	c.backlogExpiry.Store(int64(now + backlogPackingDuration))
+	c.loadInterval.Store(int64(busyInterval))
 }
 
 // updateInterval returns the interval at now.
@@ -83,7 +92,9 @@ func (c *intervalController) updateInterval(now time.Duration) time.Duration {
 
 func (c *intervalController) adjustIntervalsLocked(elapsed time.Duration) {
 	recordCount := c.recordCount.Load()
-	c.loadInterval.Store(int64(getLoadInterval(float64(recordCount-c.lastRecordCount) / elapsed.Seconds())))
+	if c.adjustmentTime.Load() >= c.backlogExpiry.Load() {
+		c.loadInterval.Store(int64(getLoadInterval(float64(recordCount-c.lastRecordCount) / elapsed.Seconds())))
+	}
 	c.lastRecordCount = recordCount
 	limit := float64(c.packing.MaxDatagramRate)
 	if limit == 0 {

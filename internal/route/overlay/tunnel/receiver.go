@@ -17,6 +17,8 @@ const (
 	receiveBatchSize = 16
 	// maxMergedBytes bounds the datagrams that GRO merges into one buffer.
 	maxMergedBytes = 64 << 10
+	// maxBacklogBytes is the amount of datagrams from which an agent stops reading and serves its guests.
+	maxBacklogBytes = 128 << 10
 	// controlBufferBytes holds one timestamp or one segment size.
 	controlBufferBytes = unix.SizeofCmsghdr + 16
 )
@@ -64,18 +66,37 @@ func (s *Socket) NewReceiver(queueIndex int) *Receiver {
 func (r *Receiver) GetDescriptor() int { return r.queue.fd }
 
 // ReceiveBatch passes one batch to handleBatch, without waiting. It returns false if that has emptied the queue.
+//
+// The batch of an agent grows with its backlog, up to maxBacklogBytes, and its output is then packed. An agent pays for each guest and each
+// datagram of a round, so one that lacks CPU time catches up only if its rounds get larger.
 func (r *Receiver) ReceiveBatch(handleBatch func([]Message)) (hasMore bool) {
-	if r.queue.raw.Control(r.tryRead) != nil || r.errno != 0 {
+	wireBytes, hasInput := r.readBatch(handleBatch)
+	if !hasInput {
 		return false
 	}
-	r.decodeDatagrams(handleBatch)
+	hasMore = r.count == receiveBatchSize
+	if hasMore && r.socket.config.Role == RoleAgent {
+		r.socket.intervals.recordBacklog(readClock())
+		for totalBytes := wireBytes; hasMore && totalBytes < maxBacklogBytes; totalBytes += wireBytes {
+			wireBytes, hasInput = r.readBatch(handleBatch)
+			hasMore = hasInput && r.count == receiveBatchSize
+		}
+	}
 	if delay := r.dueTime - readClock(); delay <= 0 || slices.ContainsFunc(r.messages, func(message Message) bool { return message.Kind != KindToGuest }) {
 		r.flushMessages(handleBatch)
 	} else if !r.hasTimer {
 		r.hasTimer = true
 		r.timer.setDelay(delay)
 	}
-	return r.count == receiveBatchSize
+	return hasMore
+}
+
+// readBatch adds the result of one system call to r.messages.
+func (r *Receiver) readBatch(handleBatch func([]Message)) (wireBytes int, hasInput bool) {
+	if r.queue.raw.Control(r.tryRead) != nil || r.errno != 0 {
+		return 0, false
+	}
+	return r.decodeDatagrams(handleBatch), true
 }
 
 // PostponePackets makes the packets of the next duration wait for one batch, unless another record follows them or they fill the
@@ -99,8 +120,8 @@ func (r *Receiver) readDatagrams(fd uintptr) {
 	r.count, r.errno = transferDatagrams(unix.SYS_RECVMMSG, fd, r.headers[:])
 }
 
-func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) {
-	wireBytes, datagramCount := 0, 0
+func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) (wireBytes int) {
+	datagramCount := 0
 	for i := range r.count {
 		buffer, control := r.buffers[i][:r.headers[i].length], r.controls[i][:r.headers[i].header.Controllen]
 		var arrivalTime time.Time
@@ -123,6 +144,7 @@ func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) {
 	if scheduler := r.socket.config.Scheduler; scheduler != nil {
 		scheduler.RecordReceived(linksched.ClassGuestIO, wireBytes)
 	}
+	return wireBytes
 }
 
 func (r *Receiver) decodeDatagram(sealed []byte, arrivalTime time.Time) {

@@ -313,3 +313,23 @@ func FuzzDecodeMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestAgentTakesItsBacklogInOneBatchAndPacksItsOutput(t *testing.T) {
+	const datagramCount = 10 * receiveBatchSize
+	p := newTestPath(t, Packing{}, nil)
+	// Loopback delivers a datagram within its system call, unless the kernel defers that work.
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		for number := range datagramCount {
+			p.sender.writers[0].AppendControl(2, buildPacketRecord(number, 64))
+			p.sender.writers[0].Flush()
+		}
+		var batchSize int
+		p.readers[1].ReceiveBatch(func(messages []Message) { batchSize = max(batchSize, len(messages)) })
+		if batchSize >= datagramCount && p.receiver.GetInterval() == busyInterval {
+			return
+		}
+		for p.readers[1].ReceiveBatch(func([]Message) {}) {
+		}
+	}
+	t.Errorf("no batch had all %d queued datagrams with an interval of %s", datagramCount, busyInterval)
+}
