@@ -56,7 +56,7 @@ func (s *applier) hasRollouts(changes []manifest.Change) bool {
 	return rollout.FindLatest(s.existing) != nil || slices.ContainsFunc(changes, func(change manifest.Change) bool { return change.IsInPlace })
 }
 
-// recordReplacements gives the update id to the VMs that have replaced others, whose records ended with them.
+// recordReplacements gives the update id to the VMs that have replaced others. Most have inherited it, but recordUpdate skips a VM with a lost disk.
 func (s *applier) recordReplacements(ctx context.Context, changes []manifest.Change, id string) error {
 	var requests []*evacv1.SetPendingUpdateRequest
 	hasRollouts := s.hasRollouts(changes)

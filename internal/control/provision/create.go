@@ -44,8 +44,9 @@ type Request struct {
 	replacedVM ids.VMID
 	// keptAddress is the vmrecord.Replacement.KeptAddress.
 	keptAddress string
-	// predecessors is the vmrecord.Record.Predecessors.
-	predecessors []ids.VMID
+	// predecessors and pendingUpdate are those of the vmrecord.Record.
+	predecessors  []ids.VMID
+	pendingUpdate vmrecord.PendingUpdate
 }
 
 func (r Request) needsOwner() bool { return !r.IsStopped && !r.AwaitsImport }
@@ -227,6 +228,7 @@ func (p *Provisioner) reserveMemory(ctx context.Context, c *creation) (vmrecord.
 func (p *Provisioner) activateCreation(ctx context.Context, c *creation) error {
 	record := vmrecord.NewRecord(c.vm, c.Spec, c.entry.Record.Address, c.owner, time.Now())
 	record.Creator, record.ImageID, record.Predecessors = p.Placer.Transport.GetHost(), c.imageID, c.predecessors
+	record.PendingUpdate = c.pendingUpdate
 	record.AddressGeneration, record.NameGeneration = c.entry.Record.AddressGeneration, c.entry.Record.NameGeneration
 	if !c.needsOwner() {
 		record.Intent = vmrecord.IntentStopped

@@ -32,7 +32,7 @@ var refusalClasses = []error{
 
 // ReplaceVM deletes replaced, if precondition accepts it, and creates a VM under its name. The new
 // VM holds its address, memory and disk, under a staging name, before the deletion is proposed.
-// It inherits the snapshots.
+// It inherits the snapshots and the pending update.
 // The deletion stores the request, so that ResumeReplacement can repeat a creation that fails after it.
 func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, request Request, precondition Precondition) (catalog.Entry, error) {
 	name, vm := request.Spec.Name, ids.New[ids.VMID]()
@@ -63,7 +63,8 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		p.cancelCreation(ctx, c, false)
 		return catalog.Entry{}, err
 	}
-	request.replacedVM = replaced.ID
+	c.pendingUpdate = c.replaced.Replacement.PendingUpdate
+	request.replacedVM, request.pendingUpdate = replaced.ID, c.pendingUpdate
 	mayRun := p.inheritAddress(ctx, c) == nil && p.Catalog.Unstage(ctx, name, vm, request.replacedVM) == nil
 	if mayRun && p.activateCreation(ctx, c) == nil {
 		NoteEffect(ctx)
@@ -95,6 +96,7 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, stored 
 		} else if change.replacement.LateSnapshots, err = p.findLateSnapshots(ctx, current, stored); err != nil {
 			return fmt.Errorf("VM %s is unchanged, because its snapshots cannot be read: %w", c.Spec.Name, err)
 		}
+		change.replacement.PendingUpdate = current.PendingUpdate.ConvertForReplacement()
 		return nil
 	})
 	record, err := p.proposeIntent(ctx, c.replaced, change, prepareDeletion.recordVerdict(&wasProposed))
@@ -108,7 +110,10 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, stored 
 // ResumeReplacement creates the VM of a replacement that has been pending for age.
 func (p *Provisioner) ResumeReplacement(ctx context.Context, pending catalog.PendingReplacement, age time.Duration) error {
 	spec := pending.Replacement.Spec
-	_, _, err := p.CreateVM(ctx, Request{Spec: spec, IsStopped: pending.Replacement.IsStopped, replacedVM: pending.ReplacedVM, keptAddress: pending.Replacement.KeptAddress, predecessors: pending.Replacement.Predecessors})
+	_, _, err := p.CreateVM(ctx, Request{
+		Spec: spec, IsStopped: pending.Replacement.IsStopped, replacedVM: pending.ReplacedVM, keptAddress: pending.Replacement.KeptAddress,
+		predecessors: pending.Replacement.Predecessors, pendingUpdate: pending.Replacement.PendingUpdate,
+	})
 	if age < refusalTimeout || !slices.ContainsFunc(refusalClasses, func(class error) bool { return errors.Is(err, class) }) {
 		return err
 	}

@@ -81,6 +81,24 @@ func TestReplacementOutlivesItsAgent(t *testing.T) {
 	})
 }
 
+// Without the update, an undo would revert the one before it.
+func TestReplacementInheritsThePendingUpdate(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		replaced := createVMToReplace(c)
+		for id, replaceVM := range []func(){func() { c.RequireNoError(getAPIHost(c).ReplaceVM(replaced)) }, func() { crashAfterDeletion(c, replaced) }} {
+			request := &evacv1.SetPendingUpdateRequest{Name: subjectVM, RolloutId: fmt.Sprint("update-", id)}
+			c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).SetPendingUpdate, request)))
+			replaceVM()
+			c.WaitUntilConverged()
+			vm, err := getAPIHost(c).GetVM(subjectVM)
+			if err != nil || vm.Id == replaced.Id || vm.PendingUpdate.GetId() != request.RolloutId || !vm.PendingUpdate.WithoutRollout {
+				t.Fatalf("the VM is %v with error %v, expected a new one with the update %s and no rollout", vm, err, request.RolloutId)
+			}
+			replaced = vm
+		}
+	})
+}
+
 func TestInterruptedReplacementDoesNotFollowALaterDeletion(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 5}, func(_ *testing.T, c *Cluster) {
 		crashAfterDeletion(c, createVMToReplace(c))

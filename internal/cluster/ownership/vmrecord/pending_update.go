@@ -17,6 +17,12 @@ type PendingUpdate struct {
 	HasNoRollout bool `cbor:"4,keyasint,omitempty"`
 }
 
+// ConvertForReplacement returns the update for the VM that replaces the one of u, and so needs no rollout.
+func (u PendingUpdate) ConvertForReplacement() PendingUpdate {
+	u.HasNoRollout = u.ID != ""
+	return u
+}
+
 // SetPendingUpdate records that update has selected the VM. It has no effect unless rolloutTime is the StartTime of the VM's
 // rollout, or zero without one, and an abandoned update has none if another has selected the VM since.
 func SetPendingUpdate(update PendingUpdate, rolloutTime time.Time) Command {

@@ -67,6 +67,8 @@ type Replacement struct {
 	Predecessors []ids.VMID `cbor:"5,keyasint,omitempty"`
 	// LateSnapshots are those of the deleted VM that its head in the bucket lacked when the deletion was proposed.
 	LateSnapshots []diskrecord.Pin `cbor:"6,keyasint,omitempty"`
+	// PendingUpdate is that of the new VM's record.
+	PendingUpdate PendingUpdate `cbor:"7,keyasint,omitzero"`
 }
 
 // UpdateID tells the repetition of an update from another update to the same spec. It is random.
