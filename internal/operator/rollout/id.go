@@ -73,15 +73,25 @@ func ChooseID(entries []Entry, now time.Time) string {
 		members, hashes = append(members, entry.Members...), append(hashes, entry.Spec.Name+HashSpec(entry.Spec))
 	}
 	slices.Sort(hashes)
-	suffix, id := fmt.Sprintf("-%08x", uint32(xxh3.HashString(strings.Join(hashes, " ")))), FindLatest(members).GetId()
+	latest := FindLatest(members)
+	suffix, id := fmt.Sprintf("-%08x", uint32(xxh3.HashString(strings.Join(hashes, " ")))), latest.GetId()
 	isUndone := slices.ContainsFunc(members, func(vm *evacv1.VM) bool { return vm.Rollout.GetId() == id && vm.Rollout.GetUndo() })
 	if id != "" && !isUndone && FindSupersedingID(members) == "" && slices.ContainsFunc(entries, func(entry Entry) bool {
 		isUnfinished := slices.ContainsFunc(entry.Outdated, func(vm *evacv1.VM) bool { return GetUnfinishedID(vm) == id })
-		return isUnfinished && (strings.HasSuffix(id, suffix) || entry.hasImageOf(id))
+		return isUnfinished && (strings.HasSuffix(id, suffix) || entry.hasImageOf(id)) || entry.continuesVersion4Update(latest)
 	}) {
 		return id
 	}
 	return now.UTC().Format("20060102T150405Z") + suffix
+}
+
+// continuesVersion4Update reports whether latest is from an update of format version 4 to the spec of e, which has left a member
+// behind. Its ID ends in HashSpec, and it has recorded no pending updates. If it has changed the image, that member must lack the image.
+func (e Entry) continuesVersion4Update(latest *evacv1.Rollout) bool {
+	return strings.HasSuffix(latest.Id, "-"+HashSpec(e.Spec)) && slices.ContainsFunc(e.Outdated, func(vm *evacv1.VM) bool {
+		isUnreached := vm.PendingUpdate == nil && vm.Rollout.GetId() != latest.Id && vm.CreateTime.AsTime().Before(latest.UpdateTime.AsTime())
+		return isUnreached && (vm.Spec.Image != e.Spec.Image || !e.hasImageOf(latest.Id))
+	})
 }
 
 // hasImageOf reports whether the update id has tried to give a member the image of e in place of another.

@@ -110,6 +110,31 @@ func TestChooseIDContinuesOnlyAnUpdateThatHasLeftAVMBehind(t *testing.T) {
 	}
 }
 
+func TestChooseIDContinuesAnInterruptedUpdateOfVersion4(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit        func(updated, outdated *evacv1.VM)
+		isContinued bool
+	}{
+		"interrupted":             {func(_, _ *evacv1.VM) {}, true},
+		"only new resources":      {func(updated, outdated *evacv1.VM) { updated.Rollout.FormerImage, outdated.Spec.Image = "v2", "v2" }, true},
+		"untouched and resized":   {func(_, outdated *evacv1.VM) { outdated.Spec.Image = "v2" }, false},
+		"created later":           {func(_, outdated *evacv1.VM) { outdated.CreateTime.Seconds = 11 }, false},
+		"update to another spec":  {func(updated, _ *evacv1.VM) { updated.Rollout.Id = "19700101T000010Z-00000000" }, false},
+		"undone":                  {func(updated, _ *evacv1.VM) { updated.Rollout.Undo = true }, false},
+		"selected by a later one": {func(_, outdated *evacv1.VM) { outdated.PendingUpdate = newPendingUpdate("other", 11) }, false},
+	} {
+		spec := &evacv1.VMSpec{Name: "web", Image: "v2"}
+		updated := &evacv1.VM{Spec: &evacv1.VMSpec{Image: "v2"}, Rollout: &evacv1.Rollout{
+			Id: "19700101T000010Z-" + HashSpec(spec), UpdateTime: &timestamppb.Timestamp{Seconds: 10}, Phase: evacv1.RolloutPhase_ROLLOUT_PHASE_DONE, Image: "v2", FormerImage: "v1",
+		}}
+		outdated := &evacv1.VM{Spec: &evacv1.VMSpec{Image: "v1"}, CreateTime: &timestamppb.Timestamp{Seconds: 1}}
+		test.edit(updated, outdated)
+		if id := ChooseID([]Entry{{spec, []*evacv1.VM{updated, outdated}, []*evacv1.VM{outdated}}}, time.Unix(100, 0)); (id == updated.Rollout.Id) != test.isContinued {
+			t.Errorf("%s: the ID after %s is %s, expected a continuation: %t", name, updated.Rollout.Id, id, test.isContinued)
+		}
+	}
+}
+
 func TestUndoReportsOnlyAVMThatHasItsImageFromNoOtherUpdate(t *testing.T) {
 	newVM := func(image string, rollout *evacv1.Rollout) *evacv1.VM {
 		return &evacv1.VM{Spec: &evacv1.VMSpec{Image: image}, Rollout: rollout}

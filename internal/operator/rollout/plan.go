@@ -57,6 +57,8 @@ type Observation struct {
 	ReadySurgeCount int
 	// EvacuatingHost names a host under notice that still has VMs, if there is one.
 	EvacuatingHost string
+	// UpdatingSiblings are VMs of the group that are no Members, and that another command updates.
+	UpdatingSiblings []string
 }
 
 // Plan is what a rolling update does next.
@@ -74,7 +76,7 @@ type Plan struct {
 // known to work with the new spec, it risks only one at a time.
 func ComputePlan(policy Policy, observation Observation) (plan Plan) {
 	var outdated []Member
-	var unavailable []string
+	unavailable := slices.Clone(observation.UpdatingSiblings)
 	// Nothing can prove a spec with which no member runs.
 	hasGuests := slices.ContainsFunc(observation.Members, func(member Member) bool { return member.ShouldRun })
 	updatingCount, hasFailure, isProven := 0, false, observation.ReadySurgeCount > 0 || !hasGuests

@@ -58,7 +58,7 @@ func TestComputePlan(t *testing.T) {
 		{"rr*", 1, 0, "", "wait"},
 		{"rdr", 1, 0, "a1", "finished"},
 	} {
-		plan, actual := ComputePlan(Policy{MaxUnavailable: test.maxUnavailable}, Observation{parseMembers(test.members), test.readySurgeCount, test.evacuatingHost}), "wait"
+		plan, actual := ComputePlan(Policy{MaxUnavailable: test.maxUnavailable}, Observation{parseMembers(test.members), test.readySurgeCount, test.evacuatingHost, nil}), "wait"
 		switch {
 		case plan.IsFinished:
 			actual = "finished"

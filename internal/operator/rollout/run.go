@@ -64,8 +64,9 @@ type member struct {
 
 type run struct {
 	Update
-	members []*member
-	surge   []*evacv1.VM
+	members  []*member
+	surge    []*evacv1.VM
+	siblings siblingTracker
 }
 
 // Run returns when no member is updating and none will begin, with one result for each target. err says why it has
@@ -149,6 +150,7 @@ func (r *run) refreshMembers(ctx context.Context) error {
 	for _, vm := range response.Vms {
 		listed[vm.Id] = vm
 	}
+	r.siblings.observeVMs(r.selectSiblings(response.Vms), time.Now())
 	r.surge = slices.DeleteFunc(response.Vms, func(vm *evacv1.VM) bool { return !slices.Contains(r.SurgeNames, vm.Spec.Name) })
 	for _, m := range r.members {
 		if vm := listed[m.VM.Id]; vm == nil || vm.State == evacv1.VMState_VM_STATE_DELETING {
@@ -217,6 +219,7 @@ func (r *run) observeGroup(ctx context.Context) (observation Observation, _ erro
 	if err := r.refreshMembers(ctx); err != nil {
 		return observation, err
 	}
+	observation.UpdatingSiblings = r.siblings.updating
 	vms := slices.Clone(r.surge)
 	for _, m := range r.members {
 		vms = append(vms, m.current)
@@ -242,7 +245,9 @@ func (r *run) observeGroup(ctx context.Context) (observation Observation, _ erro
 		return observation, nil // The list of the hosts is expensive, and could only hold members back.
 	}
 	hosts, err := r.API.ListHosts(ctx, &evacv1.ListHostsRequest{})
-	observation.EvacuatingHost = findEvacuatingHost(hosts.GetHosts())
+	if observation.EvacuatingHost = findEvacuatingHost(hosts.GetHosts()); observation.EvacuatingHost != "" {
+		r.siblings.activeTime = time.Time{} // The other command waits too.
+	}
 	return observation, err
 }
 

@@ -350,6 +350,30 @@ func TestUndoCancelsARolloutThatBeginsAfterIt(t *testing.T) {
 	})
 }
 
+func TestUndoOfOneVMWaitsForTheRolloutsOfItsGroup(t *testing.T) {
+	runRolloutCluster(t, getFirstSeed(t), 3, func(r *rolloutCluster) {
+		update, result := r.newUpdate(rollout.Policy{MaxUnavailable: 1}, nil), make(chan error, 1)
+		for _, name := range r.names {
+			r.RequireNoError(getError(r.api.SetPendingUpdate(r.t.Context(), &evacv1.SetPendingUpdateRequest{Name: name, RolloutId: update.ID})))
+		}
+		go func() { result <- joinResults(update.Run(r.t.Context())) }()
+		r.WaitUntil(time.Minute, func() error {
+			if phase := r.listVMs()[0].Rollout.GetPhase(); phase != evacv1.RolloutPhase_ROLLOUT_PHASE_DONE {
+				return fmt.Errorf("the first rollout is in the phase %v", phase)
+			}
+			return nil
+		})
+		undo, err := rollout.PrepareUndo(r.t.Context(), r.api, r.listVMs()[:1])
+		r.RequireNoError(err)
+		undo.Policy, undo.Report = update.Policy, update.Report
+		r.RequireNoError(joinResults(undo.Run(r.t.Context())))
+		r.Logf("the update has returned %v", <-result) // It fails if its last poll sees the undo.
+		if r.requireImages("v1", "v2", "v2"); r.maxActiveCount != 1 {
+			t.Errorf("%d VMs were in a rollout at a time, expected 1", r.maxActiveCount)
+		}
+	})
+}
+
 func TestRolloutIsRefusedUnlessItsRollbackCanTakeASnapshot(t *testing.T) {
 	runRolloutCluster(t, getFirstSeed(t), 1, func(r *rolloutCluster) {
 		r.RequireNoError(getError(r.api.CreateSnapshot(r.t.Context(), &evacv1.CreateSnapshotRequest{Name: subjectVM, Snapshot: "first"})))
