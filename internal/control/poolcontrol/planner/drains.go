@@ -46,18 +46,21 @@ func (p *pool) lacksRoomForVMs() bool {
 	return !p.joined.Add(p.pending, 1).covers(p.demand) || p.holderCount+p.pendingHolderCount < p.getRequiredHolderCount() || p.countHostsForCopies(nil) > 0
 }
 
-// canSpare reports whether the sums of the joined hosts suffice without the staying instance.
+// canSpare reports whether the sums of the joined hosts suffice without a staying or cordoned instance.
 func (p *pool) canSpare(instance hostpool.Instance) bool {
-	supply := p.getSupply(p.hostsByInstance[instance.ID])
+	host := p.hostsByInstance[instance.ID]
+	supply := p.getSupply(host)
 	hasRoom := p.joined.Add(supply, -1).covers(p.required) && p.holderCount-p.countHolders(supply) >= p.getRequiredHolderCount()
-	return hasRoom && p.countHostsForGroups()+p.pendingCount < 0 && (p.spec.IsDeleting || len(p.staying) > p.spec.Limits.MinHosts)
+	missingCount := p.countHostsForGroups() + p.pendingCount
+	// A cordoned host is not among those that the groups count.
+	return hasRoom && (missingCount < 0 || missingCount == 0 && host.Condition == Cordoned) && (p.spec.IsDeleting || len(p.staying) > p.spec.Limits.MinHosts)
 }
 
-// compareDrainOrder puts recommended and incompatible hosts first, then on-demand ones, those of the fullest zone, and the emptiest.
+// compareDrainOrder puts cordoned, recommended and incompatible hosts first, then on-demand ones, those of the fullest zone, and the emptiest.
 func (p *pool) compareDrainOrder(a, b hostpool.Instance) int {
 	getRank := func(instance hostpool.Instance) int {
 		switch {
-		case slices.Contains([]hostpool.Reason{hostpool.ReasonRecommendation, hostpool.ReasonPlatform}, p.getReplacementReason(instance)):
+		case p.hostsByInstance[instance.ID].Condition == Cordoned, slices.Contains([]hostpool.Reason{hostpool.ReasonRecommendation, hostpool.ReasonPlatform}, p.getReplacementReason(instance)):
 			return 0
 		case p.getReplacementReason(instance) == hostpool.ReasonReturnToSpot:
 			return 1
@@ -83,9 +86,16 @@ func (p *pool) canStartDrain() bool {
 	return !p.spec.IsPaused && p.drainCount < p.spec.Limits.MaxDrains
 }
 
+func (p *pool) listDrainable() []hostpool.Instance {
+	if p.spec.IsDeleting {
+		return slices.Concat(p.cordoned, p.staying)
+	}
+	return slices.Clone(p.staying)
+}
+
 // findSpareInstance returns the one to drain next. It tests the copies of at most maxDrainCandidateCount instances.
 func (p *pool) findSpareInstance() (_ hostpool.Instance, isFound bool) {
-	candidates := slices.DeleteFunc(slices.Clone(p.staying), func(instance hostpool.Instance) bool {
+	candidates := slices.DeleteFunc(p.listDrainable(), func(instance hostpool.Instance) bool {
 		return instance.State != hostpool.StateJoined || p.hasDrainTimedOut(instance) || !p.canSpare(instance)
 	})
 	slices.SortFunc(candidates, p.compareDrainOrder)
@@ -113,8 +123,11 @@ func (p *pool) startDrains() {
 		}
 		p.addDrain(instance, reason)
 		p.addJoined(p.hostsByInstance[instance.ID], -1)
-		p.staying = slices.DeleteFunc(p.staying, func(other hostpool.Instance) bool { return other.ID == instance.ID })
-		p.zoneCounts[instance.Offering.Zone]--
+		isDrained := func(other hostpool.Instance) bool { return other.ID == instance.ID }
+		if slices.ContainsFunc(p.staying, isDrained) {
+			p.zoneCounts[instance.Offering.Zone]--
+		}
+		p.staying, p.cordoned = slices.DeleteFunc(p.staying, isDrained), slices.DeleteFunc(p.cordoned, isDrained)
 	}
 	p.explainBlockedDeletion()
 }
@@ -136,7 +149,7 @@ func (p *pool) selectDrainReason(instance hostpool.Instance) hostpool.Reason {
 }
 
 func (p *pool) explainBlockedDeletion() {
-	if p.spec.IsDeleting && len(p.staying) > 0 && p.drainCount == 0 {
+	if p.spec.IsDeleting && len(p.listDrainable()) > 0 && p.drainCount == 0 {
 		p.status.Shortage = "its deletion waits until other hosts have room for the VMs and their disks"
 	}
 }

@@ -76,6 +76,8 @@ type pool struct {
 	// staying has the joined instances that count as supply. pendingCount counts the instances to come.
 	staying      []hostpool.Instance
 	pendingCount int
+	// cordoned has the joined instances that an operator has cordoned, which only the pool's deletion drains.
+	cordoned []hostpool.Instance
 	// zoneCounts counts both by zone.
 	zoneCounts map[string]int
 	drainCount int
@@ -293,7 +295,9 @@ func (p *pool) addReportingInstance(instance hostpool.Instance, host Host) {
 			p.recent, p.recentFreeBytes = p.recent.Add(p.getSupply(host), 1), append(p.recentFreeBytes, host.Capacity.MemoryBytes)
 		}
 	default:
-		p.addJoined(host, 1)
+		if p.addJoined(host, 1); host.Condition == Cordoned {
+			p.cordoned = append(p.cordoned, instance)
+		}
 	}
 }
 

@@ -200,7 +200,21 @@ func TestPlan(t *testing.T) {
 		"empty zone": {steps{addSpot, addSpot, revoke(2, 5)}, "launch 1 spot c"},
 		"deletion keeps three replicas": {steps{func(f *fleet) { f.Specs[0].IsDeleting, f.Specs[0].Limits.MaxDrains = true, 6; f.setVMCount(1) }},
 			"draining i-1 deletion; draining i-2 deletion; draining i-3 deletion"},
-		"deletion":             {steps{func(f *fleet) { f.Specs[0].IsDeleting = true }}, "draining i-1 deletion; draining i-2 deletion"},
+		"deletion": {steps{func(f *fleet) { f.Specs[0].IsDeleting = true }}, "draining i-1 deletion; draining i-2 deletion"},
+		"deletion of a cordoned host": {steps{func(f *fleet) {
+			f.Specs[0].IsDeleting, f.Specs[0].Limits.MaxDrains, f.Hosts[0].Condition = true, 1, Cordoned
+		}}, "draining i-1 deletion"},
+		"deletion of the last, cordoned host": {steps{func(f *fleet) {
+			f.Specs[0].IsDeleting, f.Hosts, f.Hosts[0].Condition, f.Demand = true, f.Hosts[:1], Cordoned, Demand{}
+			f.Records.Instances = map[string]hostpool.Instance{"i-1": f.Records.Instances["i-1"]}
+		}}, "draining i-1 deletion"},
+		"deletion lacks hosts for a cordoned one": {steps{func(f *fleet) {
+			f.Specs[0].IsDeleting = true
+			for index := range f.Hosts {
+				f.Hosts[index].Condition, f.Hosts[index].Used = Cordoned, hostCapacity
+			}
+			f.setVMCount(24)
+		}}, "short"},
 		"deletion lacks hosts": {steps{func(f *fleet) { f.Specs[0].IsDeleting = true; f.setVMCount(21) }}, "short"},
 	} {
 		f := newFleet()
