@@ -249,6 +249,7 @@ func (n *Node) startComponents(config NodeConfig, member membership.Member, loca
 	catalogClient.ServeBatches(t)
 	catalogClient.ServeViews()
 	n.cleanup.pushCloser(catalogClient.FollowSettings())
+	n.cleanup.pushCloser(catalogClient.ForwardEvents(logger))
 	coordinator := clusterversion.Coordinator{Catalog: catalogClient, DowngradeWindow: config.DowngradeWindow, Logger: logger}
 	n.cleanup.pushCloser(startTask(context.Background(), coordinator.CoordinateUpgrades))
 

@@ -134,7 +134,7 @@ func NewRefusalEvent(spec vmrecord.Spec, createErr error) Event {
 }
 
 // mergeEvents sorts each event by the latest time of its subject up to that event in its shard. Only a shard orders
-// events, and the pool events of a host are in another shard than its own.
+// events, and format version 4 has put the pool events of a host into another shard than its own.
 func mergeEvents(pages []eventPage) (events []Event) {
 	sortTimes := map[EventID]time.Time{}
 	for _, page := range pages {

@@ -37,6 +37,8 @@ type poolCommand struct {
 	Lease     hostpool.Lease    `cbor:"1,keyasint,omitzero"`
 	NextLease *hostpool.Lease   `cbor:"2,keyasint,omitempty"`
 	Changes   []hostpool.Change `cbor:"3,keyasint,omitempty"`
+	// UsesOutbox sends the events of Changes to the shards of their hosts.
+	UsesOutbox bool `cbor:"4,keyasint,omitempty"`
 }
 
 // PoolState is one consistent state of the host pools.
@@ -63,7 +65,7 @@ func (c *Client) ReplacePoolLease(ctx context.Context, expected, next hostpool.L
 
 // ChangePools applies each of changes that is valid. refusal joins the errors of the others.
 func (c *Client) ChangePools(ctx context.Context, lease hostpool.Lease, changes ...hostpool.Change) (refusal, err error) {
-	refusals, err := runCommand[[]*wire.Error](ctx, c, settingsShard, command{HostPools: &poolCommand{Lease: lease, Changes: changes}})
+	refusals, err := runCommand[[]*wire.Error](ctx, c, settingsShard, command{HostPools: &poolCommand{Lease: lease, Changes: changes, UsesOutbox: true}})
 	for _, encoded := range refusals {
 		refusal = errors.Join(refusal, encoded.ToError())
 	}
@@ -154,7 +156,12 @@ func (s shardState) applyPoolCommand(request poolCommand) (refusals []*wire.Erro
 	storeKeyedValues(s, poolInstancePrefix, machine.Instances)
 	s.Put(poolGenerationKey, wire.Encode(s.GetGeneration()))
 	for index, event := range machine.Events {
-		s.appendEvent(Event{ID: DeriveEventID(fmt.Sprint(s.commandTime.UnixNano(), index, event.Host, event.Message)), Event: event})
+		converted := Event{ID: DeriveEventID(fmt.Sprint(s.commandTime.UnixNano(), index, event.Host, event.Message)), Event: event}
+		if request.UsesOutbox && event.Host != "" && converted.GetShard() != settingsShard {
+			s.addToOutbox(converted)
+		} else {
+			s.appendEvent(converted)
+		}
 	}
 	return refusals, nil
 }

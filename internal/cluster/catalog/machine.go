@@ -65,6 +65,8 @@ type command struct {
 	CancelReplacement *entryKey     `cbor:"320,keyasint,omitempty"`
 	Yield             *yieldCommand `cbor:"450,keyasint,omitempty"`
 	HostPools         *poolCommand  `cbor:"440,keyasint,omitempty"`
+	// ForwardedEvent leaves the outbox.
+	ForwardedEvent EventID `cbor:"441,keyasint,omitempty"`
 
 	// The other fields are not operations.
 
@@ -166,6 +168,9 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.HostPools != nil:
 		refusals, err := shard.applyPoolCommand(*request.HostPools)
 		return wire.Encode(refusals), err
+	case request.ForwardedEvent != "":
+		shard.removeFromOutbox(request.ForwardedEvent)
+		return nil, nil
 	case request.Adopt != nil:
 		return nil, shard.adoptVM(*request.Adopt)
 	case request.FinishRebuild != nil:

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/catalog/hostpool"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/notice"
 	"evac/internal/control/poolcontrol/provider/local"
@@ -241,6 +243,30 @@ func TestDeletedPoolKeepsHostsThatVMsNeed(t *testing.T) {
 			return err
 		})
 		p.WaitUntilConverged()
+	})
+}
+
+// The webhook delivers each shard separately, so only events of one shard keep their order.
+func TestEventsOfPoolHostShareOneShard(t *testing.T) {
+	runWavePool(t, func(t *testing.T, p *poolCluster) {
+		instanceIDs := p.listInstanceIDs(hostpool.Spot)[:2]
+		p.requireLaunchWithinSecond(instanceIDs...)
+		for _, id := range instanceIDs {
+			name := p.waitUntilDestroyed(id).host.Name
+			p.WaitUntil(2*time.Minute, func() error {
+				batch, err := p.getController().GetNode().API.Catalog.ReadUndeliveredEvents(t.Context(), catalog.GetShard(name), catalog.EventRetentionCount)
+				var types []vmrecord.EventType
+				for _, event := range batch.Events {
+					if event.Host == name && (event.Type == vmrecord.EventHostRevoked || event.Type == vmrecord.EventHostTerminated) {
+						types = append(types, event.Type)
+					}
+				}
+				if err == nil && !slices.Equal(types, []vmrecord.EventType{vmrecord.EventHostRevoked, vmrecord.EventHostTerminated}) {
+					err = fmt.Errorf("the shard of host %s has its events %v, expected its notice and then its termination", name, types)
+				}
+				return err
+			})
+		}
 	})
 }
 
