@@ -7,7 +7,7 @@
 A VM's three groups change their voters separately, so they differ when a deadline interrupts the change.
 
 **Fix.** A replica without a leader reports its configuration to the survey, and the reason uses the newest one. Of a joint configuration it describes the voter set with the larger silent fraction.
-The entry's voters apply only if no replica reports. Catalog shards still ignore their outgoing voters.
+The entry's voters apply only if no replica reports. A later change gave catalog shards the same rule.
 
 **Tests.** `TestOutageNamesSilentVotersThatCatalogEntryLacks` gives the false reason without the fix. `TestOutageDescribesNewestVotersOfLeaderlessGroup` covers disk groups and joint configurations.
 A simulation could not give a disk or address group other voters through `SetMembers`, because the reconciler supersedes that call.

@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"slices"
 	"testing"
 
 	"evac/internal/base/ids"
@@ -36,6 +37,11 @@ func TestOutageDescribesNewestVotersOfLeaderlessGroup(t *testing.T) {
 		survey.addReports(2, []replicaReport{{Group: group, Leaderless: &voterConfiguration{1, []ids.HostID{1, 2, 5}, nil}}})
 		if reason, expected := collector.describeOutage(vm, survey, witnessSurvey{}).Reason, "its disk group has no leader: "+test.expected; reason != expected {
 			t.Errorf("%s: the reason is %q, expected %q", name, reason, expected)
+		}
+		survey.addReports(1, []replicaReport{{Group: catalog.Shard(1).GetGroup(), Leaderless: &test.config}})
+		shard := collector.describeLeaderlessShard(Shard{Voters: test.config.Voters}, 1, survey)
+		if isLost := slices.Contains(shard.Voters, 6); isLost != (test.expected == lostMajority) {
+			t.Errorf("%s: the shard has the voters %v, expected those that give %q", name, shard.Voters, test.expected)
 		}
 	}
 }

@@ -30,7 +30,8 @@ type Shard struct {
 	// Leadership is set if Err is.
 	Leadership
 	// Err is nil if the shard is available. Otherwise Entries comes from any replica and may be outdated.
-	Err     error
+	Err error
+	// Voters are, with ErrNoLeader, those of the voter set that lacks its majority.
 	Voters  []ids.HostID
 	Entries []catalog.Entry
 }
@@ -136,7 +137,13 @@ func (c *Collector) readShard(ctx context.Context, index catalog.Shard, getSurve
 	if shard.Err = read.waitForResult(ctx, deadline); shard.Err == nil {
 		return read.result
 	} else if !shard.HasLeader {
-		shard.Err = ErrNoLeader
+		return c.describeLeaderlessShard(shard, index, getSurvey())
 	}
 	return shard
+}
+
+// describeLeaderlessShard completes view, which lacks the outgoing voters of a joint configuration.
+func (c *Collector) describeLeaderlessShard(view Shard, index catalog.Shard, survey *leaderSurvey) Shard {
+	voters, _ := c.selectBlockingVoters(survey, index.GetGroup(), view.Voters)
+	return Shard{Err: ErrNoLeader, Voters: voters, Entries: view.Entries}
 }
