@@ -46,6 +46,9 @@ func newVMTopCommand() *cobra.Command {
 			request.Name = arguments[0]
 		}
 		response, err := s.ListVMActivity(ctx, request)
+		if err == nil && len(response.SilentHosts) == 0 {
+			err = s.validateHostFilter(ctx, request.Host, len(response.Vms))
+		}
 		if err != nil {
 			return err
 		}

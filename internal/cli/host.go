@@ -38,6 +38,9 @@ func newHostListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if zone != "" && !slices.ContainsFunc(response.Hosts, func(host *evacv1.Host) bool { return host.Zone == zone }) {
+			return newExitError(exitNotFound, "no host is in zone %q; see evac host list", zone)
+		}
 		response.Hosts = slices.DeleteFunc(response.Hosts, func(host *evacv1.Host) bool {
 			return !matchesFilter(zone, host.Zone) || !matchesFilter(state, formatEnum(host.State)) ||
 				!matchesFilter(role, host.Role) || !matchesFilter(lifecycle, host.Lifecycle)
@@ -51,6 +54,18 @@ func newHostListCommand() *cobra.Command {
 	rejectRepetition(command, "zone", "state", "role", "lifecycle")
 	registerCompletion(command, "zone", completeZones)
 	return command
+}
+
+// validateHostFilter takes the number of VMs that the filter name has matched. A misspelled name would read as an empty host.
+func (s *session) validateHostFilter(ctx context.Context, name string, matchCount int) error {
+	if name == "" || matchCount > 0 {
+		return nil
+	}
+	response, err := s.ListHosts(ctx, &evacv1.ListHostsRequest{})
+	if err == nil && !slices.ContainsFunc(response.Hosts, func(host *evacv1.Host) bool { return host.Name == name }) {
+		return newExitError(exitNotFound, "no host has the name %q; see evac host list", name)
+	}
+	return err
 }
 
 // matchesFilter reports whether filter is unset or one of values.

@@ -204,6 +204,9 @@ func newVMListCommand() *cobra.Command {
 	}, func(ctx context.Context, s *session, _ []string) error {
 		request.State = evacv1.VMState(evacv1.VMState_value["VM_STATE_"+strings.ToUpper(state)])
 		response, err := s.ListVMs(ctx, request)
+		if err == nil && len(response.UnavailableCatalogShards) == 0 {
+			err = s.validateHostFilter(ctx, request.Host, len(response.Vms))
+		}
 		if err != nil {
 			return err
 		}
