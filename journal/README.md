@@ -361,6 +361,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A host stayed down after its clock was stepped back](hosts/clock-stepped-back.md)
 - [A restart ends the cloud's drain](hosts/cloud-drain-across-restart.md)
 - [Budgets per agent for the packets that follow a loss](hosts/control-traffic-budgets.md)
+- [A cordoned host blocked the deletion of its pool](hosts/cordoned-host-in-deleted-pool.md)
 - [Identity of data directories, and evidence for removals](hosts/data-directory-identity.md)
 - [A stored deadline follows the wall clock](hosts/deadline-and-clock-step.md)
 - [Two deadlines that came too late](hosts/deadlines-from-the-cloud.md)
@@ -530,7 +531,9 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Label flags dropped a value or a quote](operations/label-flags.md)
 - [Late events that a follower dropped](operations/late-events-with-since.md)
 - [An entry adopted an unrelated VM](operations/members-beyond-the-count.md)
+- [A listing with a misspelled filter exited with 0](operations/misspelled-filters.md)
 - [Dashboard, metrics and webhook](operations/observability.md)
+- [The webhook got a host's termination before its notice](operations/order-of-pool-events.md)
 - [An undo took the wrong update for the latest](operations/order-of-updates.md)
 - [A restarted agent with a revoked access key](operations/outdated-settings.md)
 - [A refused `cluster set` had changed the group size](operations/partial-settings-change.md)
@@ -553,6 +556,9 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An undo reverted the wrong VMs and the wrong settings](operations/scope-of-an-undo.md)
 - [Sizes without a unit, and images without a driver](operations/sizes-without-a-unit.md)
 - [A replacement deleted a disk that its snapshot did not have](operations/snapshot-before-a-replacement.md)
+- [An undo reverted only the part of an update after the upgrade](operations/undo-across-the-upgrade.md)
+- [An undo after an interrupted replacement reverted the update before it](operations/undo-after-interrupted-replacement.md)
+- [An undo beside a running apply exceeded max_unavailable](operations/undo-beside-a-running-apply.md)
 - [A VM without room that displaced one that fitted](operations/unplaced-vm-in-the-plan.md)
 - [The DNS sent clients to guests that had never been ready](operations/unready-vms-in-dns.md)
 - [Commands waited for a VM that had been deleted](operations/wait-for-deleted-vm.md)

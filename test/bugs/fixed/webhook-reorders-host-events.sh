@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # While a host pool replaces two revoked hosts, the webhook's receiver answers 503 to posts with capacity_needed. It then recovers.
 # Expected: each host's host_revoked arrives before its host_terminated. CONTROL=1 has no outage of the receiver.
-source "$(dirname "$0")/harness/harness.sh" || exit 2
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 cat >receiver.py <<'END'
 import http.server, json, os, threading

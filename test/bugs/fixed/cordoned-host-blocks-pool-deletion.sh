@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A cluster without VMs has small controllers and a pool with one host. The operator cordons that host, and deletes the pool.
 # Expected: the host is drained and terminated. CONTROL=1 omits the cordon.
-source "$(dirname "$0")/harness/harness.sh" || exit 2
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

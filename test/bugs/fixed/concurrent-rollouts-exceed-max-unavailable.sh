@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # evac apply rolls three VMs with max_unavailable 1. While the second drains, evac rollout undo reverts the first. Each VM has a client.
 # Expected: the undo waits or is refused, so that one VM drains at a time. CONTROL=1 omits the undo.
-source "$(dirname "$0")/harness/harness.sh" || exit 2
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 run_python <<'PYTHON'
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three commands get an argument that can have no effect.
 # Expected: each fails, or does what the argument says. CONTROL=1 omits these commands.
-source "$(dirname "$0")/harness/harness.sh" || exit 2
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 start_single_zone_cluster 3
 run_setup vm create lobby --memory 4MiB --disk 16MiB --label app=lobby

@@ -2,7 +2,7 @@
 # A cluster with format version 4 gives web-1 the image v2, and the command is interrupted. After the upgrade, a repetition updates web-2, and is undone.
 # Expected: the undo returns both VMs to v1, or fails. CONTROL=1 runs this release from the start.
 # VERSION_4_EVAC is the evac program of the release with format version 4, with its evac-guest beside it.
-source "$(dirname "$0")/harness/harness.sh" || exit 2
+source "$(dirname "$0")/../harness/harness.sh" || exit 2
 
 [ -x "${VERSION_4_EVAC:-}" ] || skip_test "VERSION_4_EVAC does not name the evac program of the release with format version 4"
 run_python <<'PYTHON'
