@@ -58,7 +58,8 @@ refusals are as exact as before. A refused disk no longer counts against concurr
 
 The survey of the shards now runs beside their reads, which saves 150 ms beside a late leader, and a group in an election is believed at once, which saves 150 ms more.
 **Cost:** the warning shows for about 2 s after the crash of a shard's leader. Test: `TestStatusDoesNotWaitForTheElectionOfACatalogLeader`.
-The first version shared the survey through `sync.OnceValue`, whose mutex stops the simulated clock.
+The first version shared the survey through `sync.OnceValue`, whose mutex stops the simulated clock. The second reported a leader behind one cut link as late in 6 of 20 schedules, because a read that knew
+only the leader searched for a relay too late. The read now starts with all voters that gossip shows (0 of 60).
 
 ## Plans
 

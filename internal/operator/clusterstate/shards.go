@@ -79,6 +79,8 @@ type leaderRead struct {
 func (c *Collector) startLeaderRead(ctx context.Context, index catalog.Shard, onSuccess func()) *leaderRead {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shardTimeout)
 	read := &leaderRead{done: make(chan struct{}), cancel: cancel}
+	// With only the leader as a hint, the first search for a relay would find none.
+	c.Groups.AddHints(index.GetGroup(), catalog.LocateGroup(ctx, c.Transport, c.Members, index.GetGroup()))
 	go func() {
 		defer cancel()
 		var calls errgroup.Group
