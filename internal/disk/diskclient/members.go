@@ -23,6 +23,8 @@ const (
 	minReturnDelay = time.Second
 	// slowHostReturnDelay replaces it at a repeated removal from a slow host. The next delay then lasts until the replica is replaced.
 	slowHostReturnDelay = 8 * time.Second
+	// successorTimeout is how long a member is reported after it has last needed a successor, unless its host is slow.
+	successorTimeout = 5 * time.Second
 )
 
 // memberManager follows the record for a pipeline, and changes the members of its log. Only the device's goroutine uses it.
@@ -214,7 +216,8 @@ func (m *memberManager) listLaggingHosts(isShort bool) (hosts []ids.HostID) {
 		state := m.replicas[replica.Host]
 		isOverdue := state.absenceReadCount >= replacementReadCount || isShort && state.absenceReadCount >= spareReadCount
 		isUnproven := state.isAbsent || !m.record.Log.HasMember(replica.Host) || time.Since(state.joinTime) < state.returnDelay.Delay
-		needsSuccessor := time.Since(state.successorTime) < diskpeers.MaxBackoff && m.isHostSlow(replica.Host)
+		needAge := time.Since(state.successorTime)
+		needsSuccessor := needAge < successorTimeout || needAge < diskpeers.MaxBackoff && m.isHostSlow(replica.Host)
 		if isOverdue || needsSuccessor || replica.IsLagging && isUnproven || m.device.readOrder.isHung(replica.Host) {
 			hosts = append(hosts, replica.Host)
 		}

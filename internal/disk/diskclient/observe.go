@@ -85,7 +85,10 @@ func (m *memberManager) observeReplicas(oldest *round) (replicas []replicaObserv
 		}
 		if lag, isBehind := m.observeLag(oldest, member); isBehind {
 			o.isSilent, o.isRemovable, o.needsSuccessor, o.hasRefused = lag.isSilent(), lag.isRemovable(), lag.needsSuccessor(), lag.hasRefused
-			o.isRemovable = o.isRemovable && (o.isSilent || lag.isHostSlow || m.device.client.outliers.JudgeLag(replica.Host, time.Now()))
+			needsVerdict := (o.isRemovable || o.needsSuccessor) && !o.isSilent && !lag.isHostSlow
+			if needsVerdict && !m.device.client.outliers.JudgeLag(replica.Host, time.Now()) {
+				o.isRemovable, o.needsSuccessor = false, false
+			}
 		}
 		replicas = append(replicas, o)
 	}

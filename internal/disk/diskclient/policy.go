@@ -79,14 +79,19 @@ func (o lagObservation) isSilent() bool {
 // work, so a writer whose own host or link is slow or partitioned removes nobody. Unless it is silent or its host is slow, that
 // must also be one of replicalag.Outliers.
 func (o lagObservation) isRemovable() bool {
-	isLagging := o.lagAfterSecond >= max(o.getLagTimeout(), min(lagRatio*o.secondWait, replicalag.MaxTimeout))
-	return o.acknowledgementCount >= diskrecord.MinCopyCount && o.isSilent() || o.stableAcknowledgementCount >= diskrecord.MinCopyCount && isLagging
+	return o.acknowledgementCount >= diskrecord.MinCopyCount && o.isSilent() || o.stableAcknowledgementCount >= diskrecord.MinCopyCount && o.isFarBehindTwo()
+}
+
+func (o lagObservation) isFarBehindTwo() bool {
+	return o.lagAfterSecond >= max(o.getLagTimeout(), min(lagRatio*o.secondWait, replicalag.MaxTimeout))
 }
 
 // needsSuccessor reports whether the member delays the writes although the log cannot continue without it, as beside a revoked or a second
-// slow member. One faster member does not show that the writer is healthy, so the host must agree that it is slow.
+// slow member. One faster member does not show that the writer is healthy, so the host must then agree that it is slow. The
+// condition of replicalag.Outliers is that of isRemovable.
 func (o lagObservation) needsSuccessor() bool {
-	return o.isHostSlow && o.lagAfterFirst >= o.getLagTimeout() && o.stableAcknowledgementCount < diskrecord.MinCopyCount
+	isLagging := o.isFarBehindTwo() || o.isHostSlow && o.lagAfterFirst >= o.getLagTimeout()
+	return isLagging && o.stableAcknowledgementCount < diskrecord.MinCopyCount
 }
 
 // getLagTimeout leaves a host that reports itself as slow only a small margin over the others.

@@ -59,7 +59,7 @@ func TestMemberIsJudgedOnlyAgainstOthers(t *testing.T) {
 	}
 }
 
-func TestOnlyAMemberOnASlowHostNeedsASuccessor(t *testing.T) {
+func TestLaggingMemberThatCannotBeRemovedNeedsASuccessor(t *testing.T) {
 	for name, test := range map[string]struct {
 		observation lagObservation
 		expected    bool
@@ -68,6 +68,7 @@ func TestOnlyAMemberOnASlowHostNeedsASuccessor(t *testing.T) {
 		"just behind one":         {lagObservation{isHostSlow: true, stableAcknowledgementCount: 1, lagAfterFirst: minLagTimeout - 1, localFactor: 1}, false},
 		"the writer is slow":      {lagObservation{isHostSlow: true, stableAcknowledgementCount: 1, lagAfterFirst: minLagTimeout, localFactor: 2}, false},
 		"two others can continue": {lagObservation{isHostSlow: true, stableAcknowledgementCount: 2, lagAfterFirst: time.Second, localFactor: 1}, false},
+		"behind a leaving host":   {lagObservation{stableAcknowledgementCount: 1, lagAfterFirst: time.Second, lagAfterSecond: time.Second, localFactor: 1}, true},
 		"its host seems healthy":  {lagObservation{stableAcknowledgementCount: 1, lagAfterFirst: 5 * time.Second, localFactor: 1}, false},
 	} {
 		if actual := test.observation.needsSuccessor(); actual != test.expected {

@@ -187,8 +187,13 @@ func (o observation) listKeptHosts() []ids.HostID {
 
 // listCutZones returns the zones that a writer with too few members seems unable to reach, although the leader does.
 func (o observation) listCutZones() (zones []string) {
+	working := o.selectReplicas(func(r replicaObservation) bool {
+		return o.record.Log.HasMember(r.Host) && !r.IsLagging && !r.state.IsSuspect()
+	})
 	for _, r := range o.replicas {
-		if r.IsLagging && !r.state.IsSuspect() && !diskpeers.IsHostSlow(r.state) && len(o.listKeptHosts()) < diskrecord.MinCopyCount {
+		// Beside two working members, the writer would have removed one that it cannot reach.
+		isOnlySlow := diskpeers.IsHostSlow(r.state) || o.record.Log.HasMember(r.Host) && len(working) >= diskrecord.MinCopyCount
+		if r.IsLagging && !r.state.IsSuspect() && !isOnlySlow && len(o.listKeptHosts()) < diskrecord.MinCopyCount {
 			zones = append(zones, r.zone)
 		}
 	}

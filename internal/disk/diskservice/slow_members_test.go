@@ -57,11 +57,23 @@ func (h *testHost) setSlowStorage(syncDelay time.Duration) {
 }
 
 func TestSlowMemberThatTheLogNeedsGetsASuccessor(t *testing.T) {
-	for name, disturb := range map[string]func(*testHost){
-		"beside a slow member": func(host *testHost) { host.setSlowStorage(1500 * time.Millisecond) },
-		"beside a revoked member": func(host *testHost) {
-			host.config.Liveness.SetMigrating(true)
-			host.setNotice(time.Now().Add(10 * time.Minute))
+	const syncDelay = 1500 * time.Millisecond
+	revokeHost := func(host *testHost) {
+		host.config.Liveness.SetMigrating(true)
+		host.setNotice(time.Now().Add(10 * time.Minute))
+	}
+	for name, disturb := range map[string]func(other, slow *testHost){
+		"beside a slow member": func(other, slow *testHost) {
+			other.setSlowStorage(syncDelay)
+			slow.setSlowStorage(syncDelay)
+		},
+		"beside a revoked member": func(other, slow *testHost) {
+			revokeHost(other)
+			slow.setSlowStorage(syncDelay)
+		},
+		"before its host knows": func(other, slow *testHost) {
+			revokeHost(other)
+			slow.syncDelay.Store(int64(syncDelay))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,8 +81,7 @@ func TestSlowMemberThatTheLogNeedsGetsASuccessor(t *testing.T) {
 				device := c.attachDisk(c.hosts[0], 1)
 				c.writeBlock(device, 0, 7)
 				time.Sleep(5 * time.Second)
-				disturb(c.hosts[1])
-				c.hosts[2].setSlowStorage(1500 * time.Millisecond)
+				disturb(c.hosts[1], c.hosts[2])
 				time.Sleep(time.Second)
 				if _, durations := c.writeForDuration(device, 20*time.Second); durations[0] > time.Second || durations[3] > 20*time.Millisecond {
 					c.Errorf("the longest writes took %v", durations[:4])
