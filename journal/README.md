@@ -357,6 +357,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 ## Hosts
 
+- [New address pools did not reach the agents](hosts/announcement-of-settings.md)
 - [Calls without an end: a frozen copy host, a frozen recipient and a released holder](hosts/calls-to-frozen-hosts.md)
 - [A host stayed down after its clock was stepped back](hosts/clock-stepped-back.md)
 - [A restart ends the cloud's drain](hosts/cloud-drain-across-restart.md)

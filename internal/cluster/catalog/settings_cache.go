@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"evac/internal/base/ids"
 	"evac/internal/base/retry"
 	"evac/internal/base/workqueue"
@@ -23,6 +25,9 @@ const (
 	settingsRefreshInterval    = 30 * time.Second
 	minSettingsRefreshInterval = 2 * time.Second
 	settingsRetryDelay         = 250 * time.Millisecond
+	// maxAnnouncementCount limits the concurrent calls of an announcement. Those to a whole fleet would share the link
+	// and the processors, and all miss their timeout together.
+	maxAnnouncementCount = 32
 )
 
 var (
@@ -166,11 +171,15 @@ func (c *Client) refreshSettings(ctx context.Context) error {
 // announceSettings ignores the agents that do not answer, which learn of changed from refreshSettings.
 func (c *Client) announceSettings(ctx context.Context, changed settingValues) {
 	c.settings.mergeValues(changed)
-	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(maxAnnouncementCount)
 	for _, host := range membership.ListAgents(c.Members) {
-		calls.Go(func() { _, _ = announceSettingsMethod.Call(ctx, c.Transport, host, c.settings.getValues()) })
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(locateTimeout))
+			defer cancel()
+			_, _ = announceSettingsMethod.Call(ctx, c.Transport, host, c.settings.getValues())
+			return nil
+		})
 	}
-	calls.Wait()
+	_ = calls.Wait()
 }
