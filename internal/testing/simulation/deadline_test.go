@@ -53,11 +53,11 @@ func TestVMWhoseHolderIsLeavingKeepsItsRankOnTheLink(t *testing.T) {
 	})
 }
 
-// These are the fleets of seeds 2001 to 2100 that have missed their deadline. Each may keep it in one run.
+// These are the fleets of seeds 2001 to 2200 that have missed their deadline. Each may keep it in one run.
 func TestEveryVMStaysLiveInHardestFleetsOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	var restarted []string
-	for _, seed := range slices.Repeat([]uint64{2047, 2047, 2047, 2015, 2021, 2027, 2056, 2057, 2060, 2084}, 4) {
+	for _, seed := range slices.Repeat([]uint64{2120, 2170, 2139, 2047, 2015, 2021, 2027, 2056, 2057, 2060, 2084}, 4) {
 		if len(restarted) > 0 {
 			break
 		}
