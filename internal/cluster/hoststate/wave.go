@@ -1,6 +1,7 @@
 package hoststate
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -57,6 +58,18 @@ func (d *WaveDetector) handleChange(host ids.HostID) {
 		d.mu.Unlock()
 		d.Detected.Notify()
 	}
+}
+
+// IsEvacuating reports whether a zone is in a wave while a watched host migrates its VMs.
+func (d *WaveDetector) IsEvacuating() bool {
+	if d == nil {
+		return false
+	}
+	d.mu.Lock()
+	maps.DeleteFunc(d.endTimes, func(_ string, endTime time.Time) bool { return !time.Now().Before(endTime) })
+	hasWave := len(d.endTimes) > 0
+	d.mu.Unlock()
+	return hasWave && d.view.Liveness.IsAnyHostMigrating()
 }
 
 // IsEndangered reports whether host is likely to get a notice soon, in which its link could not carry all of its memory.

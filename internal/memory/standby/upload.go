@@ -91,8 +91,10 @@ func (u *uploader) runUploads(ctx context.Context) {
 	}
 }
 
+// isPaused also holds on the hosts that a wave does not involve. The fills that replace the lost copies are several times
+// the bytes of its migrations, and share the network and the holders' processors with them.
 func (u *uploader) isPaused() bool {
-	return u.copy.isSuspended() || u.manager.isYielding() && !u.isCatchingUp()
+	return u.copy.isSuspended() || (u.manager.isYielding() || u.manager.config.Waves.IsEvacuating()) && !u.isCatchingUp()
 }
 
 // visitBlocks calls upload for the pages of each block of set that have at most maxScore, from firstPage to the end of

@@ -49,6 +49,25 @@ func TestHostWithoutNoticeRefreshesRemoteReplicasOnlyDuringAWave(t *testing.T) {
 	})
 }
 
+func TestFillsOfOtherZonesWaitUntilTheVMsOfAWaveHaveLeft(t *testing.T) {
+	shape := heapShape
+	shape.detectsWaves = true
+	runShapedCluster(t, shape, heapOptions, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		c.hosts[4].liveness.SetMigrating(true)
+		c.startWave()
+		time.Sleep(placement.ReservationTTL)
+		guest, fillTime := c.bootGuest(2), startDelay+maintenanceInterval+2*c.computeLinkTime(testSizeBytes)
+		if time.Sleep(fillTime); !guest.copy.isFirstFillRunning() {
+			t.Errorf("the guest has a filled replica during the wave: %+v", guest.copy.GetStatus())
+		}
+		c.hosts[4].liveness.SetMigrating(false)
+		if time.Sleep(fillTime); guest.copy.isFirstFillRunning() {
+			t.Errorf("the guest has no filled replica %v after the last migration: %+v", fillTime, guest.copy.GetStatus())
+		}
+	})
+}
+
 // A copy of all guests takes about four notices.
 func TestFirstFillsThatTheNoticeNeedsPrecedeOtherFillsAndIgnoreBusyCPUs(t *testing.T) {
 	shape := heapShape

@@ -102,3 +102,14 @@ func TestWiderWindowsLeaveNoQueueOnACollapsedLink(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheWindowsOfMigrationsAndHigherClassesCoverDelays(t *testing.T) {
+	runOnLink(t, time.Hour, func(t *testing.T, f *linkFixture) {
+		getWindow := func(class Class) int { return f.scheduler.NewFlow(Ingress, 1, class).GetLimits().WindowBytes }
+		initialBytes := getWindow(ClassMigration)
+		f.scheduler.RecordCallTime(1, maxDelayAllowance)
+		if getWindow(ClassMigration) <= initialBytes || getWindow(ClassRepair) != initialBytes {
+			t.Errorf("the window of %d bytes is now %d for migrations and %d for repairs", initialBytes, getWindow(ClassMigration), getWindow(ClassRepair))
+		}
+	})
+}

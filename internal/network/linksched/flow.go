@@ -85,9 +85,13 @@ func (f *Flow) GetLimits() Limits {
 		rate, roundTrip, stallAllowance = s.estimator.configuredRate, roundTrip+s.assumedLatency, s.getStallAllowanceLocked(now)
 		quantumTime = max(quantumTime, stallAllowance/stallQuantumCount)
 	}
+	// The lower classes keep their short windows, and so yield a queue that the link shares with other hosts.
+	if f.priority.class <= ClassMigration {
+		stallAllowance = max(stallAllowance, s.getDelayAllowanceLocked(f.peer))
+	}
 	getBytes := func(duration time.Duration) int { return int(rate * duration.Seconds()) }
 	quantum := min(max(getBytes(quantumTime)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
-	window := min(getBytes(windowDuration+max(stallAllowance, s.getDelayAllowanceLocked(f.peer))), defaultWindowBytes) + getBytes(2*roundTrip)
+	window := min(getBytes(windowDuration+stallAllowance), defaultWindowBytes) + getBytes(2*roundTrip)
 	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, minWindowQuantumCount*quantum), maxWindowBytes), IsPaced: true, IsCritical: isCritical}
 }
 
