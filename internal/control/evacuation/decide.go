@@ -76,6 +76,8 @@ type decider struct {
 	setupTime time.Duration
 	// rate is what the transfers get.
 	rate float64
+	// isShortOfRoundTrips is set if the round trips of one migration after the other would miss the goal.
+	isShortOfRoundTrips bool
 	// order holds all transfers in the order in which they get the link.
 	order []Transfer
 }
@@ -87,6 +89,7 @@ func Decide(snapshot *Snapshot) Decision {
 	d.rate = max(d.getFreeRate(), min(d.ReservedRate, d.Capacity-d.MinGuestRate))
 	d.IsBehindSchedule = d.UnderusedRate > 0 && EstimateDuration(d.Plan.Bytes, d.UnderusedRate) > d.TimeToGoal
 	d.IsShortOfTime = d.Plan.Duration+time.Duration(len(d.VMs))*maxPreemptionTime > d.TimeToGoal/2
+	d.isShortOfRoundTrips = time.Duration(len(d.VMs))*safetyFactor*d.setupTime > d.TimeToGoal
 	d.orderTransfers()
 	for index, transfer := range d.order {
 		d.reviewTransfer(transfer, index >= len(d.Plan.Saved))
@@ -173,6 +176,12 @@ func (d *decider) hasSpareLink(next *VM) bool {
 	return transferCount < maxTransferCount && (isUnderused || supply < (1+sufficientFraction)/2*d.rate*d.setupTime.Seconds())
 }
 
+// startsAtOnce reports whether vm neither waits for spare link time nor gives way to other VMs. A move to its holder takes mostly
+// round trips, which overlap with those of the others, and its rank still orders its pages.
+func (d *decider) startsAtOnce(vm *VM) bool {
+	return d.isShortOfRoundTrips && hasSubstantialCopy(vm.InstanceStatus) && vm.Standby.IsHolder(vm.Target.Host)
+}
+
 func (vm *VM) isReclaiming() bool { return vm.Outgoing != nil && vm.Outgoing.IsReclaiming }
 
 func (d *decider) canAddMigration() bool {
@@ -190,7 +199,12 @@ func (d *decider) startTransfer() (isLinkUnclaimed bool) {
 		return !transfer.state.canStart() || transfer.state.needsLoad() && canAddMigration
 	})
 	if len(candidates) > 0 {
-		if next := slices.MinFunc(candidates, d.compareCandidates); d.hasSpareLink(next.state) {
+		next := slices.MinFunc(candidates, d.compareCandidates)
+		index := slices.IndexFunc(candidates, func(transfer Transfer) bool { return d.startsAtOnce(transfer.state) })
+		if hasSpareLink := d.hasSpareLink(next.state); hasSpareLink || index >= 0 {
+			if !hasSpareLink {
+				next = candidates[index]
+			}
 			d.Actions = append(d.Actions, Action{Kind: ActionStart, VM: next.state, IsEarly: d.getCriticalTime(next) > 0, BusyTargets: d.listBusyTargets()})
 		}
 		return false
@@ -241,12 +255,12 @@ func (d *decider) startLoad(isLinkUnclaimed bool) {
 	if d.TimeSinceLoad < planInterval || !d.canAddMigration() {
 		return
 	}
-	isSpaced := d.TimeSinceLoad >= min(d.setupTime, leadTime)
+	isSpaced := d.TimeSinceLoad >= min(d.setupTime, leadTime) || d.isShortOfRoundTrips
 	var next *VM
 	areLinksScarce := d.areTargetLinksScarce()
 	for _, transfer := range d.Plan.Saved {
 		vm := transfer.state
-		if loadTime, isKnown := vm.estimateLoadTime(); !vm.needsLoad() || isKnown && !isLinkUnclaimed && d.setupTime+loadTime < leadTime {
+		if loadTime, isKnown := vm.estimateLoadTime(); !vm.needsLoad() || isKnown && !isLinkUnclaimed && !d.startsAtOnce(vm) && d.setupTime+loadTime < leadTime {
 			continue
 		}
 		switch {

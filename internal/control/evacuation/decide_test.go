@@ -93,6 +93,8 @@ func TestDecideActions(t *testing.T) {
 	setOutranked := func(isLate bool) func(*VM) {
 		return func(vm *VM) { vm.Target.WaitTime, vm.Target.IsLate = time.Minute, isLate }
 	}
+	setLongPath := func(vm *VM) { vm.Target.RoundTrip = 50 * time.Millisecond }
+	finishing := newVM(1, 0.01, setStarted, setLongPath)
 	running, next := newVM(1, 5, setStarted), newVM(2, 6)
 	for name, test := range map[string]struct {
 		vms      []*VM
@@ -114,6 +116,9 @@ func TestDecideActions(t *testing.T) {
 		"underused by one":                         {[]*VM{running, next}, setIdle, "start 2"},
 		"underused by two":                         {[]*VM{running, newVM(3, 5, setStarted), next}, setIdle, ""},
 		"too many transfers":                       {[]*VM{running, running, running, running, next}, func(s *Snapshot) { s.IdleFraction = 1 }, ""},
+		"time for the round trips":                 {[]*VM{finishing, finishing, finishing, finishing, newVM(2, 0.1, addCopy(2, 0.05), setQueued)}, setNotice(20), ""},
+		"short of round trips":                     {[]*VM{finishing, finishing, finishing, finishing, newVM(2, 0.1, addCopy(2, 0.05), setQueued)}, setNotice(10), "start 2"},
+		"short of round trips, without a copy":     {[]*VM{finishing, finishing, finishing, finishing, newVM(2, 0.1)}, setNotice(10), ""},
 		"four behind schedule":                     {[]*VM{running, running, running, running, next}, func(s *Snapshot) { s.UnderusedRate = testRate / 10 }, "start 2"},
 		"behind on one target":                     {[]*VM{running, newVM(2, 6, setTarget(1, 1))}, func(s *Snapshot) { s.UnderusedRate = testRate / 100 }, ""},
 		"starved, without time for another target": {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, setNotice(60), ""},

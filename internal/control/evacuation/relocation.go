@@ -154,6 +154,12 @@ func computeMissingBytes(demand placement.Demand, load placement.MemoryLoad, ins
 
 // moveQuietly reports whether the instance has left. Its own host stays, so it does not risk a post-copy.
 func (e *Evacuator) moveQuietly(key migration.Key, target vmrecord.Owner, isShortOfTime bool) bool {
+	if status, err := e.Supervisor.GetInstanceStatus(key); err == nil && isShortOfTime {
+		// The renewals size the windows, and show other sources that the link is in use.
+		linkRate := e.Link.GetAverageRate()
+		lease := linksched.Lease{VM: key.VM, Sender: e.Transport.GetHost(), Bytes: max(status.Standby.EstimateWireBytes(status.Profile, linkRate), 1), MaxRate: linkRate}
+		defer e.startLease(&managedMigration{assignment: Assignment{Lease: lease}}, target.Host, func(bool) {})()
+	}
 	err := e.migrateInstance(supervisor.MigrationRequest{Key: key, Target: target, Strategy: migration.StrategyThrottle, IsShortOfTime: isShortOfTime})
 	if err != nil {
 		e.Placer.CancelReservation(e.ctx, target.Host, key.VM)

@@ -44,7 +44,7 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	isStarved := target.StarvedCount > safetyFactor+int(target.LoadTime/d.setupTime)
 	action := Action{Kind: ActionRetarget, VM: vm}
 	switch {
-	case isAtRisk && !vm.isQueued() && d.isSavedVMWaiting():
+	case isAtRisk && !vm.isQueued() && !d.startsAtOnce(vm) && d.isSavedVMWaiting():
 		action.Kind, action.Reason = ActionCancel, errPreempted
 	case target.IsLeaving && d.shouldAbandonLeavingTarget(transfer, wholeTime):
 		// A target that outlasts this host is better than none.

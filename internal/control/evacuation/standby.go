@@ -106,7 +106,7 @@ func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, r
 		case !errors.Is(err, placement.ErrNoCapacity):
 			return
 		case demand.IsUrgent && e.Placer.RequestRoomOn(ctx, holder, demand):
-			r.addReservation(record.ID, reservation{target: vmrecord.Owner{Host: holder}, roomDeadline: time.Now().Add(demand.TimeToDeadline / 2)})
+			r.addReservation(record.ID, reservation{target: vmrecord.Owner{Host: holder}, roomDeadline: time.Now().Add(computeRoomTimeout(e.computeCopyTime(record), demand.TimeToDeadline))})
 			e.startTask(func() { r.waitForRoom(ctx, record) })
 		}
 	}
@@ -123,10 +123,24 @@ func (r *reservations) waitForRoom(ctx context.Context, record vmrecord.Record) 
 // dependsOnHolder reports whether the deadline is too near to count on another target than a standby holder of record's VM.
 // Such a VM takes the holder's reservations that have more time, has it move VMs away, and accepts it even if it is avoided.
 func (e *Evacuator) dependsOnHolder(record vmrecord.Record) bool {
-	return isFullCopyRisky(computeLinkTime(record.Spec.MemoryBytes, float64(e.Link.GetConfiguredRate())), e.getEvacuationDemand(record).TimeToDeadline)
+	return isFullCopyRisky(e.computeCopyTime(record), e.getEvacuationDemand(record).TimeToDeadline)
 }
 
-// isFullCopyRisky takes the link time of a VM's memory, all of which any other target would have to receive. timeToDeadline is zero in a drain.
+// computeCopyTime returns the link time of the VM's memory, all of which a target without a standby copy has to receive.
+func (e *Evacuator) computeCopyTime(record vmrecord.Record) time.Duration {
+	return computeLinkTime(record.Spec.MemoryBytes, float64(e.Link.GetConfiguredRate()))
+}
+
+// computeRoomTimeout returns how long a VM waits for room on its holder. It leaves the time for a full copy if that is at most
+// half, and otherwise only for a suspension.
+func computeRoomTimeout(copyTime, timeToDeadline time.Duration) time.Duration {
+	if 2*copyTime <= timeToDeadline-StopMargin {
+		return timeToDeadline / 2
+	}
+	return max(timeToDeadline/2, computeTimeToGoal(timeToDeadline)-minSearchTime)
+}
+
+// isFullCopyRisky takes the result of computeCopyTime. timeToDeadline is zero in a drain.
 func isFullCopyRisky(copyTime, timeToDeadline time.Duration) bool {
 	return timeToDeadline > 0 && timeToDeadline < safetyFactor*copyTime
 }

@@ -20,3 +20,12 @@ func TestFullCopyIsRiskyIfItTakesOverAThirdOfTheTime(t *testing.T) {
 		}
 	}
 }
+
+func TestVMWaitsLongerForRoomIfNoFullCopyFitsAfterwards(t *testing.T) {
+	if timeout := computeRoomTimeout(11*time.Second, 30*time.Second); timeout != 15*time.Second {
+		t.Errorf("the timeout beside a possible full copy is %v, expected 15s", timeout)
+	}
+	if timeout := computeRoomTimeout(8*time.Second, 10*time.Second); timeout <= 6*time.Second || timeout >= 7*time.Second {
+		t.Errorf("the timeout without a possible full copy is %v, expected 6s to 7s", timeout)
+	}
+}
