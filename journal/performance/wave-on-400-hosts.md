@@ -14,3 +14,5 @@ These questions therefore need the 93 machines of eight cores again, which is th
 
 The first cluster gave no client data. Since then the windows of transfers cover delays, slow disk members are bypassed, replicas leave earlier in a notice, and a gateway needs half the CPU time.
 Each of those is aimed at machines that lose CPU time at random, which one machine cannot imitate for 400 hosts. Do they keep 98% of `zone-reclaim` live, and what remains of the tails of `ferrowood`?
+
+The second cluster found [a gateway with three times its share of the VMs](../hosts/announcement-of-settings.md), and gave no client data either. The same questions stand for the third and the fourth.
