@@ -26,6 +26,8 @@ const (
 	dialTimeout   = 2 * time.Second
 	redialDelay   = 200 * time.Millisecond
 	finishTimeout = 5 * time.Second
+	// A machine gets a call every responseCheckInterval, and is lost if that takes responseTimeout.
+	responseCheckInterval, responseTimeout = 10 * time.Second, 2 * time.Minute
 )
 
 // Coordinator is the testbed.Controller and the testbed.Launcher of all machines.
@@ -75,6 +77,7 @@ func StartCoordinator(ctx context.Context, config Config, onExit func(name strin
 	}
 	for index := range c.connections {
 		c.watchers.Go(func() { c.watchMachine(index, onExit, onFailure) })
+		c.watchers.Go(func() { c.checkResponses(index, onFailure) })
 	}
 	for _, index := range c.layout.listLoadMachines()[:c.layout.gatewayMachineCount] {
 		c.watchers.Go(func() {
@@ -117,6 +120,18 @@ func (c *Coordinator) watchMachine(machineIndex int, onExit func(name string, er
 			return
 		}
 		onExit(exit.Name, fmt.Errorf("machine %d: %s", machineIndex, exit.Message))
+	}
+}
+
+// checkResponses detects a machine whose connection stays open although it delivers no calls, as on a link that drops most packets.
+func (c *Coordinator) checkResponses(machineIndex int, onFailure func(error)) {
+	for workqueue.SleepWhileActive(c.ctx, responseCheckInterval) {
+		// A context would not end a call that waits for the socket's buffer.
+		timer := time.AfterFunc(responseTimeout, func() {
+			onFailure(fmt.Errorf("a machine was lost: machine %d has not answered for %s", machineIndex, responseTimeout))
+		})
+		_, _ = callMachine[history.Time](c.ctx, c, machineIndex, "ReadClock", Empty{}) // watchMachine reports a broken connection.
+		timer.Stop()
 	}
 }
 
