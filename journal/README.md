@@ -480,6 +480,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A second host without room stopped a fleet of one](migration/second-host-without-room.md)
 - [A stop that warned the other guests of a restart](migration/shortage-during-a-backoff.md)
 - [A running VM kept the reason "cannot leave host"](migration/shortage-of-a-former-agent.md)
+- [A slow group postponed pauses that it could not lengthen](migration/slow-group-before-a-pause.md)
 - [A standby load that hid a slow target](migration/slow-target-of-a-load.md)
 - [A small VM on the only host that fits a large one](migration/small-vm-on-the-only-large-host.md)
 - [A revoked holder waited for a stalled receiver](migration/stalled-receiver-of-a-saved-state.md)
@@ -567,6 +568,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 
 ## Packets
 
+- [An agent that lacks CPU time falls behind its packets](packets/agent-backlog.md)
 - [An agent's CPU time follows its guests' wake-ups](packets/agent-wake-ups.md)
 - [Moving a pool on AWS](packets/aws-hook.md)
 - [A gateway exceeded its datagram budget, and connections were reset](packets/datagram-budget-under-bursts.md)
@@ -578,6 +580,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Gateways that stop or cannot forward, and the overlay's MTU](packets/gateway-availability.md)
 - [400 hosts with version 2](packets/gateway-congestion.md)
 - [What a gateway sends and receives in a wave](packets/gateway-datagrams.md)
+- [One thread for a gateway's shards, and cheaper leases](packets/gateway-workers.md)
 - [Address pools and home zones](packets/home-zones.md)
 - [Gateways dropped ICMP errors from routers with private addresses](packets/icmp-from-private-routers.md)
 - [The NAT kept dead flows, and forgot live ones](packets/nat-timers.md)
@@ -705,6 +708,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [Crashes aimed at changes of a replica set](testing/aimed-crashes.md)
 - [Does each fixed loss have a test that fails on the release?](testing/audit-of-the-losses.md)
 - [Twelve contradictions between the documents](testing/contradictions-between-documents.md)
+- [Cutovers without a probe, and whose pause it is](testing/cutovers-without-a-probe.md)
 - [Judging a drill from outside](testing/drill-checker.md)
 - [The drill's testbed](testing/drill-testbed.md)
 - [Tests of open bugs](testing/expected-failures.md)

@@ -1,0 +1,5 @@
+//go:build race
+
+package machines
+
+import _ "evac/internal/testing/racetest"
