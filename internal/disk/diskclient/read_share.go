@@ -35,7 +35,9 @@ func (d *Device) callReadMethod(ctx context.Context, host ids.HostID, request di
 				return nil, err
 			}
 		}
-		callContext, cancel := node.LimitCall(ctx, host, timeout)
+		// The round of the read removes a member that has stopped, long before its host is suspect.
+		wasMember := d.getRecord().Log.HasMember(host)
+		callContext, cancel := node.LimitCallUntil(ctx, host, timeout, func() bool { return wasMember && !d.getRecord().Log.HasMember(host) })
 		defer cancel()
 		return diskprotocol.ReadMethod.Call(callContext, node.Transport, host, replicastore.EncodeMessage(request, nil))
 	}

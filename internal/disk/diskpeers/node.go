@@ -91,10 +91,15 @@ func classifyDeletion(record diskrecord.Record, err error) (diskrecord.Record, e
 
 // LimitCall returns the context of a call to host, which ends after AddCommonDelay(timeout) or when host is suspect.
 func (n Node) LimitCall(ctx context.Context, host ids.HostID, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return n.LimitCallUntil(ctx, host, timeout, func() bool { return false })
+}
+
+// LimitCallUntil is LimitCall, and also ends the call within suspicionInterval once isAbandoned returns true.
+func (n Node) LimitCallUntil(ctx context.Context, host ids.HostID, timeout time.Duration, isAbandoned func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, n.AddCommonDelay(timeout))
 	go func() {
 		defer cancel()
-		for workqueue.SleepWhileActive(ctx, suspicionInterval) && !n.Hosts.GetState(host).IsSuspect() {
+		for workqueue.SleepWhileActive(ctx, suspicionInterval) && !n.Hosts.GetState(host).IsSuspect() && !isAbandoned() {
 		}
 	}()
 	return ctx, cancel

@@ -144,3 +144,16 @@ func TestMemberOnASlowHostReturnsOnlyTwice(t *testing.T) {
 		}
 	})
 }
+
+func TestReadLeavesAMemberThatTheLogHasRemoved(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4}, func(c *testCluster) {
+		device := c.attachDisk(c.hosts[3], 1)
+		c.writeBlock(device, 0, 7)
+		time.Sleep(5 * time.Second)
+		c.network.Isolate(c.hosts[0].id) // It is in the reader's zone.
+		startTime := time.Now()
+		if c.requireBlock(device, 0, 7); time.Since(startTime) > 600*time.Millisecond {
+			c.Errorf("the read took %v", time.Since(startTime))
+		}
+	})
+}
