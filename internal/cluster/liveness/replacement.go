@@ -18,6 +18,8 @@ var (
 	evacuatedWindow = noticeWindow{0.06, 0.16}
 	// contendedWindow replaces evacuatedWindow while other hosts migrate and the local one is short of CPU time.
 	contendedWindow = noticeWindow{0.12, 0.22}
+	// shortNoticeWindow applies to copies of data while a host migrates under a deadline before the end of this window.
+	shortNoticeWindow = noticeWindow{0.5, 0.65}
 )
 
 // SetMigrating tells the watchers, with the next heartbeat, whether the local host is evacuating VMs.
@@ -38,14 +40,18 @@ func (m *Monitor) SetDrainTimeout(hasDrainTimeout bool) {
 
 // IsAnyHostMigrating reports whether the local host, or a watched one that is not suspect, is evacuating VMs.
 func (m *Monitor) IsAnyHostMigrating() bool {
+	return m.hasMigratingHost(func(Status) bool { return true })
+}
+
+func (m *Monitor) hasMigratingHost(isIncluded func(Status) bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, p := range m.peers {
-		if p.latest.flags&flagMigrating != 0 && p.watchCount > 0 && !p.status.Suspect {
+		if p.latest.flags&flagMigrating != 0 && p.watchCount > 0 && !p.status.Suspect && isIncluded(p.status) {
 			return true
 		}
 	}
-	return m.isMigrating
+	return m.isMigrating && isIncluded(m.local)
 }
 
 func (m *Monitor) isHostMigrating(host ids.HostID) bool {
@@ -72,9 +78,27 @@ func (m *Monitor) GetReplacementDelay(host ids.HostID, key uint64) time.Duration
 	case !isAnyMigrating && (s.HasDrainTimeout || !isShortOfCPU):
 		return 0
 	}
+	return window.computeDelay(s, key)
+}
+
+// GetCopyDelay is GetReplacementDelay for a replacement that copies data. That also yields to the migrations of a much shorter notice.
+func (m *Monitor) GetCopyDelay(host ids.HostID, key uint64) time.Duration {
+	s, delay := m.GetStatus(host), m.GetReplacementDelay(host, key)
+	if !s.Leaving || s.Deadline.IsZero() || s.Suspect {
+		return delay
+	}
+	windowEnd := s.noticeTime.Add(time.Duration(shortNoticeWindow.end * float64(s.Deadline.Sub(s.noticeTime))))
+	if m.hasMigratingHost(func(other Status) bool { return !other.Deadline.IsZero() && other.Deadline.Before(windowEnd) }) {
+		delay = max(delay, shortNoticeWindow.computeDelay(s, key))
+	}
+	return delay
+}
+
+// computeDelay returns the time until the point of key in the window of the notice of s, or until the next check if that is sooner.
+func (w noticeWindow) computeDelay(s Status, key uint64) time.Duration {
 	const stepCount = 1000
 	position := float64(key%stepCount) / stepCount
-	yieldTime := (window.start + position*(window.end-window.start)) * float64(s.Deadline.Sub(s.noticeTime))
+	yieldTime := (w.start + position*(w.end-w.start)) * float64(s.Deadline.Sub(s.noticeTime))
 	return min(time.Duration(yieldTime)-time.Since(s.noticeTime), heartbeatInterval+time.Duration(position*float64(SuspectTimeout)))
 }
 

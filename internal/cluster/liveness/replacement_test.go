@@ -57,6 +57,31 @@ func TestReplacementYieldsToMigrationsButLeavesMostOfNotice(t *testing.T) {
 	}
 }
 
+func TestOnlyCopiesYieldToAMuchShorterNotice(t *testing.T) {
+	const leavingHost, otherHost = 1, 2
+	for otherNotice, expected := range map[time.Duration]time.Duration{60 * time.Second: 50 * time.Second, 70 * time.Second: 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			m, noticeTime := &Monitor{closed: true, isShortOfCPU: func() bool { return false }, peers: map[ids.HostID]*peer{}}, time.Now()
+			for host, notice := range map[ids.HostID]time.Duration{leavingHost: 100 * time.Second, otherHost: otherNotice} {
+				m.peers[host] = &peer{watchCount: 1, peerContact: peerContact{status: Status{Leaving: true}}}
+				m.peers[host].status.setDeadline(noticeTime.Add(notice), noticeTime)
+			}
+			m.peers[otherHost].latest.flags = flagMigrating
+			waitUntilDue := func(getDelay func(ids.HostID, uint64) time.Duration) time.Duration {
+				for delay := time.Nanosecond; delay > 0; delay = getDelay(leavingHost, 0) {
+					time.Sleep(delay)
+					m.publishLocalLocked()
+					m.publishPeerLocked(leavingHost, m.peers[leavingHost])
+				}
+				return time.Since(noticeTime).Round(time.Second)
+			}
+			if voteTime, copyTime := waitUntilDue(m.GetReplacementDelay), waitUntilDue(m.GetCopyDelay); voteTime != 6*time.Second || copyTime != expected {
+				t.Errorf("beside a notice of %v, a vote moves after %v and a copy after %v, expected 6s and %v", otherNotice, voteTime, copyTime, expected)
+			}
+		})
+	}
+}
+
 func TestReplacementUnderDrainTimeoutIgnoresCPUShortage(t *testing.T) {
 	const leavingHost, watcherHost = 1, 2
 	for _, hasDrainTimeout := range []bool{false, true} {

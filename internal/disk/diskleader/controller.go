@@ -248,7 +248,7 @@ func (c *controller) computeReplacementDelay(ctx context.Context, record diskrec
 		return 0
 	}
 	for _, host := range record.ListHosts() {
-		delay = max(delay, c.node.Hosts.Liveness.GetReplacementDelay(host, uint64(c.disk)))
+		delay = max(delay, c.node.Hosts.Liveness.GetCopyDelay(host, uint64(c.disk)))
 	}
 	if delay > 0 && time.Since(c.quickCopyTime) > copyrank.DeadlineMargin {
 		if !c.isQuickToCopy(ctx, o.listKeptHosts()) {
