@@ -56,7 +56,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 			status.LoadBytesPerSecond = status.LocalBytesPerSecond
 		}
 		vms = append(vms, &VM{
-			InstanceStatus: instance, Target: target, IsUnplaced: e.isUnplaced(instance.Key),
+			InstanceStatus: instance, Target: target, IsUnplaced: e.isUnplaced(instance.Key), IsSearchPending: !e.reservations.hasSearched(instance.Key.VM),
 			Save: e.Supervisor.GetSaveOption(instance.Key, append(e.listExcludedHolders(instance.Key), revokedHosts...)),
 		})
 	}

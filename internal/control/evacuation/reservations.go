@@ -51,7 +51,7 @@ type reservations struct {
 	pending map[ids.VMID]bool
 	// startFailures holds, for each VM, the targets that could not start its guest.
 	startFailures map[ids.VMID]targetFailures
-	// awaitingRelocation holds the VMs whose latest search has ended with placement.ErrRelocationPossible.
+	// awaitingRelocation has a key for each waiting VM whose search has ended, and is true if the latest ended with placement.ErrRelocationPossible.
 	awaitingRelocation map[ids.VMID]bool
 	// targetLossTime is when a target with room last began to fail.
 	targetLossTime time.Time
@@ -200,13 +200,42 @@ func (r *reservations) reserveByPriority(ctx context.Context, waiting []vmrecord
 		}
 		r.reserveInHomeZones(ctx, waiting[:count])
 		r.reserveOnHolders(ctx, waiting[:count], r.evacuator.mayLeaveZone)
-		for _, record := range waiting[:count] {
-			if r.needsSearch(record.ID) {
-				r.reserveCapacity(ctx, record)
-			}
-		}
+		r.reserveOnAnyHosts(ctx, waiting[:count])
 		waiting = waiting[count:]
 	}
+}
+
+// reserveOnAnyHosts searches in the order of waiting. A VM's first search delays the next one by at most holderReplyTimeout.
+// Repeated searches do not overlap, because they ask the whole fleet.
+func (r *reservations) reserveOnAnyHosts(ctx context.Context, waiting []vmrecord.Record) {
+	var searches sync.WaitGroup
+	defer searches.Wait()
+	for _, record := range waiting {
+		if !r.needsSearch(record.ID) {
+			continue
+		}
+		var timeout <-chan time.Time
+		if !r.hasSearched(record.ID) {
+			timeout = time.After(holderReplyTimeout)
+		}
+		done := make(chan struct{})
+		searches.Go(func() {
+			defer close(done)
+			r.reserveCapacity(ctx, record)
+		})
+		select {
+		case <-done:
+		case <-timeout:
+		}
+	}
+}
+
+// hasSearched reports whether reserveCapacity has ended for vm since it last began to wait.
+func (r *reservations) hasSearched(vm ids.VMID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, hasSearched := r.awaitingRelocation[vm]
+	return hasSearched
 }
 
 // keepForRestarts stops maintaining the reservations without canceling them. Each VM that the deadline

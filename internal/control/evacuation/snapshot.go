@@ -58,6 +58,8 @@ type VM struct {
 	HolderLease leaseReply
 	// SearchTime is how long the VM has had no Target. It is zero while a standby holder has yet to answer.
 	SearchTime time.Duration
+	// IsSearchPending is set until the first search for a Target has ended.
+	IsSearchPending bool
 	// IsSuspensionDelayed is set just after a failed suspension.
 	IsSuspensionDelayed bool
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// minRelocationTime spans the migration that makes room and the one that takes it.
 	minRelocationTime = 4 * time.Second
-	// holderReplyTimeout is how long the searches of other VMs wait for a holder.
+	// holderReplyTimeout is how long the searches of other VMs wait for a holder, or for a first search.
 	holderReplyTimeout = minSetupTime
 )
 

@@ -192,13 +192,15 @@ func (s *Snapshot) planSuspensions(plan Plan, lateVMs map[*VM]bool, rates fleetR
 		}
 	}
 	for _, vm := range planned.claimed {
-		leadTime := fallbackTime
+		leadTime, neededTime := fallbackTime, computeNeededTime(vm.getSaveHolder())
 		if !vm.IsUnplaced && !lateVMs[vm] { // A host is making room for it, or a target may return.
-			leadTime /= 2
+			if leadTime /= 2; vm.IsSearchPending { // Its first search may take a quarter of the time.
+				neededTime = min(neededTime, safetyFactor*vm.SearchTime)
+			}
 		}
 		// A paused guest cannot be shut down, so one that would obey its power button is not paused in vain.
 		isWorthwhile := slices.Contains(granted, vm) || !vm.HasPowerButton
-		isTime := timeToStop <= max(computeNeededTime(vm.getSaveHolder()), leadTime) || vm.WasCanceledAsLate
+		isTime := timeToStop <= max(neededTime, leadTime) || vm.WasCanceledAsLate
 		switch {
 		case s.needsOtherHolder(vm):
 			planned.restarted = append(planned.restarted, vm)

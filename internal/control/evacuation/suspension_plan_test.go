@@ -36,6 +36,10 @@ func TestPlanSuspensions(t *testing.T) {
 		"a live move precedes":          {timeToStop: shutdownTime, vms: []*VM{newVM(1, 6, setUnplaced), newVM(2, 7)}, maySuspendOthers: true},
 		"the copy has most pages": {timeToStop: shutdownTime, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true,
 			vms: []*VM{newVM(1, 30, setUnplaced, func(vm *VM) { vm.Save.CurrentBytes = 28 * testRate })}},
+		"its first search has not ended": {timeToStop: time.Minute, expected: []ids.VMID{1}, maySuspendOthers: true,
+			vms: []*VM{newVM(1, 25, setSearching, func(vm *VM) { vm.IsSearchPending = true })}},
+		"that search takes a quarter of the time": {timeToStop: time.Minute, expected: []ids.VMID{1}, due: []ids.VMID{1}, maySuspendOthers: true,
+			vms: []*VM{newVM(1, 25, setSearching, func(vm *VM) { vm.IsSearchPending, vm.SearchTime = true, 20*time.Second })}},
 		"only one holder is busy": {timeToStop: time.Minute, expected: []ids.VMID{1, 2}, due: []ids.VMID{1}, vms: []*VM{
 			newVM(1, 1, setUnplaced, setSavable(3), func(vm *VM) { vm.HolderLease.Offer.UnsharedRate = testRate / 25 }), newVM(2, 1, setUnplaced, setSavable(4)),
 		}},
