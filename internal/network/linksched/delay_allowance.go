@@ -39,9 +39,13 @@ func (e *estimator) updateAllowance(now time.Time, observed observation, through
 	isRepeated := e.previousDelay > maxDelayAllowance/delayAllowanceFactor
 	// An interval of a slow link has few quanta.
 	isUnderused := throughput+minWindowQuantumCount*minQuantumBytes/(roundsPerInterval*probeInterval).Seconds() < underusedFraction*min(e.provenRate, e.rate)
-	switch e.previousDelay = observed.standingDelay; {
+	// On a link that has collapsed, the backlog of the sockets can outlast a drain too.
+	hasOutlastedDrain := e.drainedDelay > 0 && e.rate > e.configuredRate/2
+	switch e.previousDelay, e.drainedDelay = observed.standingDelay, 0; {
 	case observed.standingDelay > maxDelayAllowance && (isRepeated || !isUnderused):
 		e.allowance = delayAllowance{}
+	case !isUnderused && hasOutlastedDrain: // A queue of the paced classes would be gone.
+		e.allowance.recordDelay(delayAllowanceFactor * observed.latestDelay)
 	case !isUnderused:
 	case observed.standingDelay > maxDelayAllowance: // One interval may be a stall of the machine.
 		return observed.standingDelay

@@ -17,7 +17,7 @@ func (f *linkFixture) startWindowedMigration(processDelay time.Duration) {
 		saturateFlow(f.ctx, flow, func(wireBytes int) {
 			queueDelay := f.link.enqueueBytes(wireBytes)
 			f.link.mu.Lock()
-			roundTrip := time.Millisecond + queueDelay + f.link.addedLatency + processDelay
+			roundTrip := time.Millisecond + queueDelay + f.link.addedLatency + f.link.maxJitter/2 + processDelay
 			f.link.mu.Unlock()
 			inFlightBytes.Add(int64(wireBytes))
 			time.AfterFunc(roundTrip, func() {
@@ -30,11 +30,14 @@ func (f *linkFixture) startWindowedMigration(processDelay time.Duration) {
 	})
 }
 
-// startLatencyChanges draws a latency with a mean of 20 ms every 50 to 450 ms.
+// startLatencyChanges draws a latency with a mean of 20 ms every 50 to 450 ms. Each probe varies by half of it.
 func (f *linkFixture) startLatencyChanges() {
 	f.goroutines.Go(func() {
 		for random := rand.New(rand.NewPCG(2, 2)); workqueue.Sleep(f.ctx, time.Duration(50+random.IntN(400))*time.Millisecond) == nil; {
-			f.link.setConditions(testRate, 0, time.Duration(random.ExpFloat64()*float64(20*time.Millisecond)))
+			latency := time.Duration(random.ExpFloat64() * float64(20*time.Millisecond))
+			f.link.mu.Lock()
+			f.link.addedLatency, f.link.maxJitter = latency/2, latency
+			f.link.mu.Unlock()
 		}
 	})
 }
@@ -43,6 +46,18 @@ func TestWindowedMigrationFillsLinkWhoseLatencyKeepsChanging(t *testing.T) {
 	runOnLink(t, time.Hour, func(t *testing.T, f *linkFixture) {
 		f.startLatencyChanges()
 		f.startWindowedMigration(0)
+		share := f.measureMigrationShare(30 * time.Second)
+		if t.Logf("share %.2f", share); share < 0.8 {
+			t.Errorf("the migration has used %.2f of an otherwise idle link, expected at least 0.8", share)
+		}
+	})
+}
+
+// Many flows keep the link full whatever their windows, so no interval is underused.
+func TestChangingLatencyDoesNotLowerTheRateOfAFullLink(t *testing.T) {
+	runOnLink(t, time.Hour, func(t *testing.T, f *linkFixture) {
+		f.startLatencyChanges()
+		f.startMigration()
 		share := f.measureMigrationShare(30 * time.Second)
 		if t.Logf("share %.2f", share); share < 0.8 {
 			t.Errorf("the migration has used %.2f of an otherwise idle link, expected at least 0.8", share)

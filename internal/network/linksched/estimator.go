@@ -96,6 +96,8 @@ type estimator struct {
 	suspendedIntervalCount int
 	// drainedTime is when the queue that caused the last decrease is gone from the probes.
 	drainedTime time.Time
+	// drainedDelay is that of the last drain, until half of it is gone or updateAllowance has seen it.
+	drainedDelay time.Duration
 	// confirmedTime is the last time at which the link or the rate limited the traffic.
 	confirmedTime time.Time
 }
@@ -142,6 +144,9 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	}
 	if e.suspendedIntervalCount++; !observed.wasSuspended {
 		e.suspendedIntervalCount = 0
+	}
+	if observed.hasDelay && observed.standingDelay < e.drainedDelay/2 {
+		e.drainedDelay = 0
 	}
 	if !observed.hasDelay || e.intervalStart.Before(e.drainedTime) {
 		return 0
@@ -196,7 +201,7 @@ func (e *estimator) isRateDelivered(throughput float64, observed observation) bo
 // drainQueue returns the time for which grants must stop.
 func (e *estimator) drainQueue(now time.Time, observed observation) time.Duration {
 	drainDuration := min(observed.latestDelay, maxDrainDuration)
-	e.drainedTime = now.Add(2 * drainDuration)
+	e.drainedTime, e.drainedDelay = now.Add(2*drainDuration), drainDuration
 	return drainDuration
 }
 
