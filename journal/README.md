@@ -505,6 +505,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [A slow first target caused a false warning](migration/warning-before-a-change-of-target.md)
 - [No warning when the targets were too slow](migration/warning-beside-slow-targets.md)
 - [Waves in a full fleet](migration/waves-in-a-full-fleet.md)
+- [Windows under jitter](migration/windows-under-jitter.md)
 - [A streamed guest that seemed full after one move](migration/zero-pages-after-a-stream.md)
 - [Anti-affinity groups across zones](migration/zone-spread.md)
 

@@ -36,6 +36,7 @@ Seeds 2001 to 2100 on links of 2 to 5 MB/s, whose bytes fit 80% of the notice. O
 | Also an early post-copy | 3: 2015, 2027, 2084 | 1.15, 1.22 |
 | With the [rules for waves](waves-in-a-full-fleet.md) (752d47e2) | 2: 2015, 2084 | Not computed |
 | Also counting the pages that a leaving holder owes (62443cbe); only about 55 seeds | 2: 2015, 2047 | Not computed |
+| With the [second round for waves](waves-in-a-full-fleet.md#the-second-round) (1e4e76af) | 1: 2047. Of seeds 2101 to 2200: 2120, 2139, 2170 | Not computed |
 
 The first two rows differ by no more than two runs of one build do.
 
@@ -47,7 +48,8 @@ I expected the grants to close `missed-deadline-on-slow-links`. They do not: the
 | 2060 | The same, and both sources use the slowest target | The first version let every running VM do that. A low priority then overtook a high one by its cutover, so only the next VM may |
 | 2027 | The notice leaves 1.9 s. The start takes 0.15 s, guests keep 5% of the link, and the last target is slower than the uplink | Open; it misses by 30 ms |
 | 2084 | The largest VM goes to the slowest target while the other source uses the faster ones | Open. It needs an assignment of VMs to targets across sources |
-| 2015 | A busy guest's standby load and its pre-copy share one slow target, and the pre-copy's pages are written again during the load | Open |
+| 2015 | I had blamed a standby load on a slow target. The holder was the other source, and the VM sent that holder's pages behind all other transfers, although the plan ranked it first | Fixed: 12 of 12 schedules pass |
+| 2047, 2120, 2139, 2170 | The largest VM ends alone, on a target that is slower than its source, or the sum of the targets is the limit | Open, like 2084 |
 
 ## A standby load on a shared link
 

@@ -97,3 +97,52 @@ Their replacement [yields to migrations](../performance/wave-overload.md) for 25
 host was released 0.1 s after its last VM. On 20 hosts, where the VMs left within 8 s, the release came after 12 to 13 s of 30, and the disks of a host with 10 s were safe after 4 to 7 s. No run left a Raft replica on a revoked host.
 The leaving replica serves until its replacement is complete, so the wait removes no copy and no vote
 before the deadline. It stays: the replacements' Raft traffic alone filled half of a slow link, and an earlier start would put it beside the migrations.
+
+## The second round
+
+The [windows and the estimator](windows-under-jitter.md) came first. A model then read the logs of drills with 13 and 14 hosts, one of them on a slow link, and of a run on 400 hosts.
+The builds are cumulative, so each row names the loss that its rule removes, and no rule has a figure of its own.
+
+| Seen | Rule | Test |
+|---|---|---|
+| A request to a slow holder held up all searches for 1 s. After 0.9 s without a target, three VMs began their suspensions | Other VMs wait 200 ms for a holder | `TestSilentStandbyHolderDelaysOnlyItsOwnVM` |
+| All three were due because one had the slow holder | A busy holder makes only its own VMs due | "only one holder is busy" |
+| On 400 hosts, three VMs began their suspensions 2 s into a notice of 30 s, without a reported shortage, so probably before their first searches had ended | A first search may take a quarter of the time, and the next one starts after 200 ms | "its first search has not ended" |
+| A slow holder offered 0.5 MB/s and received 0.02. Its VMs left after 17 and 19 s | Beside a low offer, the measured rate and the other senders count. The next run left after 7 and 11 s | "congested, and receiving less" |
+| Such a VM then sent its whole copy behind all other transfers | The pages of an unreliable holder keep the planned rank | `TestVMWhoseHolderIsLeavingKeepsItsRankOnTheLink` |
+| From the code: a slow host is soon the emptiest, and a prefetch accepted a target with 7% of the link | Placement under a deadline uses the measured rate, and a prefetch asks for three times the rate that meets the goal | `TestVMWithADeadlinePrefersAFullerHostToOneWhoseLinkHasSlowed` |
+| From the code: a holder made room for one VM at a time, and only for one whose copy missed the goal | It does so for every VM whose copy takes a third of the time, in the order of the requests. Such a VM also accepts a degraded holder | `TestUrgentVMsGetAwaitedRoomInTheOrderOfTheirRequests` |
+| A holder made room by a move to the slow host, which took 10 s | It asks the holders of its VMs in parallel, and skips the slow ones | None |
+| With round trips of 30 ms, hosts with 10 s began prefetches 300 ms apart and ran four transfers. Moves of 0.5 MB started after 5 to 7 s | If the round trips of one move after the other would miss the goal, all moves to holders start at once | "short of round trips" |
+| The machines were saturated from second 8 on | Uploads other than catch-ups wait until the wave's VMs have left | `TestFillsOfOtherZonesWaitUntilTheVMsOfAWaveHaveLeft` |
+
+The quoted names are cases of `TestDecideActions` and of the test of `planSuspensions`.
+
+### The run on 400 hosts
+
+It had the wider windows and the first, second, fourth, sixth and seventh rule (7ba2378d). It gave no report, because a gateway was overloaded, and a fault of the setup had moved 224 VMs into one surviving zone. These counts of the first wave come from the agents' logs.
+
+| Lost VMs | Notice of 30 s | Notice of 10 s |
+|---|---|---|
+| The first run | 47 | 65 |
+| This run, of about 955 and 200 | 5 | 68 |
+| The move to the holder began too late, or did not end | 0 | 23 |
+| A prefetch over a third host's link | 0 | 21 |
+| No migration began | 3 | 16 |
+| The holder was on a slow link | 2 | 8 |
+
+The hosts with 30 s sent for about 10 s, against a plan of 6 s: a sixth of all moves went to a third host, and their sources sent the pages that the holders had not supplied yet.
+
+**The notices of 10 s arrive with the replacements of the first 64 hosts.** From second 7.5 on, those replace about 12,000 votes and 2,900 disk replicas, which is more bytes than all migrations. The median machine
+then carried 35 MB/s and 39,000 packets/s under a CPU pressure of 59%, and the median round trip of a lease rose from under 20 ms to 41 ms by second 14. Half of the moves that made room took over 3.4 s. The refills of lost standby copies are up to 70 GB more, by arithmetic.
+The replacements do not yield to a host with an earlier deadline, since that would leave the first hosts 12 s for work that has taken 15.
+
+**What no schedule saves.** About 4% of the VMs have their holder on a slow link, and a VM over 12 GiB then fits no notice of 10 s. That is about three VMs of a run.
+
+### Not changed
+
+| Suspect | Measurement |
+|---|---|
+| Advisory drains take the memory that the wave needs | `host_slow` drains 1% of the hosts per minute, so about 300 GiB of the spare 4,000 GiB |
+| Rebalancing | It waits for 30 to 120 s without migrations nearby |
+| `TestScenarioFile` as the test bench | 30 hosts at scale 1/1024 take 8 CPU minutes and 19 GB, and no run was completed. Their hosts with 10 s were empty after 4 and 6 s, and after 2.4 and 3 s with the seventh rule. It has no slow links and no shared machines |

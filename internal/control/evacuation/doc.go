@@ -18,6 +18,7 @@
 //
 //   - The next VM starts if the earlier transfers will not fill the link for the setup time, or have left it underused. If
 //     its target's link is in use or too slow, the source first asks other hosts for 100 ms.
+//   - If the round trips of one migration after the other would miss the goal, all moves to standby holders start at once.
 //   - A VM that a slow target would make outlast all others goes first in its priority, unless that endangers a smaller VM.
 //     If it is late and every VM fits, it also precedes higher priorities and post-copies.
 //   - If the VMs that fit the deadline leave the link underused, one that does not fit starts at the lowest rank.
@@ -32,8 +33,8 @@
 //
 //   - the target has granted its link to other sources, so that the VM would be late, and a new start fits;
 //   - the target is starved, is degraded or receives an urgent disk copy, and a new start is worth its cost;
-//   - the target is a standby holder with under a third of the local rate, the VM needs a third of its time there, and a
-//     full copy still fits; or
+//   - the target is a standby holder with under a third of the local rate, the VM needs a third of its time there beside
+//     the other senders or at its measured rate, and a full copy still fits; or
 //   - the prefetch would outlast goalFraction of the notice, and a full copy is faster and fits.
 //
 // A starved target is kept if it is starved for no longer than its other prefetches take. It is also kept if the VM will
@@ -76,7 +77,7 @@
 //
 //   - Preemption cancels only evacuations that have not reached their pause, lowest priority first, from any source. Late in
 //     a notice, and for a suspended VM, it also suspends running VMs (victims.go).
-//   - A VM that other targets could hardly receive in time takes reservations with more time on its standby holder, or has
+//   - A VM whose full copy would take a third of the time takes reservations with more time on its standby holder, or has
 //     that host move VMs away (standby.go, relocation.go).
 //   - A rebalancing move for a VM at risk needs a target that would take a quarter less time to evacuate its memory.
 //   - A host with two VMs of one anti-affinity group moves the one of lower priority, to a host with free capacity beside

@@ -22,7 +22,8 @@
 //
 // The configured rate is an upper bound. The estimator lowers the rate when round-trip probes to all
 // sampled peers show a standing queue, and raises it again while there is demand and no queue. One
-// slow or dead peer has no effect, unless it is the only peer. A delay that outlasts a pause of the
+// slow or dead peer has no effect, unless it is the only peer. A short delay first widens the windows, and
+// counts as a queue only if it grows with them (delay_allowance.go). A delay that outlasts a pause of the
 // paced classes counts as a new path latency. Lost probes show a policer, except those that are also lost at the lowest rate.
 //
 // An idle Scheduler has no running timer.
