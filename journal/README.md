@@ -281,7 +281,9 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 - [An upload let a replica outgrow its disk](disks/space-of-pinned-slots.md)
 - [A receiver whose volume stalled was never replaced](disks/stalled-receiver.md)
 - [A stalled tail holder that blocks a resync](disks/stalled-tail-holder.md)
+- [What stalled the writes of VMs that do not move](disks/stalled-writes.md)
 - [A last copy with little slack on a busy machine](disks/start-of-a-last-copy.md)
+- [When the replicas and votes of a revoked host are replaced](disks/start-of-replacements.md)
 - [Copies of the tail got no share of the link](disks/starved-tail-copy.md)
 - [A frozen volume kept a notice from its host](disks/status-beside-a-frozen-volume.md)
 - [Successors of the first protocol's regression tests](disks/successors-of-the-old-tests.md)
@@ -606,6 +608,7 @@ describes today's product, and [CONTRIBUTING](../CONTRIBUTING.md#older-terms) tr
 ## Performance
 
 - [Baseline](performance/baseline.md)
+- [What the disks of light writers cost](performance/cost-of-light-writers.md)
 - [What the correctness fixes cost](performance/cost-of-the-fixes.md)
 - [What the example fleet costs](performance/cost-of-the-fleet.md)
 - [Pauses when CPU time is short](performance/cpu-shortage.md)
