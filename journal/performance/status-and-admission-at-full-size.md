@@ -61,6 +61,16 @@ The survey of the shards now runs beside their reads, which saves 150 ms beside 
 The first version shared the survey through `sync.OnceValue`, whose mutex stops the simulated clock. The second reported a leader behind one cut link as late in 6 of 20 schedules, because a read that knew
 only the leader searched for a relay too late. The read now starts with all voters that gossip shows (0 of 60).
 
+### On 400 hosts
+
+One run of `zone-reclaim` had the changes up to here. The creations took 10.0 s, against 10.4 s in the run before, so **the batches gain no time there,** only the CPU time and bytes above.
+Of 155 calls of the status, 15 took over 0.9 s, and the worst 3.0 s. Eight of those were the first slow call on their agent, which had probably just become the observer, with 1.0 to 2.8 s for the catalog. Such an agent opens 400 connections
+and receives every entry. Four more were in the wave. The summary took 61 to 377 ms in those calls.
+
+**The fixed delays made a first call worse.** An agent that was itself slow asked further voters for all entries, and could blame every leader: in a simulation with a round trip of 160 ms it reported 0 of 16 shards available, and received
+565 to 663 kB. The delay is now at least twice the duration of the shards' survey. Counting 200 ms from its end was too short for a relay, in 4 of 40 schedules. A leader that has described its shard is awaited. The same call has all shards, and receives 272 to 355 kB.
+Test: `TestFirstStatusOfDistantAgentReportsNoLateLeader`.
+
 ## Plans
 
 | Case, one run each | Before | With faster risks | After |
@@ -76,5 +86,6 @@ The five plans are unchanged. A bisection over the whole surplus would be wrong,
 ## What remains
 
 - `evac vm list` is linearizable, so it waits for a slow catalog leader, and about 2 s for an election.
+- The first call on an agent, and one after its connections have idled for 2 minutes, needs a handshake with every host. It can exceed 1 s on 400 hosts.
 - While a group has no leader and a silent voter, a status takes up to 2.7 s, because witnesses must confirm the outage.
 - One silent host makes a status take 0.7 s. An agent logs `a survey was slow`, with the time of each step, for a call of over 0.9 s.

@@ -70,8 +70,8 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 	var reads sync.WaitGroup
 	reads.Go(func() {
 		listing := c.StartLeaderListing(ctx)
-		getShardSurvey := c.startShardSurvey(ctx)
-		if s.Shards = c.readShards(ctx, getShardSurvey); s.Shards[catalog.HostPoolShard].Err != nil {
+		shardSurvey := c.startShardSurvey(ctx)
+		if s.Shards = c.readShards(ctx, shardSurvey); s.Shards[catalog.HostPoolShard].Err != nil {
 			cancelPoolRead()
 		}
 		s.CatalogReadTime = time.Now()
@@ -86,7 +86,8 @@ func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
 		s.AddressPools = c.Catalog.GetAddressPools()
 		// The listing covers every agent, because the voters in the entries of an unavailable shard may all have been replaced.
 		outages, vmSurvey := c.findOutages(ctx, listing, entries, func([]membership.Member) []Host { return <-listedHosts })
-		s.Outages, s.HasSilentAgent = outages, getShardSurvey().hasSilentAgent() || vmSurvey.hasSilentAgent()
+		<-shardSurvey.done
+		s.Outages, s.HasSilentAgent = outages, shardSurvey.result.hasSilentAgent() || vmSurvey.hasSilentAgent()
 	})
 	reads.Go(func() { s.HostPools = c.readHostPools(poolCtx) })
 	hosts, err := c.ListHosts(ctx)

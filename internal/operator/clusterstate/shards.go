@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,10 +17,10 @@ import (
 const (
 	// shardTimeout bounds the read of a catalog shard from its leader.
 	shardTimeout = 3 * time.Second
-	// After viewDelay any voter is asked as well. If it answers, the leader has until lateLeaderTimeout, which leaves time for
-	// the survey of the VMs' groups within hostTimeout.
+	// If the leader has not described its shard after viewDelay, any voter is asked as well, and the leader has another lateLeaderTimeout.
+	// Together they cover the search for a relay. If the local host is the slow one, twice the time of its survey replaces viewDelay.
 	viewDelay         = 350 * time.Millisecond
-	lateLeaderTimeout = 600 * time.Millisecond
+	lateLeaderTimeout = 250 * time.Millisecond
 )
 
 // ErrLateLeader is the Err of a catalog shard that has a leader or elects one, but of which only another voter has answered in time.
@@ -36,18 +37,19 @@ type Shard struct {
 	Entries []catalog.Entry
 }
 
-// startShardSurvey returns a function that waits for the result of surveyShards.
-func (c *Collector) startShardSurvey(ctx context.Context) func() *leaderSurvey {
-	var survey *leaderSurvey
-	done := make(chan struct{})
+// shardSurvey is a call of surveyShards. result is set once done is closed.
+type shardSurvey struct {
+	result *leaderSurvey
+	done   chan struct{}
+}
+
+func (c *Collector) startShardSurvey(ctx context.Context) *shardSurvey {
+	survey := &shardSurvey{done: make(chan struct{})}
 	go func() {
-		defer close(done)
-		survey = c.surveyShards(ctx)
+		defer close(survey.done)
+		survey.result = c.surveyShards(ctx)
 	}()
-	return func() *leaderSurvey {
-		<-done
-		return survey
-	}
+	return survey
 }
 
 func (c *Collector) surveyShards(ctx context.Context) *leaderSurvey {
@@ -58,10 +60,10 @@ func (c *Collector) surveyShards(ctx context.Context) *leaderSurvey {
 	return c.surveyLeaders(ctx, candidates, nil)
 }
 
-func (c *Collector) readShards(ctx context.Context, getSurvey func() *leaderSurvey) (shards [catalog.ShardCount]Shard) {
+func (c *Collector) readShards(ctx context.Context, survey *shardSurvey) (shards [catalog.ShardCount]Shard) {
 	var reads sync.WaitGroup
 	for shard := range catalog.Shard(catalog.ShardCount) {
-		reads.Go(func() { shards[shard] = c.readShard(ctx, shard, getSurvey) })
+		reads.Go(func() { shards[shard] = c.readShard(ctx, shard, survey) })
 	}
 	reads.Wait()
 	return shards
@@ -70,8 +72,10 @@ func (c *Collector) readShards(ctx context.Context, getSurvey func() *leaderSurv
 // leaderRead is a linearizable read of a shard. result is set once done is closed.
 type leaderRead struct {
 	result Shard
-	done   chan struct{}
-	cancel context.CancelFunc
+	// hasQuorum is set once the leader has described the shard, after which only the transfer of the entries remains.
+	hasQuorum atomic.Bool
+	done      chan struct{}
+	cancel    context.CancelFunc
 }
 
 // startLeaderRead calls onSuccess after a result without an error. The read outlasts ctx, so that the next one finds the
@@ -87,6 +91,7 @@ func (c *Collector) startLeaderRead(ctx context.Context, index catalog.Shard, on
 		calls.Go(func() error {
 			info, err := c.Groups.GetGroupInfo(ctx, index.GetGroup())
 			read.result.Voters = info.Voters
+			read.hasQuorum.Store(err == nil)
 			return err
 		})
 		calls.Go(func() (err error) {
@@ -101,9 +106,9 @@ func (c *Collector) startLeaderRead(ctx context.Context, index catalog.Shard, on
 	return read
 }
 
-// waitForResult returns ErrLateLeader if the read has not ended by deadline, or when ctx ends.
-func (r *leaderRead) waitForResult(ctx context.Context, deadline time.Time) error {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+// waitForResult returns ErrLateLeader if the read has not ended within timeout, or when ctx ends.
+func (r *leaderRead) waitForResult(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	select {
 	case <-r.done:
@@ -117,29 +122,38 @@ func (r *leaderRead) waitForResult(ctx context.Context, deadline time.Time) erro
 	}
 }
 
-func (c *Collector) readShard(ctx context.Context, index catalog.Shard, getSurvey func() *leaderSurvey) Shard {
+func (c *Collector) readShard(ctx context.Context, index catalog.Shard, survey *shardSurvey) Shard {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime, read := time.Now(), c.startLeaderRead(ctx, index, cancel)
-	if read.waitForResult(ctx, startTime.Add(viewDelay)) == nil {
-		return read.result
-	}
 	var shard Shard
+	select {
+	case <-survey.done:
+		shard.Leadership = survey.result.getLeadership(index.GetGroup())
+	case <-ctx.Done(): // The read has succeeded, or the caller has left.
+	}
+	const untilEnd = 2 * shardTimeout
+	if surveyTime := time.Since(startTime); !shard.HasLeader {
+		read.cancel()
+	} else if read.waitForResult(ctx, max(viewDelay-surveyTime, surveyTime)) != nil && read.hasQuorum.Load() {
+		_ = read.waitForResult(ctx, untilEnd) // A view would only transfer the entries again.
+	}
+	if err := read.waitForResult(ctx, 0); err == nil {
+		return read.result
+	} else if ctx.Err() != nil {
+		return Shard{Err: ctx.Err()}
+	}
+	viewTime := time.Now()
 	viewCtx, cancelView := context.WithTimeout(ctx, hostTimeout)
 	defer cancelView()
-	if shard.Voters, shard.Entries = c.Catalog.ViewShardEntries(viewCtx, index); read.waitForResult(ctx, startTime) == nil {
-		return read.result
+	timeout := untilEnd
+	if shard.Voters, shard.Entries = c.Catalog.ViewShardEntries(viewCtx, index); len(shard.Voters) > 0 {
+		timeout = lateLeaderTimeout - time.Since(viewTime)
 	}
-	deadline := startTime.Add(lateLeaderTimeout)
-	if shard.Leadership = getSurvey().getLeadership(index.GetGroup()); !shard.HasLeader {
-		read.cancel()
-	} else if len(shard.Voters) == 0 {
-		deadline = startTime.Add(2 * shardTimeout) // The read ends first, with an error of its own.
-	}
-	if shard.Err = read.waitForResult(ctx, deadline); shard.Err == nil {
+	if shard.Err = read.waitForResult(ctx, timeout); shard.Err == nil {
 		return read.result
 	} else if !shard.HasLeader {
-		return c.describeLeaderlessShard(shard, index, getSurvey())
+		return c.describeLeaderlessShard(shard, index, survey.result)
 	}
 	return shard
 }
