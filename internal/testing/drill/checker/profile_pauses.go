@@ -29,7 +29,7 @@ type PauseProfile struct {
 	// Gateway served the VM's pool at the start of the gap. Without a history.PoolRoute it equals Clients, which has no name.
 	Gateway PauseNode `json:"gateway"`
 	Clients PauseNode `json:"clients"`
-	// IsUndisturbed is true if the Stolen of Source, Target and Gateway is below MaxUndisturbedStolenFraction.
+	// IsUndisturbed is true if the Stolen of all four is below MaxUndisturbedStolenFraction.
 	IsUndisturbed bool `json:"is_undisturbed"`
 }
 
@@ -74,7 +74,7 @@ func (c *checker) profilePause(sample pauseSample, machines []*machineHistory) P
 	if gateway := c.findGateway(client.Address, sample.start); gateway != "" {
 		pause.Gateway = profileNode(gateway, findNodeMachine(machines, gateway))
 	}
-	pause.IsUndisturbed = max(pause.Source.Stolen, pause.Target.Stolen, pause.Gateway.Stolen) < MaxUndisturbedStolenFraction
+	pause.IsUndisturbed = max(pause.Source.Stolen, pause.Target.Stolen, pause.Gateway.Stolen, pause.Clients.Stolen) < MaxUndisturbedStolenFraction
 	return pause
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // newStolenRun gives each node its own machine. That of stolenNode loses a fifth of its CPU time. The VM's pool moves from
-// gateway-0 to gateway-1 before the migration, and to gateway-2 after it.
+// gateway-0, whose machine has the clients, to gateway-1 before the migration, and to gateway-2 after it.
 func newStolenRun(stolenNode string) *testRun {
 	r := newProfiledRun()
 	for index, node := range []string{"gateway-0", "gateway-1", "gateway-2", "a", "b", "c"} {
@@ -29,7 +29,7 @@ func newStolenRun(stolenNode string) *testRun {
 }
 
 func TestUndisturbedPauseOmitsMovesWithStolenCPUTime(t *testing.T) {
-	for stolenNode, expectedCount := range map[string]int{"a": 0, "b": 0, "gateway-1": 0, "c": 1, "gateway-0": 1, "gateway-2": 1} {
+	for stolenNode, expectedCount := range map[string]int{"a": 0, "b": 0, "gateway-1": 0, "gateway-0": 0, "c": 1, "gateway-2": 1} {
 		result := newStolenRun(stolenNode).checkHistory()
 		if count := result.Profile.UndisturbedPause.Count; count != expectedCount || result.PauseMS.Count != 1 {
 			t.Errorf("stolenNode %s: %d of %d pauses are undisturbed, expected %d of 1", stolenNode, count, result.PauseMS.Count, expectedCount)

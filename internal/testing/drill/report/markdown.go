@@ -102,7 +102,7 @@ func (w markdownWriter) writeSpreads(title, description string, spreads []checke
 }
 
 func (w markdownWriter) writePauses(p checker.Profile) {
-	w.writeSpreads("Undisturbed pauses", fmt.Sprintf("Milliseconds, of the moves during which the machines of the source, the target and the gateway each lost under %s "+
+	w.writeSpreads("Undisturbed pauses", fmt.Sprintf("Milliseconds, of the moves during which the machines of the source, the target, the gateway and the clients each lost under %s "+
 		"of their CPU time to the hypervisor.", formatPercent(checker.MaxUndisturbedStolenFraction)), []checker.Spread{p.UndisturbedPause})
 	w.startTable("The longest pauses", "Milliseconds. In parentheses are a node's machine, and its stolen CPU time during the move and during the gap.",
 		"VM", "At, s", "Pause", "Step", "Cutover", "Kind of move", "Source", "Target", "Gateway", "Clients", "Undisturbed")
