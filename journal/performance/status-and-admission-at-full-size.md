@@ -67,6 +67,10 @@ One run of `zone-reclaim` had the changes up to here. The creations took 10.0 s,
 Of 155 calls of the status, 15 took over 0.9 s, and the worst 3.0 s. Eight of those were the first slow call on their agent, which had probably just become the observer, with 1.0 to 2.8 s for the catalog. Such an agent opens 400 connections
 and receives every entry. Four more were in the wave. The summary took 61 to 377 ms in those calls.
 
+In one run of `ferrowood` the status took 0.29 s in the median, 0.88 s at the 90th percentile and 1.7 s at worst. Two runs before had 0.69 and 0.72 s, 1.15 and 0.89 s, and 1.8 and 1.0 s. The builds also differ elsewhere.
+All ten calls of over 0.9 s fell within 36 s early in the run. One of six listings took 3.2 s, as the first call on its agent. The creations took 18.6 s, with 99% done after 11.4 s; the slowest took 8.6 s for an unknown reason.
+**The target of 1 s in the worst case is thus missed.**
+
 **The fixed delays made a first call worse.** An agent that was itself slow asked further voters for all entries, and could blame every leader: in a simulation with a round trip of 160 ms it reported 0 of 16 shards available, and received
 565 to 663 kB. The delay is now at least twice the duration of the shards' survey. Counting 200 ms from its end was too short for a relay, in 4 of 40 schedules. A leader that has described its shard is awaited. The same call has all shards, and receives 272 to 355 kB.
 Test: `TestFirstStatusOfDistantAgentReportsNoLateLeader`.
