@@ -30,6 +30,8 @@ In its third pair other work starved both builds, which lost 13% and 19% of 200,
 
 A lease ends when it did before. Every reply renews all remaining vouches of its agent, so the lease is a function of the vouches and the agents' send times, and may be computed at any moment before those vouches change.
 
+On 400 hosts, in one run each, the 12 gateways took 14.7 cores in the warm-up, from 19.5. In a profile of one, the heartbeats took 0.06 cores, from 0.34, and 70% of the workers' rounds was system calls.
+
 **Costs.** `BenchmarkGateway` on four cores, at a load of 40 to 57:
 
 | | Before | After |
