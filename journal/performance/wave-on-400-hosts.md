@@ -4,15 +4,213 @@ This continues [the runs 12 to 17](four-drills-on-400-hosts.md), and counts its 
 
 ## The questions
 
-On one idle machine `slow-wave` no longer collapses, but its warm-up takes 26 of the 32 cores, so its pauses measure the shared CPUs. It also has a tenth of the gateways' load.
-These questions therefore need the 93 machines of eight cores again, which is the smallest fleet that carries 400 hosts:
+On one idle machine `slow-wave` no longer collapses, but its warm-up takes 26 of the 32 cores, so its pauses [measure the shared CPUs](wake-ups-of-an-agent.md). It also has a tenth of the gateways' load.
+These questions therefore need about 90 machines of eight cores again, which is the smallest fleet that carries 400 hosts:
 
 1. Since run 17, agents limit their unfinished work, late gateways give up pools, and each disk write has a second sync. What does `ferrowood` wait for now: in its pauses, its slowest writes and its release?
 2. Which VMs does `zone-reclaim` lose now, and can every disk and memory be checked?
+3. The changes that followed the first runs are aimed at machines that lose CPU time at random, which one machine cannot imitate for 400 hosts. Do they keep 98% of `zone-reclaim` live, and what remains of the tails of `ferrowood`?
 
-## The next questions
+## Method
 
-The first cluster gave no client data. Since then the windows of transfers cover delays, slow disk members are bypassed, replicas leave earlier in a notice, and a gateway needs half the CPU time.
-Each of those is aimed at machines that lose CPU time at random, which one machine cannot imitate for 400 hosts. Do they keep 98% of `zone-reclaim` live, and what remains of the tails of `ferrowood`?
+Every run has seed 1 and scale 1/256. The builds had a patch that is not committed: it counted calls by name, and ended the wait for convergence after 50 s instead of 10 minutes from run 21 on.
 
-The second cluster found [a gateway with three times its share of the VMs](../hosts/announcement-of-settings.md), and gave no client data either. The same questions stand for the third and the fourth.
+**The machines were chosen.** From run 19 on, the gateways ran on those that had lost the least CPU time to their hypervisor. From run 22 on, 99 machines were started and measured for 7 s under a load of short wake-ups,
+and the worst 10 to 12 were left out. Some machines then had six hosts instead of five. The choice lasts only for minutes: in every run, machines that had lost under 5% went on to lose over 40%.
+
+## Every run
+
+| Run | Scenario | Build | Outcome |
+|---|---|---|---|
+| 18 | `ferrowood` | 6e53f849 | Stopped after 150 s of seeding. Two gateways' machines lost 41 and 58% of their CPU time. |
+| 19 | `ferrowood` | 6e53f849 | Every VM moved. Interrupted after 120 s without convergence, which loses the clients' records. |
+| 20 | `zone-reclaim` | 6e53f849 | The coordinator lost its connection to a machine in the warm-up. |
+| 21 | `ferrowood` | d5898520 | The same, 66 s after the notices. Every VM had moved. |
+| 22 | `zone-reclaim` | 7ba2378d | 69 VMs missed their deadline in the first wave. One gateway had [three times its share of the VMs](../hosts/announcement-of-settings.md), and the drill hung on its machine. |
+| 23 | `ferrowood` | e63be9be | 725 of 725 VMs live, and every disk and memory checked. **Failed** on the pause, 5 cutovers without a probe and 2 unresponsive connections. |
+
+**Mistakes that cost a third of the budget.** In runs 20 and 21 I left out four machines but still gave 80 to the hosts. Twelve gateways then shared nine machines, among them the coordinator's, which dropped 111,000 packets.
+I noticed the end of those runs, and the hang of run 22, minutes late. A restart after run 18 failed because the old tunnels still existed; another `--peer-port` avoids that.
+
+## Run 19: before the changes
+
+Seconds from the first notice.
+
+| Until | Measured | Link limit | CPU limit | Measured over the higher limit |
+|---|---|---|---|---|
+| All VMs moved | 23.1 | 12.1 (a-7) | 9.06 (machine 30) | 1.91 |
+| All hosts released | 48.2 | 14.6 (a-7) | 17.0 (machine 30) | 2.83 |
+
+Phases, in seconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| VM created, from the first call | 6000 | 4.97 | 11.5 | 13.2 | 14.9 | 5.69 |
+| Host: notice seen | 48 | 0.04 | 0.12 | 0.41 | 0.41 | 0.07 |
+| Host: first transfer | 48 | 0.17 | 0.48 | 0.70 | 0.70 | 0.24 |
+| Host: VMs moved | 48 | 7.14 | 13.1 | 23.1 | 23.1 | 8.02 |
+| Host: disk copies safe | 48 | 27.8 | 35.5 | 37.5 | 37.5 | 28.6 |
+| Host: votes moved | 48 | 28.0 | 46.0 | 48.1 | 48.1 | 31.5 |
+| Host: released | 48 | 28.5 | 46.1 | 48.2 | 48.2 | 32.2 |
+| Redundancy of a VM restored, from the first notice | 2992 | 24.8 | 29.1 | 41.1 | 53.1 | 23.6 |
+
+Single operations, in milliseconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| CreateVM | 6000 | 367 | 745 | 1572 | 4146 | 437 |
+| GetStatus (evac status) | 150 | 692 | 1154 | 1323 | 1774 | 796 |
+| ListVMs (evac vm list) | 31 | 451 | 632 | 1008 | 1008 | 482 |
+
+The time of the revoked hosts.
+
+|  | Until a host's VMs have moved | Until 90% are released |
+|---|---|---|
+| sending | 63% | 32% |
+| waiting for disk replicas to leave | 0% | 23% |
+| computing | 27% | 22% |
+| waiting for a CPU | 7% | 12% |
+| waiting for votes to leave | 0% | 8% |
+| disk | 0% | 2% |
+| waiting for transfers that leave the link idle | 3% | 1% |
+
+The last hosts. The count of their VMs was among the lost records.
+
+| Host | VMs moved | Released | VMs, disks, votes | Link time of memory, and with disks | Machine: busy, stolen, benchmark | Faults | Largest shares until the VMs had moved |
+|---|---|---|---|---|---|---|---|
+| a-87 | 23.1 | 46.6 | 0, 45, 225 | 9.55, 12.9 | 20: 34%, 50%, 0.38 ms |  | 45% sending; 37% computing; 15% waiting for a CPU |
+| a-7 | 21.6 | 46.0 | 0, 43, 207 | 12.1, 14.6 | 20: 34%, 50%, 0.38 ms |  | 57% sending; 30% computing; 10% waiting for a CPU |
+| a-65 | 17.6 | 46.1 | 0, 37, 252 | 7.82, 10.9 | 78: 37%, 40%, 0.38 ms |  | 49% sending; 33% computing; 17% waiting for a CPU |
+| c-131 | 13.9 | 25.6 | 0, 46, 243 | 7.02, 9.69 | 91: 38%, 41%, 0.41 ms |  | 56% sending; 32% computing; 12% waiting for a CPU |
+| a-41 | 13.1 | 28.2 | 0, 39, 195 | 4.45, 6.46 | 54: 40%, 44%, 0.46 ms |  | 36% sending; 36% computing; 23% waiting for a CPU |
+| a-51 | 5.98 | 48.2 | 0, 47, 267 | 3.34, 8.68 | 64: 50%, 10%, 0.40 ms |  | 60% sending; 35% computing; 4% waiting for a CPU |
+| a-119 (median) | 7.14 | 35.7 | 0, 44, 234 | 5.00, 10.0 | 52: 35%, 2%, 0.36 ms |  | 72% sending; 21% computing; 5% waiting for transfers that leave the link idle |
+
+Cores of all machines. Outside is mostly the machines' tunnels.
+
+| Role | Late warm-up | Same period as above |
+|---|---|---|
+| agents | 106 | 155 |
+| guests | 30.1 | 28.8 |
+| gateways | 19.5 | 19.5 |
+| clients | 14.7 | 15.6 |
+| drill | 6.93 | 9.06 |
+| outside | 68.4 | 89.2 |
+
+- **The move's tail is stolen CPU time.** The five last hosts were on machines that lost 40 to 50%, and their links were idle for half of the time.
+- **The release mostly waited on purpose,** for a [fixed share of the notice](../disks/start-of-replacements.md).
+- **It did not converge,** because hosts on such machines alternated between slow and ready. Each time, 40 to 150 disks lacked a third copy for some seconds.
+- A gateway took 1.6 cores, of which about a fifth renewed route leases.
+
+## Run 23: after them
+
+Seconds from the first notice.
+
+| Until | Measured | Link limit | CPU limit | Measured over the higher limit |
+|---|---|---|---|---|
+| All VMs moved | 14.1 | 8.51 (a-129) | 5.14 (machine 15) | 1.66 |
+| All hosts released | 23.7 | 14.9 (a-84) | 8.88 (machine 33) | 1.59 |
+
+Phases, in seconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| VM created, from the first call | 6000 | 3.93 | 9.74 | 11.4 | 18.6 | 4.74 |
+| Host: notice seen | 48 | 0.03 | 0.08 | 0.22 | 0.22 | 0.04 |
+| Host: first transfer | 47 | 0.13 | 0.37 | 0.48 | 0.48 | 0.18 |
+| Host: VMs moved | 48 | 6.14 | 9.49 | 12.2 | 12.2 | 6.73 |
+| Host: disk copies safe | 48 | 21.5 | 23.2 | 23.6 | 23.6 | 20.6 |
+| Host: votes moved | 48 | 17.8 | 19.8 | 20.2 | 20.2 | 17.1 |
+| Host: released | 48 | 21.6 | 23.3 | 23.7 | 23.7 | 20.8 |
+| Redundancy of a VM restored, from the first notice | 2951 | 18.4 | 22.4 | 26.4 | 26.4 | 17.1 |
+| VM restarted, from its fault | 17 | 4.46 | 4.76 | 4.77 | 4.77 | 4.52 |
+
+Steps of a migration, in milliseconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| queued, from the notice | 725 | 1479 | 5186 | 7814 | 9495 | 2086 |
+| preparing | 1069 | 18.8 | 62.1 | 205 | 851 | 33.1 |
+| precopy | 1069 | 1039 | 3302 | 22021 | 32037 | 1807 |
+| cutover | 1069 | 0.00 | 52.4 | 151 | 1553 | 17.8 |
+| postcopy | 1069 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| forwarding | 1069 | 99.8 | 108 | 146 | 1098 | 84.8 |
+
+Single operations, in milliseconds.
+
+|  | Count | Half | 90% | 99% | Last | Mean |
+|---|---|---|---|---|---|---|
+| Request, late warm-up | 2410372 | 5.26 | 11.3 | 40.0 | 24455 | 7.73 |
+| Request to an evacuating VM | 32813 | 15.5 | 240 | 3525 | 59366 | 217 |
+| Disk write | 2464694 | 18.4 | 117 | 11395 | 301748 | 395 |
+| Disk write of a stationary VM, from time 0 | 1370364 | 15.8 | 56.8 | 8379 | 301748 | 347 |
+| Pause | 1075 | 33.2 | 714 | 10668 | 38218 | 485 |
+| CreateVM | 6000 | 319 | 570 | 1622 | 8592 | 387 |
+| GetStatus (evac status) | 137 | 288 | 878 | 1501 | 1718 | 465 |
+| ListVMs (evac vm list) | 6 | 453 | 3202 | 3202 | 3202 | 948 |
+
+The time of the revoked hosts.
+
+|  | Until a host's VMs have moved | Until 90% are released |
+|---|---|---|
+| sending | 73% | 50% |
+| computing | 20% | 23% |
+| waiting for disk replicas to leave | 0% | 16% |
+| waiting for a CPU | 4% | 9% |
+| disk | 0% | 1% |
+| waiting for transfers that leave the link idle | 2% | 1% |
+
+The last hosts.
+
+| Host | VMs moved | Released | VMs, disks, votes | Link time of memory, and with disks | Machine: busy, stolen, benchmark | Faults | Largest shares until the VMs had moved |
+|---|---|---|---|---|---|---|---|
+| b-37 | 12.2 | 19.7 | 17, 44, 217 | 4.41, 7.25 | 36: 59%, 21%, 0.40 ms | 1 aborted migrations | 42% sending; 33% computing; 18% waiting for a CPU |
+| a-129 | 10.5 | 21.3 | 18, 48, 240 | 8.51, 14.9 | 68: 44%, 2%, 0.40 ms | revoke of a-113 at t=3.510s; 1 aborted migrations | 82% sending; 16% computing; 2% waiting for a CPU |
+| a-49 | 10.4 | 23.7 | 15, 47, 219 | 6.40, 12.2 | 62: 47%, 5%, 0.37 ms |  | 63% sending; 18% computing; 10% waiting for transfers that leave the link idle |
+| a-36 | 10.1 | 22.5 | 17, 49, 264 | 6.38, 12.8 | 49: 44%, 2%, 0.37 ms |  | 64% sending; 21% computing; 10% waiting for transfers that leave the link idle |
+| a-3 | 9.49 | 19.6 | 4, 4, 6 | 1.70, 2.10 | 16: 57%, 21%, 0.43 ms |  | 47% computing; 30% waiting for a CPU; 20% sending |
+| a-19 | 6.64 | 23.6 | 15, 47, 240 | 5.52, 11.1 | 32: 55%, 6%, 0.38 ms |  | 84% sending; 15% computing; 1% waiting for a CPU |
+| a-53 (median) | 6.14 | 22.1 | 16, 47, 216 | 3.98, 10.4 | 66: 35%, 1%, 0.34 ms | revoke of a-77 at t=2.186s | 64% sending; 24% computing; 7% waiting for transfers that leave the link idle |
+
+Cores of all machines.
+
+| Role | Late warm-up | Same period as above |
+|---|---|---|
+| agents | 88.5 | 157 |
+| guests | 27.9 | 27.6 |
+| gateways | 14.7 | 14.5 |
+| clients | 13.9 | 14.4 |
+| drill | 6.65 | 9.37 |
+| outside | 65.9 | 90.9 |
+
+Pauses in milliseconds, by the machine of the clients. It also runs the gateway that they use at first.
+
+| Machine | Count | Half | Last | Busy | Stolen | Dropped packets |
+|---|---|---|---|---|---|---|
+| 1 | 212 | 28.5 | 93.1 | 35% | 0% | 0 |
+| 2 | 29 | 32.9 | 98.9 | 44% | 12% | 0 |
+| 3 | 7 | 28.5 | 37.9 | 42% | 2% | 0 |
+| 4 | 152 | 1278 | 38218 | 26% | 57% | 147109 |
+| 5 | 15 | 27.1 | 89.0 | 38% | 2% | 0 |
+| 6 | 10 | 24.8 | 113 | 37% | 2% | 0 |
+| 7 | 244 | 32.9 | 122 | 50% | 3% | 0 |
+| 8 | 52 | 37.3 | 71.5 | 45% | 12% | 0 |
+| 9 | 14 | 31.4 | 54.8 | 35% | 1% | 0 |
+| 10 | 291 | 31.8 | 487 | 47% | 2% | 0 |
+| 11 | 14 | 44.6 | 94.3 | 38% | 3% | 0 |
+| 12 | 40 | 30.7 | 87.4 | 36% | 4% | 0 |
+
+| Pauses, in milliseconds | Count | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| All | 1,075 | 33 | 714 | 10,668 | 38,218 |
+| Source, target and gateway each lost under 10% | 506 | 31 | 56 | 8,232 | 17,418 |
+| The clients' machine too | 458 | 30 | 40 | 52 | 65 |
+| All whose clients were not on machine 4 | 928 | 32 | 55 | 188 | 487 |
+| Those of them that left a revoked host | 623 | 32 | 53 | 94 | 147 |
+
+- **The wave and the release are within twice their limits.** The release fell from 48 to 24 s.
+- **The pause's tail is the clients of machine 4,** which lost 57% of its CPU time. Its gateway gave up its pools, as it should, and the other gateways carried them. But the drill's clients stayed on that machine.
+  Their packets then crossed its tunnel one by one instead of packed, and it dropped 147,000 in the wave. Both unresponsive connections and the slowest writes probably have the same cause; they were not traced.
+- **No agent logged a disk request of over a second from the notices until the crash,** which delayed four. There were 21,000 in the seeding and the first 90 s of the warm-up, while uncapped links and first fills saturated the machines, and 5,800 in the final checks.
+- The nine worst other pauses were of one host that was drained for the slowness of its replicas, and started about ten moves at once.
+- **The status and the listing took at most 0.9 s from the notices on.** Eight calls took 1.1 to 3.2 s in the seeding and at the start of the warm-up.
