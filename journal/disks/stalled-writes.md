@@ -28,7 +28,7 @@ packets. It was not observed there.
 | Change | Reason |
 |---|---|
 | The timeout follows the median over the hosts that store writes, and four times the second member of the same entry. | A minority of slow hosts does not move a median. |
-| It is four times the common delay instead of 20 times. | The test of a congested network still has no addition, and 0 to 8 changes of members against 0 to 4. |
+| Of the common delay, only the part over 160 ms counts 20 times. The timeout is at least four times the whole. | One short stall explains that much. |
 | It is 700 ms instead of 1 s for a host that answers probes. | That still spans two retransmissions, and leaves time for two Raft commits within a second. |
 | A host that reports itself as slow gets 200 ms, and needs no verdict of `Outliers`. | The backoff between verdicts kept the second and third slow host in the logs. |
 | A lagging member that cannot leave is reported at once, if the fleet has a healthy spare host. | The leader adds a successor, beside which the member can leave. The log never has fewer copies. |
@@ -48,8 +48,13 @@ Writes of the VMs that never ran on a slow or revoked host, from time 0, as the 
 **The target of no write over 1 s is missed.** All but four of the 118 were in the first 10 s of the fault. The price is a third more replacements.
 An earlier build that ran beside a drill which saturated the machine had 689 such writes, of up to 8.8 s. Its common delay was 0.2 to 0.7 s, which then also applied four times to hosts that report themselves as slow.
 
+On 400 hosts, `ferrowood` then had no slow write in any agent's log from the notices to its end. Its clients still saw 36,201 writes of over 1 s, of up to 302 s. All but 16 came from the clients of one machine, which lost 57% of its
+CPU time and dropped packets. **Those stalls are on the clients' path, and not in the disk.** The other 16 took up to 2.3 s, and were not traced.
+
 ## What failed
 
+- **Four times the common delay alone** passed the test of a congested network. In the congested warm-up of that run it removed 5,530 members on 151 hosts, against 2,038 on 61 in an earlier run with other machines,
+  and 72 hosts became `host_slow` against 40. The median common delay at the logged removals was 270 ms, so the ratio of 20 came back above 160 ms. Its gain was not measured.
 - **Replacing the replica at the second removal** was built first. The logs of 400 hosts then showed 850 removals and 20 hosts that became `host_slow` in one minute, but only 27 replacements.
   Most stalls end within 10 s, and a return costs two commits, whereas a replacement copies the disk and changes three groups.
 - **The successors went to the wrong zone.** The leader took a reported member for a sign that the writer could not reach its zone. It now does so only if neither the host's own state nor the log explains the report.

@@ -30,6 +30,8 @@ That the copies caused those losses is a guess, and **only a unit test covers th
 
 ## Results
 
+On 400 hosts, in one run of `ferrowood` each, half of the hosts were released after 21.6 s instead of 28.5 s, and the last after 23.7 s instead of 48.2 s. That is 1.6 times its limit. The later build had many other changes, and its VMs left in 14 s instead of 23 s.
+
 In the [small drill with slow hosts](stalled-writes.md#method), whose VMs leave in 14 to 15 s:
 
 | | Release, s | Pause p99, ms |

@@ -18,6 +18,9 @@ const (
 	minResponsiveLagTimeout = 700 * time.Millisecond
 	// lagRatio is the ratio of a lag timeout to the delay of a network, or to the latency of one other member.
 	lagRatio = 4
+	// commonDelayAllowance is the part of the common delay that one short stall explains. The rest shows a congested network, in
+	// which removals only add load, and so extends a lag timeout like a latency.
+	commonDelayAllowance = 160 * time.Millisecond
 	// minSilenceTimeout is how long a member may lack a round that any other member has.
 	minSilenceTimeout = 10 * time.Second
 	// minSlowStorageTimeout replaces it once the member has blamed its storage.
@@ -103,7 +106,7 @@ func (o lagObservation) getLagTimeout() time.Duration {
 	if o.hostSilence >= minLagTimeout || o.hasLaggedBefore {
 		timeout = minLagTimeout
 	}
-	return max(replicalag.ExtendTimeout(timeout, o.medianLatency, o.localFactor), lagRatio*o.commonDelay)
+	return max(replicalag.ExtendTimeout(timeout, max(o.medianLatency, o.commonDelay-commonDelayAllowance), o.localFactor), lagRatio*o.commonDelay)
 }
 
 // replicaObservation is what the writer knows of one replica.

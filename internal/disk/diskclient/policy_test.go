@@ -41,6 +41,7 @@ func TestMemberIsJudgedOnlyAgainstOthers(t *testing.T) {
 			o.isHostSlow, o.medianLatency, o.commonDelay = true, 100*millisecond, 400*millisecond
 		}), false, true},
 		"many peers are late":          {behind(2, 2, 775*millisecond, func(o *lagObservation) { o.commonDelay = 200 * millisecond }), false, false},
+		"the network is congested":     {behind(2, 2, 3*second, func(o *lagObservation) { o.commonDelay = 360 * millisecond }), false, false},
 		"far later than those":         {behind(2, 2, 800*millisecond, func(o *lagObservation) { o.commonDelay = 200 * millisecond }), false, true},
 		"behind one among late peers":  {behind(1, 1, 19*second, func(o *lagObservation) { o.commonDelay = second }), false, false},
 		"behind two of a slow writer":  {behind(2, 2, 1500*millisecond, func(o *lagObservation) { o.localFactor = 8 }), false, false},
