@@ -67,6 +67,7 @@ func TestDecideActions(t *testing.T) {
 	setDegraded := func(vm *VM) { vm.Target.IsDegraded = true }
 	setStarved := func(vm *VM) { vm.Target.Rate, vm.Target.StarvedCount = testRate/10, safetyFactor+1 }
 	setCongested := func(vm *VM) { vm.Target.Rate, vm.Target.UnsharedRate = testRate/5, testRate/5 }
+	setCollapsed := func(vm *VM) { vm.Target.UnsharedRate = testRate / 20 }
 	setPatching := func(vm *VM) { vm.Outgoing.PatchGain, vm.Outgoing.SavedBytes = 5, 1 }
 	setDelayed := func(vm *VM) { vm.Target.Delay = 5 * time.Second }
 	setResident := func(vm *VM) { vm.Standby.IsResident = true }
@@ -124,6 +125,8 @@ func TestDecideActions(t *testing.T) {
 		"starved, without time for another target": {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, setNotice(60), ""},
 		"a congested holder":                       {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, setCongested)}, setNotice(10), "retarget 1"},
 		"congested, with time to spare":            {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, setCongested)}, setNotice(30), ""},
+		"too congested for a pause":                {[]*VM{newVM(1, 0.01, addCopy(1, 0.05), setStarted, setCongested, setCollapsed)}, setNotice(30), "retarget 1"},
+		"a long pause, but a late full copy":       {[]*VM{newVM(1, 0.01, addCopy(1, 0.05), setStarted, setCongested, setCollapsed)}, setNotice(7), ""},
 		"congested, and shared":                    {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, setCongested, func(vm *VM) { vm.Target.CompetingBytes = 2 * testRate })}, setNotice(30), "retarget 1"},
 		"congested, and receiving less":            {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, setCongested, func(vm *VM) { vm.Target.ReceivedRate = testRate / 20 })}, setNotice(30), "retarget 1"},
 		"receiving little on a free link":          {[]*VM{newVM(1, 1, addCopy(1, 0.05), setStarted, func(vm *VM) { vm.Target.ReceivedRate = testRate / 20 })}, setNotice(30), ""},

@@ -34,7 +34,8 @@
 //   - the target has granted its link to other sources, so that the VM would be late, and a new start fits;
 //   - the target is starved, is degraded or receives an urgent disk copy, and a new start is worth its cost;
 //   - the target is a standby holder with under a third of the local rate, the VM needs a third of its time there beside
-//     the other senders or at its measured rate, and a full copy still fits; or
+//     the other senders or at its measured rate, and a full copy still fits;
+//   - such a holder would need over maxPauseLinkTime for the pause, and a full copy meets the goal; or
 //   - the prefetch would outlast goalFraction of the notice, and a full copy is faster and fits.
 //
 // A starved target is kept if it is starved for no longer than its other prefetches take. It is also kept if the VM will

@@ -86,8 +86,10 @@ func (d *decider) isWholeCopySafer(transfer Transfer, wholeTime time.Duration) b
 	if vm.Target.ReceivedRate > 0 {
 		duration = max(duration, computeLinkTime(staleBytes, vm.Target.ReceivedRate))
 	}
-	return isCongested && vm.Standby.IsHolder(vm.Target.Host) && duration > timeToStop/safetyFactor &&
-		d.Plan.Duration-computeLinkTime(transfer.Bytes, d.getBestRate())+wholeTime+d.setupTime < timeToStop
+	planDuration := d.Plan.Duration - computeLinkTime(transfer.Bytes, d.getBestRate()) + wholeTime + d.setupTime
+	isPauseLong := computeLinkTime(migration.SlowLinkPauseBytes, vm.Target.UnsharedRate) > maxPauseLinkTime
+	return isCongested && vm.Standby.IsHolder(vm.Target.Host) &&
+		(duration > timeToStop/safetyFactor && planDuration < timeToStop || isPauseLong && planDuration < d.TimeToGoal)
 }
 
 // reviewOnwardMove follows reviewTransfer. A VM that could not move on from its target is better off on the host that lasts longer.

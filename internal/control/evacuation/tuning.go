@@ -25,6 +25,8 @@ const (
 	maxLateTransferCount = 8
 	// maxPreemptionTime is how long a cutover with slow round trips can keep the link from other transfers.
 	maxPreemptionTime = 2 * time.Second
+	// maxPauseLinkTime is the link time of a pause beyond which a congested holder is worth a full copy that meets the goal.
+	maxPauseLinkTime = 100 * time.Millisecond
 	// maxRetargetCount bounds the loss if a transfer is slow for a local reason.
 	maxRetargetCount = 2
 	// minSampleBytes is the least link capacity by which a transfer is judged: eight of the smallest frames.

@@ -29,6 +29,8 @@ const (
 	pauseDuration = 10 * time.Millisecond
 	// minPausePages covers the pages that a guest writes for one request.
 	minPausePages = 12
+	// SlowLinkPauseBytes is what a pause may have to send, however slow the link is.
+	SlowLinkPauseBytes = 2 * minPausePages * memory.PageSize
 
 	// maxWasteFraction is the share of memory that may be sent twice before pre-copy is given up.
 	maxWasteFraction = 0.08
