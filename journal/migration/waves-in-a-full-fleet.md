@@ -115,7 +115,10 @@ The builds are cumulative, so each row names the loss that its rule removes, and
 | A holder made room by a move to the slow host, which took 10 s | It asks the holders of its VMs in parallel, and skips the slow ones | None |
 | With round trips of 30 ms, hosts with 10 s began prefetches 300 ms apart and ran four transfers. Moves of 0.5 MB started after 5 to 7 s | If the round trips of one move after the other would miss the goal, all moves to holders start at once | "short of round trips" |
 | The machines were saturated from second 8 on | Uploads other than catch-ups wait until the wave's VMs have left | `TestFillsOfOtherZonesWaitUntilTheVMsOfAWaveHaveLeft` |
+| The longest pauses of a drill with 14 hosts, 140 and 71 ms, were the two moves to the slow host | A VM leaves a congested holder that needs over 100 ms for the pages of a pause, if a full copy meets the goal. The next run's longest pause was 85 ms | "too congested for a pause" |
+| On 400 hosts, a slow host's advisory drain ran about ten migrations at once, with pauses of 190 to 490 ms | Such a drain runs one at a time | "a serial drain" |
 
+The drill with 14 hosts kept 41 of 44 VMs live with the first, second, fourth, sixth and seventh rule, and 46 of 46 in both later runs. All had one seed and a busy machine.
 The quoted names are cases of `TestDecideActions` and of the test of `planSuspensions`.
 
 ### The run on 400 hosts

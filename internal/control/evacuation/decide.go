@@ -188,6 +188,11 @@ func (d *decider) canAddMigration() bool {
 	return d.countVMs(func(vm *VM) bool { return vm.IsManaged }) < maxMigrationCount
 }
 
+// waitsForSerialMigration reports whether IsSerial keeps vm from beginning a migration.
+func (d *decider) waitsForSerialMigration(vm *VM) bool {
+	return d.IsSerial && !vm.IsManaged && (len(d.Actions) > 0 || d.countVMs(func(other *VM) bool { return other.IsManaged || other.Outgoing != nil }) > 0)
+}
+
 func (d *decider) isSavedVMWaiting() bool {
 	return slices.ContainsFunc(d.Plan.Saved, func(transfer Transfer) bool { return transfer.state.canStart() })
 }
@@ -196,7 +201,7 @@ func (d *decider) isSavedVMWaiting() bool {
 func (d *decider) startTransfer() (isLinkUnclaimed bool) {
 	canAddMigration := d.canAddMigration()
 	candidates := slices.DeleteFunc(slices.Clone(d.order[:len(d.Plan.Saved)]), func(transfer Transfer) bool {
-		return !transfer.state.canStart() || transfer.state.needsLoad() && canAddMigration
+		return !transfer.state.canStart() || transfer.state.needsLoad() && canAddMigration || d.waitsForSerialMigration(transfer.state)
 	})
 	if len(candidates) > 0 {
 		next := slices.MinFunc(candidates, d.compareCandidates)
@@ -260,7 +265,7 @@ func (d *decider) startLoad(isLinkUnclaimed bool) {
 	areLinksScarce := d.areTargetLinksScarce()
 	for _, transfer := range d.Plan.Saved {
 		vm := transfer.state
-		if loadTime, isKnown := vm.estimateLoadTime(); !vm.needsLoad() || isKnown && !isLinkUnclaimed && !d.startsAtOnce(vm) && d.setupTime+loadTime < leadTime {
+		if loadTime, isKnown := vm.estimateLoadTime(); !vm.needsLoad() || d.waitsForSerialMigration(vm) || isKnown && !isLinkUnclaimed && !d.startsAtOnce(vm) && d.setupTime+loadTime < leadTime {
 			continue
 		}
 		switch {

@@ -77,6 +77,7 @@ func TestDecideActions(t *testing.T) {
 	}
 	setShortOfCPU := func(s *Snapshot) { s.IsShortOfCPU = true }
 	setLoads := func(vm *VM) { vm.Target.LoadTime = 3 * time.Second }
+	setSerial := func(s *Snapshot) { s.IsSerial = true }
 	setIdle := func(s *Snapshot) { s.IdleFraction = 0.2 }
 	setNotice := func(seconds time.Duration) func(*Snapshot) {
 		return func(s *Snapshot) { *s = *newSnapshot(seconds*time.Second, s.VMs...) }
@@ -107,6 +108,9 @@ func TestDecideActions(t *testing.T) {
 		"the link is full":                         {[]*VM{running, newVM(2, 1)}, nil, ""},
 		"a higher priority":                        {[]*VM{running, newVM(2, 6, setImportant)}, nil, "start 2"},
 		"ends within the setup":                    {[]*VM{newVM(1, 0.1, setStarted), next}, nil, "start 2"},
+		"a serial drain":                           {[]*VM{newVM(1, 0.1, setStarted), next, newVM(3, 1, addCopy(9, 0.05))}, setSerial, ""},
+		"the first of a serial drain":              {[]*VM{next, newVM(3, 1, addCopy(9, 0.05))}, setSerial, "start 2"},
+		"the queued one of a serial drain":         {[]*VM{next, newVM(3, 7, addCopy(9, 0.05), setQueued)}, setSerial, "start 3"},
 		"ends after the setup":                     {[]*VM{newVM(1, 0.5, setStarted), next}, nil, ""},
 		"setup over a long path":                   {[]*VM{newVM(1, 0.5, setStarted, func(vm *VM) { vm.Target.RoundTrip = 100 * time.Millisecond }), next}, nil, "start 2"},
 		"unused target first":                      {[]*VM{newVM(1, 0.1, setStarted), newVM(3, 1, setTarget(1, 1)), next}, nil, "start 2"},

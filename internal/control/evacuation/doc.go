@@ -18,6 +18,7 @@
 //
 //   - The next VM starts if the earlier transfers will not fill the link for the setup time, or have left it underused. If
 //     its target's link is in use or too slow, the source first asks other hosts for 100 ms.
+//   - The advisory drain of an unhealthy host runs one migration at a time.
 //   - If the round trips of one migration after the other would miss the goal, all moves to standby holders start at once.
 //   - A VM that a slow target would make outlast all others goes first in its priority, unless that endangers a smaller VM.
 //     If it is late and every VM fits, it also precedes higher priorities and post-copies.

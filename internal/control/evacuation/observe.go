@@ -48,6 +48,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		TimeToDeadline: timeToDeadline, TimeToGoal: computeTimeToGoal(timeToDeadline),
 		LinkRate: e.Link.GetAverageRate(), Budget: e.Link.GetBudget(linksched.Egress), IsShortOfCPU: e.Link.IsShortOfCPU(),
 	}
+	s.IsSerial = timeToDeadline == noDeadline && hoststate.GetGossipedState(e.Placer.Members, e.Transport.GetHost()).Departure == hoststate.AdvisoryDrain
 	var vms []*VM
 	for _, instance := range instances {
 		target := e.describeTarget(instance)

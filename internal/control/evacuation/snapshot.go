@@ -20,6 +20,8 @@ type Snapshot struct {
 	TimeToDeadline, TimeToGoal time.Duration
 	// IsRevoked is false if the deadline is only the drain timeout of an exiting agent.
 	IsRevoked bool
+	// IsSerial is set in an advisory drain without a deadline. The host is slow or faulty, so it runs one migration at a time.
+	IsSerial bool
 	// LinkRate is the estimate from which Budget follows.
 	LinkRate int64
 	linksched.Budget
