@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,16 +23,26 @@ func getGroupName(name string) string {
 	return name
 }
 
+// isSameGroup tells a group from separate entries such as node-1 and node-2, which have neither the same labels nor a common update.
+func isSameGroup(a, b *evacv1.VM) bool {
+	hasCommonUpdate := slices.ContainsFunc([]string{a.Rollout.GetId(), a.PendingUpdate.GetId()}, func(id string) bool {
+		return id != "" && (id == b.Rollout.GetId() || id == b.PendingUpdate.GetId())
+	})
+	return getGroupName(a.Spec.Name) == getGroupName(b.Spec.Name) && (hasCommonUpdate || maps.Equal(a.Spec.Labels, b.Spec.Labels))
+}
+
 // selectSiblings returns those of vms that are in the group of a member, and are no member. It omits those that
 // wait for the run's own update.
 func (r *run) selectSiblings(vms []*evacv1.VM) []*evacv1.VM {
-	isMember, isGroup := map[string]bool{}, map[string]bool{}
+	isMember, groups := map[string]bool{}, map[string][]*evacv1.VM{}
 	for _, m := range r.members {
-		isMember[m.VM.Spec.Name], isGroup[getGroupName(m.VM.Spec.Name)] = true, true
+		name := getGroupName(m.VM.Spec.Name)
+		isMember[m.VM.Spec.Name], groups[name] = true, append(groups[name], m.VM)
 	}
 	return slices.DeleteFunc(slices.Clone(vms), func(vm *evacv1.VM) bool {
 		isOwn := r.Targets[0].Spec != nil && vm.PendingUpdate.GetId() == r.ID
-		return isOwn || isMember[vm.Spec.Name] || !isGroup[getGroupName(vm.Spec.Name)] || vm.State == evacv1.VMState_VM_STATE_DELETING
+		return isOwn || isMember[vm.Spec.Name] || vm.State == evacv1.VMState_VM_STATE_DELETING ||
+			!slices.ContainsFunc(groups[getGroupName(vm.Spec.Name)], func(member *evacv1.VM) bool { return isSameGroup(member, vm) })
 	})
 }
 
