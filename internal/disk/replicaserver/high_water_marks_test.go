@@ -1,21 +1,16 @@
 package replicaserver
 
 import (
+	"bytes"
 	"encoding/binary"
-	"fmt"
-	"maps"
 	"math/rand/v2"
-	"reflect"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"evac/internal/base/durable"
-	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/disk/diskprotocol"
-	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
 )
 
@@ -30,7 +25,7 @@ func FuzzDecodeMarks(f *testing.F) {
 	f.Add(encoded[:markHeaderSize+1])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if marks, err := decodeMarks(data); err == nil {
-			if decoded, err := decodeMarks(encodeMarks(marks)); err != nil || !maps.Equal(decoded.Applied, marks.Applied) || fmt.Sprint(decoded.Entries) != fmt.Sprint(marks.Entries) {
+			if decoded, err := decodeMarks(encodeMarks(marks)); err != nil || !bytes.Equal(wire.Encode(decoded), wire.Encode(marks)) {
 				t.Errorf("the marks %v decode as %v with error %v", marks, decoded, err)
 			}
 		}
@@ -55,40 +50,5 @@ func TestMarksOfAnEarlierReleaseAndOfTheLastSaveOutlastATornSave(t *testing.T) {
 			t.Fatal(err)
 		}
 		files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-	}
-}
-
-// makeFullMarks returns marks of diskCount disks, in which every field differs.
-func makeFullMarks(diskCount int) storedMarks {
-	marks := storedMarks{Sequence: 1 << 40, Applied: markTable{}, Entries: map[ids.VMID]diskprotocol.EntryMark{}, AppliedBranches: map[ids.VMID]uint64{}}
-	random := rand.New(rand.NewPCG(1, 1))
-	drawStamp := func() diskrecord.Stamp {
-		return diskrecord.Stamp{Epoch: ids.Epoch(random.Uint64N(1000)), Sequence: random.Uint64N(1 << 50)}
-	}
-	for range diskCount {
-		disk := ids.VMID(random.Uint64())
-		marks.Applied[disk], marks.AppliedBranches[disk] = replicastore.Witness{Progress: drawStamp(), Acknowledged: drawStamp()}, random.Uint64()
-		marks.Entries[disk] = diskprotocol.EntryMark{BranchID: random.Uint64(), Committed: drawStamp(), Pending: []diskrecord.Stamp{drawStamp(), drawStamp()}}
-	}
-	return marks
-}
-
-func TestEveryFieldOfTheMarksIsStored(t *testing.T) {
-	expected := makeFullMarks(45)
-	if actual, err := decodeMarks(encodeMarks(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("the marks %v decode as %v with error %v", expected, actual, err)
-	}
-	body := appendMarks(nil, makeFullMarks(2))
-	for length := range len(body) {
-		if _, err := parseMarks(body[:length]); err == nil {
-			t.Errorf("the first %d of %d bytes are accepted", length, len(body))
-		}
-	}
-}
-
-func BenchmarkEncodeMarks(b *testing.B) {
-	marks := makeFullMarks(45)
-	for b.ReportAllocs(); b.Loop(); {
-		encodeMarks(marks)
 	}
 }

@@ -17,11 +17,11 @@ import (
 
 // Two files take turns to store all marks of a host, so that a save needs one sync and a torn one leaves the previous. Each is
 //
-//	format version (4) | XXH3 of the body (8) | length of the body (4) | body; see mark_encoding.go | padding
+//	format version (4) | XXH3 of the CBOR (8) | length of the CBOR (4) | CBOR of storedMarks | padding
 //
-// Earlier releases wrote only the first file, with legacyMarkFormatVersion, no length and the CBOR of a markTable.
+// Earlier releases wrote only the first file, with legacyMarkFormatVersion, no length and a markTable.
 const (
-	markFormatVersion       = 4
+	markFormatVersion       = 3
 	legacyMarkFormatVersion = 2
 	legacyMarkHeaderSize    = 12
 	markHeaderSize          = 16
@@ -34,20 +34,21 @@ var markFileSuffixes = [2]string{"", "-1"}
 
 // storedMarks is the content of one file.
 type storedMarks struct {
-	Sequence uint64
-	Applied  markTable
-	Entries  map[ids.VMID]diskprotocol.EntryMark
+	Sequence uint64                              `cbor:"1,keyasint,omitempty"`
+	Applied  markTable                           `cbor:"2,keyasint,omitempty"`
+	Entries  map[ids.VMID]diskprotocol.EntryMark `cbor:"3,keyasint,omitempty"`
 	// AppliedBranches has the branch of each element of Applied, unless it is zero.
-	AppliedBranches map[ids.VMID]uint64
+	AppliedBranches map[ids.VMID]uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func encodeMarks(marks storedMarks) []byte {
-	data := appendMarks(make([]byte, markHeaderSize, 2*markPageSize), marks)
-	body := data[markHeaderSize:]
+	body := wire.Encode(marks)
+	data := make([]byte, (markHeaderSize+len(body)+markPageSize-1)/markPageSize*markPageSize)
 	binary.LittleEndian.PutUint32(data, markFormatVersion)
 	binary.LittleEndian.PutUint64(data[4:], xxh3.Hash(body))
 	binary.LittleEndian.PutUint32(data[legacyMarkHeaderSize:], uint32(len(body)))
-	return append(data, make([]byte, -len(data)&(markPageSize-1))...)
+	copy(data[markHeaderSize:], body)
+	return data
 }
 
 func decodeMarks(data []byte) (storedMarks, error) {
@@ -62,7 +63,7 @@ func decodeMarks(data []byte) (storedMarks, error) {
 	case binary.LittleEndian.Uint64(data[4:]) != xxh3.Hash(body):
 		return storedMarks{}, fmt.Errorf("the %d bytes do not match their checksum", len(data))
 	case version == markFormatVersion:
-		return parseMarks(body)
+		return wire.Decode[storedMarks](body)
 	case version == legacyMarkFormatVersion:
 		table, err := wire.Decode[markTable](body)
 		return storedMarks{Applied: table}, err
