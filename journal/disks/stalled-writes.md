@@ -69,3 +69,8 @@ CPU time and dropped packets. **Those stalls are on the clients' path, and not i
 
 **Tests.** `TestSlowMemberThatTheLogNeedsGetsASuccessor`, `TestSlowMembersOfOneDiskExtendNoTimeoutOfAnother`, `TestMemberOnASlowHostReturnsOnlyTwice`, `TestReadLeavesAMemberThatTheLogHasRemoved` and `TestSlowWriteIsLoggedWithItsCause` fail without their changes.
 No test isolates the rarer reads.
+
+## The median of two hosts
+
+An independent test of the disks (a model) found that with three hosts, one delay of 0.46 s on one replica let a later stall of another block the writes for 2.9 s instead of 0.7. The upper median of two hosts is their maximum.
+The timeout now follows the lower one. `TestOneLateHostOfTwoDoesNotRaiseTheMedian` and the script `earlier-lag-delays-bypass` show it.

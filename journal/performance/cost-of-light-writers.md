@@ -12,7 +12,7 @@ Per write, a replica synced its journal, its mark, and its journal again when a 
 | Change | Its own gain |
 |---|---|
 | A commit point that only applies durable entries waits up to 200 ms for another sync. A seal or any other waiter ends that. | Journal syncs per sync of the marks fell from 1.58 to 1.05 in the [small drill](../disks/stalled-writes.md#method), which is a fifth of all syncs of the replicas. |
-| The marks are varints instead of sorted CBOR maps. | 152 to 229 µs before and 38 to 44 µs after, for 45 replicas on a saturated machine. `BenchmarkManyDisks` did not change beyond its noise. |
+| **Reverted:** the marks as varints instead of sorted CBOR maps. It gained no write, and an independent test (a model) showed that it dropped the marks of earlier builds of format version 5. | 152 to 229 µs before and 38 to 44 µs after, for 45 replicas on a saturated machine. `BenchmarkManyDisks` did not change beyond its noise. |
 | Commit limits are paced only while the host lacks CPU time, is overloaded or has long round trips. | 32 disks of two replicas made 506 writes per second in all three runs before, and 4,434, 4,718 and 2,091 after. |
 | A writer stops counting staying hosts at two. | Not measured. A waiting write had listed the fleet twice per tick. |
 

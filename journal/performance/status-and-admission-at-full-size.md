@@ -47,6 +47,9 @@ It reuses its listing for 0.3 ms per disk and at most 2 s, in which it misses on
 refusals are as exact as before. A refused disk no longer counts against concurrent ones. A caller leaves an agent that answers nothing for 1.5 s.
 **Cost:** one agent does the work of all, and a slow one delays every creation by its batch. Tests: `TestAdmissionsOfLargeFleetShareListings`, `TestBatchAdmitsExactlyTheDisksThatFit`, `TestReusedListingRefusesNoDisk`.
 
+**A regression,** found by an independent test of the admission (a model). The assessment now used the gossip of the lowest agent. Just after its restart that showed no running host, so it admitted a disk of 500 MiB at a limit of 64.
+An agent now declines unless it knows the disk's hosts and half of the caller's fleet, and the next one is asked. `TestAgentWithAnIncompleteViewAssessesNoDisk` and the script `lowest-agent-admits-oversized-disk` show it.
+
 ## A late catalog leader
 
 | Option | Assessment |

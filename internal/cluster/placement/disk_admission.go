@@ -17,7 +17,7 @@ import (
 	"evac/internal/network/transport"
 )
 
-// The lowest agent that answers admits all disks, and thus orders concurrent admissions. An assessment covers every disk of the
+// The lowest agent that answers and knows the fleet admits all disks, and thus orders concurrent admissions. An assessment covers every disk of the
 // fleet, so that agent assesses the requests that have arrived meanwhile together, and reuses its listing of the catalog.
 // Only a request that was assessed alone, with a listing that began after its arrival, is refused.
 
@@ -41,6 +41,18 @@ type admissionRequest struct {
 	Disk diskrisk.Disk `cbor:"1,keyasint"`
 	// SharedDisks have data, and no replica outside the hosts of Disk.
 	SharedDisks []diskrisk.Disk `cbor:"2,keyasint,omitempty"`
+	// AgentCount and RunningHosts are what the caller's gossip shows: the number of running agents, and the hosts of Disk among them.
+	AgentCount   int          `cbor:"3,keyasint,omitempty"`
+	RunningHosts []ids.HostID `cbor:"4,keyasint,omitempty"`
+}
+
+// validateView returns an error if agents lacks much of the caller's view, as just after a start. An assessment takes an
+// unknown host for one that has ended, and would then find no risk.
+func (r admissionRequest) validateView(agents []ids.HostID) error {
+	if 2*len(agents) < r.AgentCount || slices.ContainsFunc(r.RunningHosts, func(host ids.HostID) bool { return !slices.Contains(agents, host) }) {
+		return fmt.Errorf("the agent knows %d running agents, expected about %d that include %v", len(agents), r.AgentCount, r.RunningHosts)
+	}
+	return nil
 }
 
 // DiskRisk has the first invariant of package diskrisk that a disk violates. Its zero value has none.
@@ -53,7 +65,9 @@ type DiskRisk struct {
 // AdmitDisk assesses disk together with the recorded ones and with those that are being admitted. Concurrent admissions count it from now on,
 // so the caller must call WithdrawDisk if it does not go on to use the disk.
 func (p *Placer) AdmitDisk(ctx context.Context, disk diskrisk.Disk) (risk DiskRisk, err error) {
-	fleet, request := BuildFleet(p.Members), admissionRequest{Disk: disk}
+	fleet, agents := BuildFleet(p.Members), listRunningAgents(p.Members)
+	request := admissionRequest{Disk: disk, AgentCount: len(agents)}
+	request.RunningHosts = slices.DeleteFunc(slices.Clone(disk.Hosts), func(host ids.HostID) bool { return !slices.Contains(agents, host) })
 	if fleet.GetNotice(disk.Hosts) > 0 {
 		shared, err := p.announceDisk(ctx, SharedDisk{Disk: disk})
 		if err != nil {
@@ -63,7 +77,7 @@ func (p *Placer) AdmitDisk(ctx context.Context, disk diskrisk.Disk) (risk DiskRi
 	} else if !fleet.ExpectsNotices() {
 		return risk, nil
 	}
-	risk, err = callLowestHost(ctx, p.listRunningAgents(), func(host ids.HostID) (DiskRisk, error) { return p.requestAdmission(ctx, host, request) })
+	risk, err = callLowestHost(ctx, agents, func(host ids.HostID) (DiskRisk, error) { return p.requestAdmission(ctx, host, request) })
 	if err != nil {
 		return risk, fmt.Errorf("assess the disk together with all others: %w", err)
 	}
@@ -87,7 +101,7 @@ func (p *Placer) requestAdmission(ctx context.Context, host ids.HostID, request 
 // WithdrawDisk undoes AdmitDisk. An announcement that it misses expires.
 func (p *Placer) WithdrawDisk(ctx context.Context, disk ids.VMID, hosts []ids.HostID) {
 	if _, _ = p.announceDisk(ctx, SharedDisk{Disk: diskrisk.Disk{ID: disk, Hosts: hosts}}); BuildFleet(p.Members).ExpectsNotices() {
-		_, _ = callLowestHost(ctx, p.listRunningAgents(), func(host ids.HostID) (struct{}, error) {
+		_, _ = callLowestHost(ctx, listRunningAgents(p.Members), func(host ids.HostID) (struct{}, error) {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			return withdrawMethod.Call(ctx, p.Transport, host, disk)
@@ -95,8 +109,8 @@ func (p *Placer) WithdrawDisk(ctx context.Context, disk ids.VMID, hosts []ids.Ho
 	}
 }
 
-func (p *Placer) listRunningAgents() (hosts []ids.HostID) {
-	for _, member := range hoststate.ListGossipedMembers(p.Members, hoststate.State.IsRunningAgent) {
+func listRunningAgents(members membership.Directory) (hosts []ids.HostID) {
+	for _, member := range hoststate.ListGossipedMembers(members, hoststate.State.IsRunningAgent) {
 		hosts = append(hosts, member.ID)
 	}
 	return hosts
@@ -165,6 +179,9 @@ func (a *diskAdmitter) withdrawDisk(disk ids.VMID) {
 }
 
 func (a *diskAdmitter) admitDisk(ctx context.Context, request admissionRequest) (DiskRisk, error) {
+	if err := request.validateView(listRunningAgents(a.members)); err != nil {
+		return DiskRisk{}, err
+	}
 	result := make(chan DiskRisk, 1)
 	a.mu.Lock()
 	a.queue = append(a.queue, queuedAdmission{request, ctx, result})

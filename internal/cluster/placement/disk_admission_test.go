@@ -112,6 +112,20 @@ func TestReusedListingRefusesNoDisk(t *testing.T) {
 	})
 }
 
+func TestAgentWithAnIncompleteViewAssessesNoDisk(t *testing.T) {
+	oversized := diskrisk.Disk{ID: 1, Bytes: 1e9, Hosts: []ids.HostID{1, 2, 6}}
+	for _, test := range []struct {
+		knownCount, agentCount int
+		expectsError           bool
+	}{{1, 6, true}, {5, 6, true}, {6, 13, true}, {6, 7, false}} {
+		admitter := newDiskAdmitter(joinSpotHosts(test.knownCount), (&testCatalog{}).listRecorded)
+		risk, err := admitter.admitDisk(t.Context(), admissionRequest{Disk: oversized, AgentCount: test.agentCount, RunningHosts: oversized.Hosts})
+		if (err != nil) != test.expectsError || err == nil && !risk.FirstCopy.IsAtRisk() {
+			t.Errorf("%+v: the result is %+v with error %v", test, risk, err)
+		}
+	}
+}
+
 func BenchmarkAdmissionInLargeFleet(b *testing.B) {
 	disks, members := generateDisks(400, 6001, 1e5), joinSpotHosts(400)
 	for b.Loop() {

@@ -42,7 +42,7 @@ func (p *PeerLatencies) removeExpiredLocked(now time.Time) {
 	maps.DeleteFunc(p.peers, func(_ ids.HostID, peer peerLatency) bool { return now.Sub(peer.confirmationTime) >= latencyLifetime })
 }
 
-// GetMedian returns the upper median of the hosts other than excluded, or zero if there is none.
+// GetMedian returns the lower median of the hosts other than excluded, or zero if there is none.
 func (p *PeerLatencies) GetMedian(excluded ids.HostID, now time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -57,5 +57,5 @@ func (p *PeerLatencies) GetMedian(excluded ids.HostID, now time.Time) time.Durat
 		return 0
 	}
 	slices.Sort(latencies)
-	return latencies[len(latencies)/2]
+	return latencies[(len(latencies)-1)/2]
 }
