@@ -142,6 +142,20 @@ The replacements do not yield to a host with an earlier deadline, since that wou
 
 **What no schedule saves.** About 4% of the VMs have their holder on a slow link, and a VM over 12 GiB then fits no notice of 10 s. That is about three VMs of a run.
 
+### The run with all rules
+
+On 66181c85, with seed 1, **1,264 of 1,286 VMs stayed live (0.983), and every broker.** That meets the target of 0.98 by three VMs, in one run. The drill still failed, for a p99 of the pause of 797 ms and five cutovers without a probe.
+The build also has changes of the disks, the gateways and the Raft traffic, and the machines were others, so the gain is not that of these rules alone.
+
+| Lost VMs, from the logs | Notice of 30 s | Notice of 10 s |
+|---|---|---|
+| The move to the holder did not end | 0 | 1 |
+| A prefetch over a third host's link | 0 | 6 |
+| No migration began | 0 | 7 |
+| The holder was on a slow link | 3 | 5 |
+
+The median host with 10 s moved its last VM after 6.5 s. The median round trip of a lease stayed within 21 ms until second 16.
+
 ### Not changed
 
 | Suspect | Measurement |
