@@ -130,7 +130,7 @@ func CompareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("zone", spec.Zone == "" || spec.Zone == old.Zone || spec.Zone == existing.HomeZone, `"`+existing.HomeZone+`"`, `"`+spec.Zone+`"`)
 	needsNewVM := len(found) > 0 || old.Image != spec.Image && !canTakeImage(spec, existing)
 	if found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`); needsNewVM {
-		return Change{VM: desired, Action: ActionReplace, Detail: strings.Join(found, ", ") + ", as a new VM", Existing: existing}
+		return Change{VM: desired, Action: ActionReplace, Detail: strings.Join(found, ", ") + ", as a new VM", Existing: existing, ChangesSpec: true}
 	}
 	if maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption) {
 		desired.Spec = proto.CloneOf(spec)

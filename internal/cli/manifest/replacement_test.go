@@ -16,3 +16,17 @@ func TestPendingReplacementIsCreatedOrPruned(t *testing.T) {
 		}
 	}
 }
+
+// An apply records its update only for the changes with ChangesSpec, and a replacement inherits only a recorded update.
+func TestReplacementChangesTheSpec(t *testing.T) {
+	existing := &evacv1.VM{Spec: &evacv1.VMSpec{Name: "web", Driver: "process", Image: "v1"}}
+	for _, spec := range []*evacv1.VMSpec{
+		{Name: "web", Driver: "process"},
+		{Name: "web", Driver: "qemu", Image: "v1"},
+		{Name: "web", Driver: "process", Image: "v1", Zone: "b"},
+	} {
+		if change := CompareVM(VM{Spec: spec}, existing); !change.DeletesExistingVM() || !change.ChangesSpec {
+			t.Errorf("the change to %v is %+v, expected a replacement with ChangesSpec", spec, change)
+		}
+	}
+}
