@@ -63,6 +63,7 @@ CPU time and dropped packets. **Those stalls are on the clients' path, and not i
 ## What remains
 
 - Two members that become slow together delay writes for the first 4 to 7 s, until one of their hosts reports itself. One fast member does not show that the writer's own link is healthy.
+  With journal syncs of 1.5 s on both, an independent test of the disks (a model) measured one write per second for 16 to 32 s in four runs, against 8 to 24 s in three of 6e53f849. That was before the change below, and was not repeated.
 - A host with a slow link or slow storage keeps leading its groups. While one link was cut to a tenth, five disks with two members waited 5 to 18 s for a commit limit. That their leaders were on that host is a guess.
 - Writes wait while many round trips are long, and yield to the first and second copies of other disks. In `zone-reclaim` on 400 hosts, the common delay was 0.3 to 0.9 s during the wave,
   and staying hosts logged 2,988 slow requests: 76% for a member, 15% for a link and 8% for a Raft commit. The longest took 15.6 s.

@@ -42,3 +42,30 @@ With all three, the 36 agents took 4.5 cores late in the warm-up instead of 7.1,
 ## What remains
 
 An agent receives 170 heartbeats a second from 85 peers, and 150 probes and replies of the link estimator while any bulk transfer runs. They take about 7% of the machine, the drill's own polls 5%, and the guests 8%.
+
+## The runs of `slow-wave`
+
+**No run has passed.** The first six alternated on a machine that ran nothing else. The last three were on another one, which lost CPU time to its hypervisor in two of them.
+Tests of the CLI also ran beside the setup and warm-up of seed 32.
+
+| Build | Seed | Stolen CPU time | Live | Pause p50 and p99, ms | Violations | Until all VMs had moved, s | Worst write of a stationary VM, s |
+|---|---|---|---|---|---|---|---|
+| cee779b5 | 31 | 1% | 1.0 | 250, 1,205 | 11 | 86 | 19 |
+| 7ba2378d | 31 | 0% | 0.979 | 127, 358 | 0 | 83 | 60 |
+| cee779b5 | 32 | 0% | 1.0 | 149, 374 | 0 | 104 | 15 |
+| 7ba2378d | 32 | 0% | 0.994 | 87, 263 | 0 | 69 | 55 |
+| cee779b5 | 33 | 0% | 1.0 | 726, 2,300 | 21 | 76 | 18 |
+| 7ba2378d | 33 | 0% | 0.989 | 82, 204 | 0 | 80 | 47 |
+| 66181c85 | 31 | 0% | 1.0 | 56, 200.3 | 0 | 57 | 38 |
+| 66181c85 | 32 | 22% | 0.848 | 158, 431 | 0 | Never | 81 |
+| 66181c85 | 33 | 13% | 0.967 | 801, 3,577 | 25 | Never | 72 |
+
+The violations that I read were cutovers without a probe, and one memory that was not verified. The machine has no idle time in the wave, so whatever the hypervisor takes is missing.
+**The last two runs have no counterpart on an older build,** so they do not show whether the stolen time or a change since 7ba2378d made them worse.
+
+- **The pauses fell, but the live fraction and the worst write are worse than on cee779b5.** On 7ba2378d the VMs that did not stay live were on slow revoked hosts, and none restarted. They were probably suspended early,
+  which a [later rule](../migration/waves-in-a-full-fleet.md) prevents. The worst write was already 88 s on 6e53f849. It was not traced.
+- **The last host waits for its own CPU.** The median host needs 7 to 8 s. The last ones are those that the scenario both revokes and limits to a fifth of the time.
+  With 24 hosts, where the machine has idle cores, three such hosts needed 39 to 60 s, and the drill passed.
+- **Such a host can get its notice late.** With seed 32, the drill's `RevokeHost` took effect on two of them after 48 and 77 s, and they lost 29 of their 36 VMs. One agent then received
+  520 Raft heartbeats a second, against 4 in the warm-up. Where the call waited is not known. This is open.
