@@ -45,7 +45,7 @@ An agent receives 170 heartbeats a second from 85 peers, and 150 probes and repl
 
 ## The runs of `slow-wave`
 
-**No run has passed.** The first six alternated on a machine that ran nothing else. The last three were on another one, which lost CPU time to its hypervisor in two of them.
+**No run has passed.** The first six alternated on a machine that ran nothing else. The last four were on another one, which lost CPU time to its hypervisor in three of them. Their builds move VMs in the same way.
 Tests of the CLI also ran beside the setup and warm-up of seed 32.
 
 | Build | Seed | Stolen CPU time | Live | Pause p50 and p99, ms | Violations | Until all VMs had moved, s | Worst write of a stationary VM, s |
@@ -59,9 +59,10 @@ Tests of the CLI also ran beside the setup and warm-up of seed 32.
 | 66181c85 | 31 | 0% | 1.0 | 56, 200.3 | 0 | 57 | 38 |
 | 66181c85 | 32 | 22% | 0.848 | 158, 431 | 0 | Never | 81 |
 | 66181c85 | 33 | 13% | 0.967 | 801, 3,577 | 25 | Never | 72 |
+| 1601fbb9 | 33 | 6% | 1.0 | 237, 842 | 0 | 92 | 62 |
 
 The violations that I read were cutovers without a probe, and one memory that was not verified. The machine has no idle time in the wave, so whatever the hypervisor takes is missing.
-**The last two runs have no counterpart on an older build,** so they do not show whether the stolen time or a change since 7ba2378d made them worse.
+Seed 33 was better with less stolen time. But **the last three runs have no counterpart on an older build,** so they do not exclude that a change since 7ba2378d made them worse.
 
 - **The pauses fell, but the live fraction and the worst write are worse than on cee779b5.** On 7ba2378d the VMs that did not stay live were on slow revoked hosts, and none restarted. They were probably suspended early,
   which a [later rule](../migration/waves-in-a-full-fleet.md) prevents. The worst write was already 88 s on 6e53f849. It was not traced.
